@@ -27,7 +27,8 @@ func (d *decision) moveItem(from *step) *lens.Error {
 
 // move hands an item over to another record, with its claims and its conflicts. It changes nothing if the item is there already.
 func (d *decision) move(from *step, move *lens.ItemMove) {
-	if there := items.Rehome(move.Item, from.key.ID, move.To.ID); move.To.Key == from.key || !d.holds(from.key, move.Slot, move.Item) && d.holds(move.To.Key, move.Slot, there) {
+	trace := d.find(from.key, move.Slot, move.Item)
+	if there := items.Rehome(trace.ID, from.key.ID, move.To.ID); move.To.Key == from.key || !trace.IsHere && d.holds(move.To.Key, move.Slot, there) {
 		f, scene := d.sceneIn(move.To.Key, move.Slot)
 		for _, c := range f.Hides(scene, d.t.Slot(move.Slot), there) {
 			d.step(move.To.Key).report(c)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -104,8 +105,7 @@ func (r *resolution) adopt(t schema.Type, base, value any) (_, _ any) {
 	if len(list(value)) != 1 || r.isKnown(items.ID(list(value)[0])) {
 		return base, value
 	}
-	given, _ := items.Give(t, nil, []any{items.Item{}}, items.Save{Seed: r.seed()})
-	id, fresh := items.ID(list(value)[0]), items.ID(list(given)[0])
+	id, fresh := items.ID(list(value)[0]), adoptedID(t, r.by.Op)
 	r.noteAlias(path{{key: id}}, fresh)
 	return renamed(base, map[string]string{id: fresh}), renamed(value, map[string]string{id: fresh})
 }
@@ -115,9 +115,15 @@ func (r *resolution) isKnown(id string) bool {
 	return r.hasItem(r.before, r.form, path{{key: id}}) || r.book.get(r.keyOf(id)).hasLeft()
 }
 
-// seed returns a number from which the op may make ids.
-func (r *resolution) seed() uint64 {
-	return xxh3.HashString(fmt.Sprint("server", r.by.Op.Writer, r.by.Op.Seq, r.by.Op.Index))
+// seedOf returns a number from which an op may make ids.
+func seedOf(op lens.OpKey) uint64 {
+	return xxh3.HashString(fmt.Sprint("server", op.Writer, op.Seq, op.Index))
+}
+
+// adoptedID returns the id of the item that an op adds for a stray.
+func adoptedID(t schema.Type, op lens.OpKey) string {
+	given, _ := items.Give(t, nil, []any{items.Item{}}, items.Save{Seed: seedOf(op)})
+	return items.ID(list(given)[0])
 }
 
 func (r *resolution) noteAlias(p path, id string) {

@@ -13,7 +13,7 @@ import (
 func (e *edit) guess(id string) {
 	x, hides := e.truths[id], false
 	for _, o := range slices.Concat(e.workOn(id), x.owners["removed"]) {
-		if e.allow(e.by, o); !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first {
+		if e.allow(e.by, o); !e.isUndone(o) && !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first {
 			e.dues = append(e.dues, due{law: "a guess crosses work in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed", isLens: true})
 		}
 	}
@@ -38,13 +38,18 @@ func (e *edit) guess(id string) {
 	e.made[change{e.by.key, id}] = true
 }
 
+// isUndone reports whether a change is a removal that a waiting return is about to take back. Nothing is then left to cross.
+func (e *edit) isUndone(o owner) bool {
+	return e.awaitsReturn(o.item) && slices.ContainsFunc(e.truths[o.item].owners["removed"], func(remover owner) bool { return remover.key == o.key })
+}
+
 func (e *edit) crossGuesses(id string, x *truth) {
 	for _, o := range x.owners["guessed"] {
 		// The guesser may since have seen this change, before a restore, and have saved the item again.
 		hasSeen := func(again owner) bool {
 			return again.author == o.author && again.first > e.by.first && e.couldSee(again.actor, e.owner(id))
 		}
-		if e.allow(e.by, o); !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first && !slices.ContainsFunc(x.owners["guessed"], hasSeen) {
+		if e.allow(e.by, o); !e.isUndone(o) && !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first && !slices.ContainsFunc(x.owners["guessed"], hasSeen) {
 			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
 		}
 	}

@@ -69,9 +69,8 @@ func (e *edit) list(parent string, base, value any) {
 		if parent == "" && e.by.isCopy && olds[e.idOf("", new)] == nil {
 			e.findRevived(new, l.base)
 		} else if parent == "" && e.adopts && e.truthOf(e.idOf("", new)) == nil {
-			i := slices.IndexFunc(e.after.lists[e.job], func(id string) bool { return e.truths[id] == nil })
-			law(i >= 0, "a kept stray does nothing", items.ID(new))
-			e.aliases[e.job+items.RowID(e.job, items.ID(new))], l.base = e.after.lists[e.job][i], nil
+			e.adopt(items.RowID(e.job, items.ID(new)))
+			l.base = nil
 		}
 		id := e.idOf(parent, new)
 		if l.value = append(l.value, id); e.change(parent, id, olds[id], new) {
@@ -309,12 +308,14 @@ func (e *edit) remove(id string, x *truth, shown any) {
 	if e.crossGuesses(id, x); e.awaitsReturn(id) {
 		e.dues = dues
 	}
+	hasLost := false
 	for _, o := range x.owners["added"] {
 		if o.first > e.by.first {
 			e.may[[2]lens.OpKey{e.by.key, o.key}] = true
+			hasLost = hasLost || slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Lost.Op == e.by.key && c.Won.Op == o.key })
 		}
 	}
-	if e.after.items[id] != nil && !e.entered[id] && !e.awaitsReturn(id) { // it has given way, which checkLists judges
+	if e.after.items[id] != nil && (!e.entered[id] || hasLost) && !e.awaitsReturn(id) { // it has given way, which checkLists judges
 		return
 	}
 	for _, o := range e.workOn(id) {

@@ -34,6 +34,8 @@ type changes map[change]bool
 type screen struct {
 	known changes                // what the device had read
 	under map[lens.OpKey]changes // what it had read when it made each pending edit
+	// former is what it had read of each history that a restore has since lost.
+	former []changes
 	// isVague says that the judge cannot tell which view the device took, so that known may have too much.
 	isVague bool
 	// destination is that of the job to which the op moves an item.
@@ -111,10 +113,11 @@ type judge struct {
 	truths  map[string]*truth
 	aliases map[string]string
 	firsts  map[lens.OpKey]uint64
-	waiting map[string][]*waiting // by job
-	moves   map[lens.OpKey]string // the destinations of those that were strays
-	leftFor map[string]string     // by job and item
-	wanted  map[[2]string]bool    // the pairs of items that an author has put in that order
+	waiting map[string][]*waiting     // by job
+	moves   map[lens.OpKey]string     // the destinations of those that were strays
+	leftFor map[string]string         // by job and item
+	wanted  map[[2]string]bool        // the pairs of items that an author has put in that order
+	saved   map[lens.OpKey][][]string // the lists as each op had them
 	totals  map[string]float64
 	counted map[string][]owner // the differences in each total
 	work    map[string][]owner // the visits of each job
@@ -139,7 +142,7 @@ func (j *judge) rewind(events []*event) {
 	j.waiting, j.moves, j.totals, j.work, j.now, j.unrepaired = map[string][]*waiting{}, map[lens.OpKey]string{}, map[string]float64{}, map[string][]owner{}, &snapshot{}, nil
 	counts := j.counts
 	j.leftFor, j.wanted, j.counted = map[string]string{}, map[[2]string]bool{}, map[string][]owner{}
-	j.counts = map[string]int{}
+	j.counts, j.saved = map[string]int{}, map[lens.OpKey][][]string{}
 	for _, e := range events {
 		j.try(e)
 	}
@@ -242,7 +245,7 @@ func (j *judge) try(e *event) {
 		for i := range order {
 			order[i] = items.RowID(op.Move.To.ID, order[i])
 		}
-		t.want(order, []string{id})
+		t.want(by.key, order, []string{id})
 		t.move(by, op.ID, id, op.Move.To.ID)
 	case w != nil:
 		edit := &edit{trial: t, by: by, job: op.ID, version: e.stamp.Version, creates: op.Create}
@@ -290,7 +293,8 @@ func (t *trial) record(by *actor) {
 		}
 	}
 	for _, o := range work {
-		if !o.isShared && o.author != by.author && !by.known[o.change] {
+		wasRead := by.known[o.change] || slices.ContainsFunc(by.former, func(known changes) bool { return known[o.change] })
+		if !o.isShared && o.author != by.author && !wasRead {
 			t.dues = append(t.dues, due{law: "a deleted record hides work in silence", lost: o.author, won: by.key})
 		}
 	}

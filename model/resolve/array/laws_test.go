@@ -67,25 +67,14 @@ func TestLaws(t *testing.T) {
 	}
 }
 
-// Each of these seeds once broke a law. journal/resolving-items.md has the causes.
+// Each of these seeds once broke a law. journal/resolving-items.md and journal/changed-array-laws.md have the causes.
 func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
 	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 3342, 4219, 5521, 5847, 6321, 7360, 10121, 11158, 11886, 13693, 16270, 18298, 18329, 19251, 22263, 28783,
-		204637, 204697, 206283, 208439, 214862, 220976, 221262, 223914} {
+		204637, 206283, 208439, 214862, 220976, 223914,
+		2810, 200859, 201076, 201684, 203213, 204697, 211222, 211756, 221262, 229359, 229703, 229857, 300282, 401646, 409827, 410160} {
 		if broken := play(t, seed, map[string]int{}); broken != nil {
 			t.Errorf("seed %d: %v", seed, broken)
 		}
-	}
-}
-
-// journal/changed-array-laws.md explains each of these seeds. None loses a value, and some fail by a mistake of the judge.
-func TestLawsOnSeedsThatStillFail(t *testing.T) {
-	for _, seed := range []uint64{2810, 200859, 201076, 201684, 203213, 211222, 211756, 229359, 229703, 229857, 300282} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if broken := play(t, seed, map[string]int{}); broken != nil {
-				must.KnownBug(t, "%v", broken)
-			}
-			t.Error("the seed passes, so take it off the list")
-		})
 	}
 }
 

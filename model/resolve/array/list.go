@@ -61,12 +61,15 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		order = l.overrule(order)
 	}
 	if l.isRelisted || len(l.placed) > 0 {
-		order = l.arrangement().honour(order, l.placed, keysOf(base), l.wanted)
+		var unmet []loss
+		if order, unmet = l.arrangement().honour(order, l.placed, keysOf(base), l.wanted); st.ghost == nil {
+			r.losses = append(r.losses, unmet...)
+		}
 	}
 	return l.build(order, value)
 }
 
-func (l *listing) arrangement() arrangement { return arrangement{l.resolution, l.path} }
+func (l *listing) arrangement() arrangement { return arrangement{l.resolution, l.path, l.earlier} }
 
 func orNil(item items.Item) any {
 	if item == nil {
@@ -147,6 +150,9 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 		}
 		l.changed[key] = l.change(l.site, *l.t.Of, p, empty, new, item)
 		l.node(l.form, p).add(claim{by: l.by, kind: added, atBirth: true})
+		if len(p) > 1 { // it is no twin: a kept stray has added it, and did not know its place
+			l.reordered, l.placed[key] = append(l.reordered, key), false
+		}
 	case isRemoved && isReturn:
 		if old := l.takenOut(p, new, l.at(l.load(l.node(l.form, p).ghost)[l.form], p)); old != nil {
 			l.changeGhost(*l.t.Of, p, old, new)
@@ -253,14 +259,18 @@ func (l *listing) arrange() []string {
 // place claims the place of an item, unless a later op has chosen that, or has made one of the reorderings of other items that this undoes.
 func (l *listing) place(id string, undone []string) bool {
 	ended, isAllowed := append(undone, id), true
+	var winner *field.Actor // the latest stands for all, since their conflicts would be the same
 	for _, other := range ended {
 		for _, c := range l.node(l.form, l.path(other)).claims {
 			if c.kind == placed && l.isLater(&c) {
-				if isAllowed = false; !l.isMeant(&c) {
-					l.losePlace(l.by, c.by, id, l.wanted)
+				if isAllowed = false; !l.isMeant(&c) && (winner == nil || winner.First.Before(c.by.First)) {
+					winner = c.by
 				}
 			}
 		}
+	}
+	if winner != nil {
+		l.losePlace(l.by, winner, id, l.wanted)
 	}
 	if !isAllowed {
 		delete(l.placed, id)

@@ -27,7 +27,8 @@ func flips(a, b []string) (pairs [][2]string) {
 }
 
 // want notes that an author has put some items where a list has them.
-func (j *judge) want(list, placed []string) {
+func (j *judge) want(op lens.OpKey, list, placed []string) {
+	j.saved[op] = append(j.saved[op], list)
 	for i, x := range list {
 		for _, y := range list[i+1:] {
 			if slices.Contains(placed, x) || slices.Contains(placed, y) {
@@ -48,11 +49,40 @@ func (j *judge) isWanted(first, second string, list []string) bool {
 	return slices.Contains(followers, second)
 }
 
-// isSettled reports whether one of two items was added on its side of the other, and neither has been placed since.
+// isSettled reports whether one of two items was added on its side of the other, and neither has been placed since, or before it arrived.
 func (j *judge) isSettled(pair [2]string) bool {
-	return j.wanted[pair] && !slices.ContainsFunc(pair[:], func(id string) bool {
+	return j.wanted[pair] && !j.wanted[[2]string{pair[1], pair[0]}] && !slices.ContainsFunc(pair[:], func(id string) bool {
 		return len(j.truths[id].owners["placed"]) > 1 || len(j.truths[id].owners["added"]) > 1
 	})
+}
+
+// offers returns the pairs that a conflict's lost side has in one order, and a list now has in the other.
+func (t *trial) offers(c conflict, key string) (pairs [][2]string) {
+	for _, set := range c.Lost.Sets {
+		lists := map[string][]string{}
+		flatten(c.record.ID, set.Value.Decode(), lists)
+		pairs = append(pairs, flips(lists[key], t.after.lists[key])...)
+	}
+	return pairs
+}
+
+// isOffered reports whether a new conflict can bring back the order of a pair.
+func (t *trial) isOffered(key string, pair [2]string) bool {
+	return slices.ContainsFunc(t.opened(), func(c conflict) bool { return slices.Contains(t.offers(c, key), pair) })
+}
+
+// allowOrders allows each conflict that offers a pair which its loser had saved, and which this op has reversed or failed to bring about.
+func (t *trial) allowOrders(by *actor) {
+	for _, c := range t.opened() {
+		for key := range t.after.lists {
+			if c.Kind == lens.Overwrite && c.Item == "" && slices.ContainsFunc(t.offers(c, key), func(pair [2]string) bool {
+				has := func(list []string) bool { return len(flips([]string{pair[1], pair[0]}, list)) > 0 }
+				return slices.ContainsFunc(t.saved[c.Lost.Op], has) && (has(t.now.lists[key]) || t.wanted[pair] && (c.Lost.Op == by.key || len(flips(pair[:], t.now.lists[key])) == 0))
+			}) {
+				t.may[[2]lens.OpKey{c.Lost.Op, c.Won.Op}] = true
+			}
+		}
+	}
 }
 
 // checkLists checks which items have come and gone, and their order, and then takes both over from the server.
@@ -83,6 +113,7 @@ func (t *trial) checkLists(by *actor) {
 	for _, l := range t.lists {
 		t.checkList(l, isRelisted)
 	}
+	t.allowOrders(by)
 	for key, was := range t.now.lists {
 		isWritten := slices.ContainsFunc(t.lists, func(l listChange) bool { return l.key == key })
 		law(isWritten || !t.isSimple || len(flips(was, t.after.lists[key])) == 0, "the order changes unasked", key)
@@ -100,7 +131,7 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 			moved = append(moved, id)
 		}
 	}
-	t.want(l.value, moved)
+	t.want(by.key, l.value, moved)
 	addsOrRemoves := !slices.Equal(slices.Sorted(slices.Values(l.base)), slices.Sorted(slices.Values(l.value)))
 	changesList := len(moved) > 0 || addsOrRemoves
 	for _, id := range slices.Concat(was, l.value) {
@@ -120,7 +151,12 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 	isLate := by.first < t.stamp.Position
 	for _, id := range l.base {
 		isTold := slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Lost.Op == by.key })
-		law(slices.Contains(l.value, id) || !slices.Contains(is, id) || !t.isSimple || isLate && (isTold || !t.isCalm), "a removal does nothing", id)
+		if t.isSimple && !slices.Contains(l.value, id) && slices.Contains(is, id) {
+			isTakenBack := slices.ContainsFunc(t.truths[id].owners["added"], func(o owner) bool { // she has put it back since she first made this op
+				return t.isRetried[by.key] && o.author == by.author && o.first > by.first && (o.key.Writer != by.key.Writer || o.key.Seq > by.key.Seq)
+			})
+			law(isLate && (isTold || isTakenBack || !t.isCalm), "a removal does nothing", id)
+		}
 	}
 	if !t.isSimple || l.edit.undoes {
 		return
@@ -128,13 +164,21 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 	isMended := slices.ContainsFunc(flips(was, is), func(pair [2]string) bool { return t.isWanted(pair[1], pair[0], is) })
 	for _, pair := range flips(was, is) {
 		t.count("pairs reordered")
-		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]) || isMended && !t.isSettled(pair), "the order changes unasked", pair)
+		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]) || isMended && !t.isSettled(pair) || t.isOffered(l.key, pair), "the order changes unasked", pair)
 	}
 	if len(was) > 0 && !isLate && !l.edit.creates && len(flips(was, l.base)) == 0 {
-		isUnasked := func(pair [2]string) bool { return !by.isOdd || !t.isWanted(pair[0], pair[1], is) } // others may have built on a retried op
+		isUnasked := func(pair [2]string) bool { // others may have built on a retried op
+			return (!by.isOdd || !t.isWanted(pair[0], pair[1], is)) && !t.isOffered(l.key, [2]string{pair[1], pair[0]})
+		}
 		law(!slices.ContainsFunc(flips(is, l.value), isUnasked), "the order is not its author's", is, l.value)
 	}
-	if t.isCalm && len(moved) > 0 && slices.Equal(was, is) {
+	reversed := slices.DeleteFunc(flips(l.value, l.base), func(pair [2]string) bool { return !slices.Contains(is, pair[0]) || !slices.Contains(is, pair[1]) })
+	missed := slices.DeleteFunc(slices.Clone(reversed), func(pair [2]string) bool { return len(flips(pair[:], is)) == 0 })
+	if len(missed) > 0 && len(missed) == len(reversed) && !isLate && !by.isOdd {
+		t.count("reorderings with no effect")
+		law(slices.ContainsFunc(missed, func(pair [2]string) bool { return t.isOffered(l.key, pair) }), "a reordering vanishes in silence", missed)
+	}
+	if t.isCalm && len(moved) > 0 && len(missed) == 0 && slices.Equal(was, is) {
 		law(!slices.ContainsFunc(t.opened(), func(c conflict) bool {
 			return c.Kind == lens.Overwrite && c.Item == "" && c.Lost.Sets[0].Slot != t.hours && l.key == l.edit.job
 		}), "an order that changed nothing is a conflict")

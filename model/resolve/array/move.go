@@ -188,7 +188,8 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 			item = r.put(item, r.form, r.withField(item[r.form], p, "id", id+"@"+parcel.from)) // as its row was called, since two items had that id
 		}
 		ids := keysOf(items.Insert(after[r.form], object(r.at(item[r.form], p)), order))
-		ids = arrangement{r, func(id string) path { return path{{key: id}} }}.honour(ids, map[string]bool{parcel.id: false}, nil, order)
+		ids, unmet := arrangement{r, func(id string) path { return path{{key: id}} }, keysOf(after[r.form])}.honour(ids, map[string]bool{parcel.id: false}, nil, order)
+		r.losses = append(r.losses, unmet...)
 		for form := range r.nForms {
 			after[form] = r.pick(ids, after[form], item[form])
 		}

@@ -30,6 +30,8 @@ type placement struct {
 type arrangement struct {
 	*resolution
 	pathOf func(id string) path
+	// stood is the order before the op.
+	stood []string
 }
 
 func (a arrangement) placementOf(id string) placement {
@@ -57,8 +59,8 @@ func (a arrangement) supersedes(p placement) bool {
 }
 
 // honour notes the author's wish for the items that she has placed, each of which is true if it is new. It returns the order,
-// changed as far as is needed to meet the wishes that are due.
-func (a arrangement) honour(order []string, placed map[string]bool, shown, wanted []string) []string {
+// changed as far as is needed to meet the wishes that are due, and the losses of those whose wishes it does not meet.
+func (a arrangement) honour(order []string, placed map[string]bool, shown, wanted []string) ([]string, []loss) {
 	first, last := len(wanted), 0
 	for i, id := range wanted {
 		if _, ok := placed[id]; ok {
@@ -77,7 +79,8 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 			e.places[a.name(a.form, p)] = placement{own, isBirth}
 		}
 	}
-	return a.mend(order, own, placed)
+	mended := a.mend(order, own, placed)
+	return mended, a.compare(&wish{a.by, wanted, shown}, placed, order, mended)
 }
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.

@@ -46,6 +46,7 @@ func TestOrderAfterARestore(t *testing.T) {
 // In half of these histories everybody adds, removes and reorders in turn, and the list must come back exactly. In the others
 // people add and remove while offline, and each item must stand to those that its author saw as she put it.
 func TestEditsMayReturnFromARestoreInAnyOrder(t *testing.T) {
+	doubts := 0 // an order may be out of reach while other edits have yet to return, and its author is then told
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
 		r, w, inTurn := rand.New(rand.NewPCG(seed, 1)), newWorld(t, four, false), seed%2 == 0
 		backup, crew := w.BackUp(), []*tablet{w.tablet(1), w.tablet(1), w.tablet(2), w.tablet(2)}
@@ -78,9 +79,15 @@ func TestEditsMayReturnFromARestoreInAnyOrder(t *testing.T) {
 		w.sync(crew...)
 		after := strings.Split(w.list("j"), ", ")
 		isBroken := func(pair [2]string) bool { return len(flips(pair[:], after)) > 0 }
+		if strings.Contains(w.told(), "overwrite") {
+			doubts++
+		}
 		if inTurn && w.list("j") != before || !inTurn && slices.ContainsFunc(wishes, isBroken) {
 			t.Errorf("seed %d:\nbefore %s\n after %s", seed, before, w.list("j"))
 		}
+	}
+	if t.Log(doubts, "histories have a conflict over the order"); doubts > 1+*seeds/30 {
+		t.Error("that is too many")
 	}
 }
 
@@ -96,6 +103,18 @@ func TestReorderingsThatMeet(t *testing.T) {
 		ana, bo := w.tablet(1).edit(shift(0, 1)), w.tablet(1).edit(shift(1, 2), shift(0, 2))
 		w.sync(bo, ana)
 		w.expect(w.list("j"))("Meter, Seal, Valve, Vent")
+	})
+	tell(t, "a swap that a colleague's reordering leaves with no effect is a conflict", four, func(w *world) {
+		ana := w.tablet(1).edit(shift(0, 1))
+		w.sync(w.tablet(1).edit(shift(1, 3)), ana)
+		w.expect(w.list("j"), ana.lost())("Valve, Meter, Vent, Seal", 1)
+		ana.keepAll()
+		w.expect(w.list("j"), ana.lost())("Seal, Valve, Meter, Vent", 0)
+	})
+	tell(t, "two reorderings that can both hold are no conflict", four, func(w *world) {
+		ana := w.tablet(1).edit(shift(0, 2))
+		w.sync(w.tablet(1).edit(shift(1, 3)), ana)
+		w.expect(w.list("j"), w.told())("Meter, Vent, Seal, Valve", "")
 	})
 	tell(t, "a retried addition to a plain list leaves its author's later work", plain, func(w *world) {
 		ana := w.tablet(1)

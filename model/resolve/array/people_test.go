@@ -20,6 +20,7 @@ type person struct {
 	version        uint32
 	writer         uint64
 	known          changes // those that the device has read
+	former         []changes
 	forms          []*form
 	bin            *binned
 	risky, retried map[*pending.Edit]bool
@@ -38,6 +39,9 @@ type binned struct {
 }
 
 func (p *person) pull() {
+	if p.Copy().Cursor.Epoch != p.run.Head().Epoch {
+		p.former = append(p.former, p.known)
+	}
 	p.Pull()
 	p.known = maps.Clone(p.run.made)
 }
@@ -49,7 +53,7 @@ func (p *person) upgrade() {
 
 // screenOf returns what is on show of a job. A pending edit may hide what has arrived since it was made.
 func (p *person) screenOf(job string) screen {
-	s := screen{known: p.known, under: map[lens.OpKey]changes{}}
+	s := screen{known: p.known, former: p.former, under: map[lens.OpKey]changes{}}
 	for _, e := range p.Edits {
 		op := &e.Ops[0]
 		if e.Verdict != nil || op.ID != job && (op.Move == nil || op.Move.To.ID != job) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
 )
 
 // once returns a base and a value that have each item once, although a device may show one under two ids for a while.
@@ -41,6 +42,15 @@ func (e *edit) once(parent string, base, value []any) (_, _ []any) {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(base), isOther), slices.DeleteFunc(slices.Clone(value), isOther)
+}
+
+// adopt notes the new id of an item that a kept stray adds. The item must be there, unless a removal has waited for it.
+func (e *edit) adopt(id string) {
+	t := e.server.Translator()
+	fresh := items.RowID(e.job, array.AdoptedID(t.Slot(t.Catalog().Version(1).Table("jobs").Field("items").Slot).Def.Type, e.by.key))
+	isAwaited := slices.ContainsFunc(e.waiting[e.job], func(w *waiting) bool { return w.id == fresh && w.new == nil })
+	law(isAwaited || slices.Contains(e.after.lists[e.job], fresh), "a kept stray does nothing", id)
+	e.aliases[e.job+id] = fresh
 }
 
 // replacesOwnCreate reports whether a create has replaced a list, as it may if its device had made the record's first create too.
