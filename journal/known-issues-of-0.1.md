@@ -78,7 +78,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 65 | An item's loser is forgotten | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 66 | A correction conflicts with a bystander | Gone | [`corrected-edit-conflicts-with-a-bystander`](../lab/bugs/corrected-edit-conflicts-with-a-bystander.test.js) |
 | 67 | A held word is a conflict after a move | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
-| 68 | A conflict names a hidden collection | Gone for changed and removed items. **Open** for their order | [Items](../lab/bugs/late-edits-to-items.test.js) |
+| 68 | A conflict names a hidden collection | Gone. One over their order names the record that holds the items | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 69 | A mover is named as the loser | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 70 | A delete hides a write below a restored record | Gone | [a covered write below such a record](../js/client/test/covered.test.ts) |
 | 71 | A delete conflicts with writes that were seen | Gone | [nor is it if a colleague has deleted](../js/client/test/covered.test.ts) |

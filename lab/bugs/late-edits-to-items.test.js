@@ -1,7 +1,7 @@
 // A late edit reaches the item that its author meant, however alike the others are and however busy its array has been.
 // The numbers are those of journal/known-issues-of-0.1.md.
 import assert from "node:assert/strict";
-import { knownBug, SPACE, story, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
 const JOBS = `{create: jobs, fields: {title: string, parts: {type: array, of: {sku: string, bin: string, qty: int}}}}`;
 const extract = (key) =>
@@ -239,13 +239,17 @@ for (const [what, n, clash] of [
     assert.deepEqual([...new Set(named)], ["parts"]);
   });
 
-knownBug("68: so does a conflict over the order of the items", async () => {
+story("68: so does a conflict over the order of the items", async () => {
   const [w, ana, bo] = await start(count(3), [1, 1]);
   await save(ana, ([a, b, c]) => [b, c, a]);
   await save(bo, ([a, b, c]) => [b, a, c]);
   await w.settle();
-  assert.deepEqual(
-    (await w.conflicts(2)).map((c) => ["jobs", "parts"].includes(c.collection)),
-    [true],
-  );
+  const named = ({ collection, id, lost }) => [
+    collection,
+    id,
+    lost.set.parts.map(({ sku }) => sku),
+  ];
+  await ana.launch(await w.schema(2));
+  for (const conflicts of [await w.conflicts(2), ana.db.conflicts])
+    assert.deepEqual(conflicts.map(named), [["jobs", "a", ["1", "2", "0"]]]);
 });

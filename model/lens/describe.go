@@ -139,7 +139,7 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 		named.Kind, named.Work = "delete", []NamedOp{t.describeWork(key, of, c)}
 	}
 	if sh.composite != nil {
-		named = t.composeConflict(sh, of, c, named)
+		named = t.composeConflict(sh, t.showing(to, key.Table, func(*field) bool { return false }, of), of, c, named)
 	}
 	return named, true
 }
@@ -220,13 +220,25 @@ func (t *Translator) showing(version uint32, table schema.Slot, touches func(*fi
 	return best
 }
 
-// composeConflict turns what a source sees of a conflict into what its composite does. One over a whole array keeps the
-// source's names, since no one row could say what was lost.
-func (t *Translator) composeConflict(sh *shape, of subject, c *Conflict, named NamedConflict) NamedConflict {
+// composeConflict turns what a source sees of a conflict into what its composite does. One over a whole array names the
+// record that holds it, with the collection of its rows as the field, since no one row could say what was lost.
+func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict, named NamedConflict) NamedConflict {
 	if named.Record = of.id; !sh.holdsRows() {
 		named.Collection, named.ID = sh.Collection(), sh.rowID(of)
 		return named
 	} else if c.Item == "" {
+		if !holder.holdsRows() {
+			named.Collection, named.Fields = holder.Name, []string{sh.Collection()}
+			if holder.composite != nil {
+				named.Collection, named.ID = holder.Collection(), holder.rowID(of)
+			}
+			for _, set := range []map[string]any{named.Lost.Set, named.Won.Set} {
+				if array, ok := set[schema.ItemsField]; ok {
+					delete(set, schema.ItemsField)
+					set[sh.Collection()] = array
+				}
+			}
+		}
 		return named
 	}
 	f, id := sh.fields[0], c.Item

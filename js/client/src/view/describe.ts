@@ -163,15 +163,20 @@ export function describeConflict(
       rejected: !!conflict.unapplied,
     });
   if (!shape.source) return named;
-  if (!holdsRows)
-    return {
-      ...named,
-      record: id,
-      collection: shape.source.collection,
-      id: idInUnion(view, shape, id),
-    };
-  // A conflict over a whole array keeps the source's names, since no one row could say what was lost.
-  if (!item) return { ...named, record: id };
+  const placeIn = (holder: Shape) => ({
+    record: id,
+    collection: holder.source?.collection ?? holder.name,
+    id: holder.source ? idInUnion(view, holder, id) : id,
+  });
+  if (!holdsRows) return { ...named, ...placeIn(shape) };
+  if (!item) {
+    // No one row could say what a whole array has lost, so the rows count as a field of the record that holds them.
+    const holder = reader.showing(version, table, id, record.cells, [], view)!;
+    if (holder.source?.kind === "items") return { ...named, record: id };
+    const rows = shape.source.collection;
+    const whole = (side: Side) => nameSide(side, () => ({ [rows]: kept(side).fields.items! }));
+    return { ...named, ...placeIn(holder), fields: [rows], lost: whole(lost), won: whole(won) };
+  }
   const row = contestedRow(shape, id, item, kept(lost), kept(won));
   const sides = { lost: nameSide(lost, () => row.lost), won: nameSide(won, () => row.won) };
   return {
