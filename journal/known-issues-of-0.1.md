@@ -28,7 +28,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 15 | A form reaches another record with its id | Gone | [the id of a job that has left is taken for ever](../js/client/test/moves.test.ts) |
 | 16 | Cents read one off | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 17 | A change on a rejected addition reaches a replacement | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
-| 18 | A retried word returns to its first place | **Open** | [Records](../lab/bugs/late-edits-to-records.test.js) |
+| 18 | A retried word returns to its first place | A conflict, whose lost side has the word in its later place | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 19 | A cleared field is filled in silence | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 20 | A correction replaces the same value in silence | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 21 | A correction of a sum counts as a difference | Told, by a conflict that offers the figure | [`correction-counts-as-a-difference`](../lab/bugs/correction-counts-as-a-difference.test.js) |
@@ -99,6 +99,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 - **13 and half of 33 were called inherent.** An upload now notes its subject even for an admin. Founding takes a permit, which closes the case of empty disks. It does nothing for old copies, which were founded already.
 - **54 and 55 were called inherent, and nothing proves that.** A store could open with an unreadable row set aside, and nobody has tried a shared worker in WebKit. So both stay among the known issues.
 - **18 needs its own fix, as predicted.** A word that is cut and typed again leaves the text equal to the base of the retry, so the merge sees nothing to doubt. We made `checkRetry` run then too, and take the words that the writer has since claimed for added ones. That still gave no conflict, so we took it out.
+  The fix leaves the retyped words out of the retry's base and value, so that the merge sees two additions in one place. A word that is moved in one save leaves no trace at all, so the book notes it.
 
 ## The 169 older bugs
 

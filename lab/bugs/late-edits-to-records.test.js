@@ -111,19 +111,31 @@ story(
   },
 );
 
-knownBug(
+story(
   "18: a retried word keeps its place, or is a conflict, if another has been moved past it",
   async () => {
-    const w = await World.start([JOBS]);
-    await w.post(1, job("create", "j", { notes: "the seal" }));
-    const ana = (await w.device(1)).off();
-    await ana.doomed(({ jobs }) => jobs.update("j", { notes: "the very seal" }));
-    for (const notes of ["very seal", "very the seal"]) await ana.s.jobs.update("j", { notes });
-    await ana.sync();
-    await w.post(1, job("create", "missing"));
-    await ana.db.rejected[0].retry();
-    await ana.sync();
-    assert.ok(ana.s.jobs.get("j").notes === "very the seal" || ana.db.conflicts.length > 0);
+    for (const saves of [
+      ["very seal", "very the seal"],
+      ["the very", "the seal very"],
+      ["very the seal"],
+      ["the seal very"],
+    ]) {
+      const w = await World.start([JOBS]);
+      await w.post(1, job("create", "j", { notes: "the seal" }));
+      const ana = (await w.device(1)).off();
+      await ana.doomed(({ jobs }) => jobs.update("j", { notes: "the very seal" }));
+      for (const notes of saves) await ana.s.jobs.update("j", { notes });
+      await ana.sync();
+      await w.post(1, job("create", "missing"));
+      await ana.db.rejected[0].retry();
+      await ana.sync();
+      const offered = [...new Set(ana.db.conflicts.map(({ lost }) => lost.set.notes))];
+      assert.deepEqual(
+        offered.length ? offered : [ana.s.jobs.get("j").notes],
+        [saves.at(-1)],
+        `${saves}`,
+      );
+    }
   },
 );
 

@@ -18,7 +18,11 @@ func (r *resolution) addClaims() {
 			continue
 		}
 		merges = true
-		if r.addClaim(claim{slot: id, kind: share, onRejected: r.mayBeOnRejected(c)}); c.rule != schema.MergeSum {
+		onRejected := r.mayBeOnRejected(c)
+		if onRejected {
+			r.notePassed(c)
+		}
+		if r.addClaim(claim{slot: id, kind: share, onRejected: onRejected}); c.rule != schema.MergeSum {
 			r.claimPieces(c)
 		}
 	}

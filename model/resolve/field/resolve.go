@@ -144,6 +144,9 @@ func (r *resolution) keepsFigure() bool {
 func (r *resolution) makeAll(isWhole bool) State {
 	w := r.w
 	if isWhole && !r.IsDelicate(w.Slot) && equal(r.now[w.Slot].Value, w.Base) {
+		for _, c := range r.made {
+			r.checkRetry(c, c.value)
+		}
 		return r.Plain(r.now, w.Slot, w.Value)
 	}
 	state := r.now
@@ -158,7 +161,7 @@ func (r *resolution) makeAll(isWhole bool) State {
 		merged, clashed := merge(c, state[c.slot].Value)
 		if clashed {
 			r.reportClash(c)
-		} else if c.rule == schema.MergeText && w.By.Repeats {
+		} else {
 			r.checkRetry(c, merged)
 		}
 		state = r.put(state, c.slot, merged)
@@ -184,6 +187,9 @@ func (r *resolution) reportClash(c change) {
 // Ana adds "very" in an edit that is rejected, and then a second "very". If she retries the first, the merge keeps one copy.
 func (r *resolution) checkRetry(c change, merged any) {
 	by := r.w.By
+	if c.rule != schema.MergeText || !by.Repeats {
+		return
+	}
 	i := slices.IndexFunc(r.book.claims, func(other claim) bool {
 		return other.kind == share && other.by.Op.Writer == by.Op.Writer && other.by.Op.Seq > by.Op.Seq && other.by.First.Before(by.First)
 	})
@@ -196,6 +202,8 @@ func (r *resolution) checkRetry(c change, merged any) {
 		r.lose(r.book.claims[i].by, c.slot, encode(other))
 	} else if isOnTop && threeway.Adjoins(text(c.base), text(now), text(c.value)) || keepsCutWord(c, now, merged) {
 		r.lose(r.book.claims[i].by, c.slot, r.before.raw(c.slot))
+	} else if isOnTop {
+		r.checkRetyped(c, merged, r.book.claims[i].by)
 	}
 }
 
