@@ -175,8 +175,8 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 
 // hasItem reports whether the record has an item, even if that is removed.
 func (r *resolution) hasItem(state forms, form int, p path) bool {
-	for ; len(p) > 0 && r.at(state[form], p) == nil; p = p.parent() {
-		if n := r.peek(form, p); n != nil && n.ghost != nil {
+	for at := p; len(at) > 0 && r.at(state[form], at) == nil; at = at.parent() {
+		if n := r.peek(form, at); n != nil && n.ghost != nil {
 			return true
 		}
 	}
