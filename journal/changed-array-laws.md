@@ -89,3 +89,24 @@ Of the seeds from 200,000 to 229,999, 17 failed. So do 2810, and 300282 of the f
 | 229359, 229857, 2810 | An addition is not where its author put it. In the first it was retried after a `keep` had added its step | The same |
 
 Only the last edits of the seeds about order were read, so which wish won in each is not known.
+
+## Closing those seeds
+
+No seed is excepted now. [An order that is not kept is a conflict](order-of-items.md#a-wish-that-is-not-met-is-a-conflict), and the move of 211222 finds its item under the alias.
+The model that wrote those fixes also made these changes, and nobody else has read them yet. A new conflict changes what the players keep, so an old seed may now play another history.
+
+| Seeds | The judge wanted | It now wants | Why |
+|---|---|---|---|
+| 2810, 211756, 221262, 229703, 229857 | A pair keeps its order, or has its author's | Or else a new conflict has that very pair in its lost side | Wishes can contradict each other |
+| The same, and 203213 | A conflict over order is between two placements | Or its lost side has a pair that the loser had saved, and that this op reversed or failed to bring about | In 203213 the `keep` did not get its order, so she must be told. She is now told once for an item, and not for each later reordering |
+| None | A reordering that changes nothing is never a conflict | Only if its pairs hold. If none of them does, it **must** be a conflict | The old law required a silent loss |
+| 204697 | An item that was added beside another stays on that side | Unless an author has put them the other way | It overlooked a reordering that came before its item |
+| 200859 | A kept stray puts some new item into the list | It has the exact new id, and may be missing only if a removal has waited for that id | The removal lands at once |
+| 201076 | A delete reports the work that its author's last download lacked | Unless she had read that work before a restore | She had seen it |
+| 201684 | A late removal that does nothing is told | Unless it is a retry, and its own author has since put the item back | That is her later choice |
+| 300282 | A waiting removal hides work, if a return has landed before it | Not if the item stays, and the remover has a conflict with that return | Nothing is hidden |
+| 401646, 410160 | A removal and a guess that cross are a conflict | Not if a waiting return really puts the item back in the same step | As for 2346. The return closes the conflicts over the removal |
+
+Seed 601744 was a fault of the product. A change to a missing step strayed again whenever another step was added.
+
+Two tests in `lab/bugs` were expected to fail, and are now stricter. Number 18 has four ways to move a word, and wants the exact text among the lost sides. Number 68 wants the exact record and lost order, over HTTP and on a device.

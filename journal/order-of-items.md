@@ -39,3 +39,22 @@ Only the last was built. The others failed on paper, so they have no numbers.
 ## A rule that went
 
 The winner of a plain list used to place all of its items again. That sent any item which it rightly left alone, such as its own author's later one, to the front. It now places only those that its rivals had moved.
+
+## A wish that is not met is a conflict
+
+About one history of the laws in 5,000 still ended in an order that nobody had asked for, and nobody was told. In most, wishes contradicted each other, or an author's screen had another order than the server.
+No better mending can meet them all. So the mending stays as it is, and one comparison after it sets the result against the wishes.
+
+That comparison also found a plain fault that no law had asked about. Bo drags Seal to the end, Ana swaps Valve and Seal, and Bo syncs first. Her swap did nothing, in silence.
+
+| What counts as a miss | Result |
+|---|---|
+| Any pair of an author's list that the result lacks | Not built. An addition would conflict with every move of a neighbour |
+| A reordering that passes nothing, or a pair that the mending reverses, unless a later wish has that pair the other way | A needless conflict in 12 of 240 histories of the test of restores. The later author's list often lacks one item of the pair, since she had removed it |
+| The same, unless somebody who knew of the wish has since reordered either item | 28 of 2,000 |
+| And only if the pair was not already false before the op | Chosen. Seed 409827 of the laws had a conflict over a list that had not changed |
+
+The needless conflicts that were traced come while other edits have yet to return from a restore. The server cannot know that they will, so it tells the author, and the conflict stays open once the order has come right.
+To close it then would take a record of which pairs each conflict is about. Half of that test's histories reorder one short list five times in 16 edits, which is far more than ordinary use does.
+
+One seed had another cause. A `keep` had added a step at the end, since a stray does not know its place, and the retry of the real addition left it there. The retry now places it.

@@ -15,3 +15,6 @@ The rest is fixed. The server and both clients name an entity or a union's recor
 **Review.** It broke the console, whose Keep button [could write to a namesake](console-keeps-a-side-in-a-namesake.md). That is fixed. On a real node `keep`, `dismiss` across a relaunch and an item's history worked with the new names.
 So did a `restore` by the conflict's collection and id, for an entity and for both of a union's namesakes. An erasure by an item's id is refused with a reason, and one of its `record` removes the conflicts.
 Rules of access were not run. The change only renames what the same request returned before.
+
+**On the second core.** A conflict over a whole array names the record that holds it, and its one field is called as the items' collection is. The first attempt gave no field at all.
+That lost each side's items in the reader's version, which release 0.1 gave. [The test](../../lab/bugs/late-edits-to-items.test.js) is number 68.
