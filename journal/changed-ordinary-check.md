@@ -1,4 +1,4 @@
-# The last silent errors about items, and two changed rules of their judge
+# The last silent errors about items, and the changed rules of their judges
 
 [The independent check](independent-check-of-the-second-core.md) left six findings about items. Four were the product's, and two the judge's.
 
@@ -19,3 +19,18 @@ The first reading of 23256.1 blamed the old JSON copy, and that of 7101.4 a coll
 |---|---|---|---|
 | 23254.1 | A removal holds when the rejected addition of its item is retried | It does, unless its author has herself kept the winner of the removal's conflict | That conflict offers the removal as its lost side and the item as its winner. She chose the item. The restore had no part in it |
 | 23234.4 | A removal that had lost with a conflict counted again once the item was gone, so its author had to be told twice | If it is gone by a later change to its plain list, the author of that one must be told instead | The first author had been told, and had not asked for her removal again. The second was told |
+
+## What new runs found
+
+Seed 14011 of the check of clashes passed when it was run again, with 43 episodes. With `--kinds tools --nodes 1 --faults none` it played 404, and four of them failed. Faults had no part in it, and only made the run slow.
+
+- **An old stray replaced newer values** when its item came back, even its own author's correction. It now gives way to what was written meanwhile, as a late op does.
+- **A reordering moved the wrong item in silence** (season 31001.3), after a colleague's copy had reworded one item and added a like one beside it. A placement now crosses any guess at its item.
+  A swap may be cut as a move of either item, and an addition is placed by its neighbours. So a placement beside the item counts too, but only if the guess came with a change to the list. Otherwise the id is in the right place even if the guess is wrong.
+
+| Judge | Old rule | New rule | Why |
+|---|---|---|---|
+| Clashes | An item is where a last move put it | A move that was made on top of a rejected move need not count, if its author has a conflict that offers it | It starts from a record that never had the item, so it is a stray. The judge had that rule for changes, and lacked it for moves |
+| Clashes | A change has strayed if any stray's lost side has its value | The stray must be its author's, and its winning side must lack the value | A stray move has the whole item on both sides, so a change that had been made was taken for a stray |
+| `TestLaws` | A stray that lands replaces any value | It must give way to one that was written after it, and its author must be told unless she wrote that | The first fix above |
+| `TestLaws` | A guess may conflict with an earlier placement of its item | It may with an unseen placement or addition of its item or a neighbour, in either order | The second fix above |

@@ -218,9 +218,15 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
     promise = kind === "address" ? "D42" : "D44",
     // A change does not follow its item to another job. It waits in a conflict, if the item was not where its author saw it.
     misled = (x, y) => y.act.to && y.act.item === x.act.item && (!saw(x, y) || !y.applied),
+    // Both sides of a move that waits are the item.
+    waits = (x, { rejected, lost, won }) =>
+      rejected &&
+      lost.subject.startsWith(`${x.a}-`) &&
+      (x.act.to
+        ? names(lost.value, x.act.item) && same(lost.value, won.value)
+        : names(lost.value, x.act.value) && !names(won.value, x.act.value)),
     strayed = (x) =>
-      edits.some((y) => misled(x, y)) &&
-      conflicts.some((y) => y.rejected && names(y.lost.value, x.act.value));
+      edits.some((y) => y !== x && misled(x, y)) && conflicts.some((y) => waits(x, y));
   for (const [cell, all] of writes) {
     const made = all.filter((x) => x.applied && !strayed(x)),
       last = made.filter((x) => !made.some((y) => saw(y, x) && !(x.held && y.a !== x.a))),
@@ -280,8 +286,12 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
 
   for (const [tool, place] of end.places ?? []) {
     const moves = applied.filter((x) => x.act.item === tool && x.act.to),
-      last = moves.filter((x) => !moves.some((y) => saw(y, x))).map((x) => x.act.to);
-    if (!(last.length ? last : [`${id}a`]).includes(place))
+      // A move on top of its author's rejected move starts from the wrong job, so it waits in a conflict.
+      made = moves.filter(
+        (x) => !(strayed(x) && edits.some((y) => !y.applied && saw(x, y) && misled(x, y))),
+      ),
+      last = moves.filter((x) => !made.some((y) => saw(y, x))).map((x) => x.act.to);
+    if (!last.includes(place) && (made.length || place !== `${id}a`))
       fail("D44", "an item is not where it was put", `${tool} is in ${place}, and not in ${last}`);
   }
 }

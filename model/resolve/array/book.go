@@ -88,11 +88,12 @@ type claimKind uint8
 
 // The kinds of claim.
 const (
-	wrote   claimKind = iota // a field
-	added                    // the item, or put it back or moved it here
-	removed                  // the item
-	placed                   // the item among the others
-	guessed                  // that an item in a deep copy was this one
+	wrote        claimKind = iota // a field
+	added                         // the item, or put it back or moved it here
+	removed                       // the item
+	placed                        // the item among the others
+	guessed                       // that an item in a deep copy was this one
+	guessedPlace                  // the same, in a write that also added, removed or reordered
 )
 
 // A claim is a change that still stands. It has no value, since it is dropped when the value changes.

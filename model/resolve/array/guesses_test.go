@@ -25,6 +25,13 @@ func (e *edit) guess(id string) {
 			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
 		}
 	}
+	for _, list := range e.now.lists {
+		for _, other := range e.beside(list, id) {
+			for _, o := range slices.Concat(other.owners["placed"], other.owners["added"]) {
+				e.allow(e.by, o)
+			}
+		}
+	}
 	if e.count(fmt.Sprint("guesses about hidden values: ", hides)); hides {
 		e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
 		for _, o := range e.workOn(id) {
@@ -53,4 +60,15 @@ func (e *edit) crossGuesses(id string, x *truth) {
 			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
 		}
 	}
+}
+
+// beside returns an item and its two neighbours in a list. To place any of them may cross a guess at the item.
+func (t *trial) beside(list []string, id string) (all []*truth) {
+	at := slices.Index(list, id)
+	for i, other := range list {
+		if x := t.truths[other]; x != nil && at >= 0 && i >= at-1 && i <= at+1 {
+			all = append(all, x)
+		}
+	}
+	return all
 }

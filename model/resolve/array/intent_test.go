@@ -208,7 +208,7 @@ func (e *edit) bear(id string, item any) {
 	x := &truth{job: e.job, isLive: true, facts: object{}, past: map[string][]any{}, owners: map[string][]owner{}, takenOut: map[string]any{}}
 	e.truths[id], e.made[change{e.by.key, id}], e.entered[id] = x, true, true
 	o := e.owner(id)
-	o.isShared = e.creates
+	o.isBirth, o.isShared = true, e.creates
 	x.owners["added"] = []owner{o}
 	for name, v := range facts(item) {
 		var fact string
@@ -247,7 +247,8 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 	_, shownFact, wasShown := intent(name, shown)
 	var ended, later []owner
 	for _, o := range x.owners[fact] {
-		if !o.holds(next) && o.first > by.first && !(o.isShared && wasShown(x.facts[fact])) {
+		hasOvertaken := by.landed > o.landed && o.first > by.strayed && !o.isBirth && !e.couldSee(by, o)
+		if !o.holds(next) && (o.first > by.first || hasOvertaken) && !(o.isShared && wasShown(x.facts[fact])) {
 			later = append(later, o)
 		} else if !o.holds(next) {
 			ended = append(ended, o)

@@ -43,7 +43,7 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 	var trial forms
 	isAllowed := true
 	for _, c := range n.claims {
-		if c.kind != wrote || !r.isLater(&c) || c.vague && r.shows(st, w.path.top(), paths, &c, false) {
+		if c.kind != wrote || !r.isLater(&c) && !r.wasOvertaken(st, paths, &c) || c.vague && r.shows(st, w.path.top(), paths, &c, false) {
 			continue
 		}
 		if trial == nil {
@@ -53,7 +53,7 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 		if !r.ends(&c, paths, st.before, trial) {
 			continue
 		}
-		if isAllowed = false; !r.isMeant(&c) {
+		if isAllowed = false; !r.isMeant(&c) || r.strayed != nil && c.by.IsColleague(r.by) { // a stray was never on a colleague's screen
 			present := object(r.at(st.before[w.form], w.path))[w.name]
 			r.lose(r.by, c.by, w.form, w.path, map[string]any{w.name: w.value}, map[string]any{w.name: present})
 		}
@@ -235,61 +235,4 @@ func (r *resolution) stray(p path, old, new any, to lens.Address) {
 	r.wait(p, old, new, to)
 	r.losses = append(r.losses, loss{kind: lens.Stray, lost: r.by, won: r.by, form: r.form, path: p, lostItem: new, wonItem: old})
 	r.result.Strayed = r.result.Strayed || r.by == r.By
-}
-
-// guess notes that an item was matched by a guess. That matters if the item has values which its author cannot see, or work
-// which its author had not seen. If the guess is that it was removed, the conflict can bring it back.
-func (r *resolution) guess(st *site, p path, isRemoval bool) {
-	n := r.node(r.form, p)
-	if r.at(st.before[r.form], p) == nil {
-		st = &site{before: r.load(n.ghost), ghost: p}
-	}
-	for _, inner := range r.within(p) {
-		for _, c := range inner.claims {
-			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed || c.kind == placed && isRemoval) && paths != nil && r.crosses(st, paths, &c) {
-				r.doubt(c.by, p)
-			}
-		}
-	}
-	if names := r.hiddenFields(st, p); len(names) > 0 {
-		owner := r.by
-		for _, c := range n.claims {
-			if c.kind == wrote && slices.Contains(names, c.field) {
-				owner = c.by
-			}
-		}
-		if r.doubt(owner, p); isRemoval {
-			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
-		}
-	}
-	n.add(claim{by: r.by, kind: guessed})
-}
-
-// hiddenFields returns the names, in any form, of an item's values that the author's form does not determine.
-func (r *resolution) hiddenFields(st *site, p path) (names []string) {
-	if !r.remembers {
-		return nil
-	}
-	bare := r.alone(r.form, r.spine(st.before[r.form], p))
-	for form, at := range r.paths(r.form, p) {
-		item := r.at(st.before[form], at)
-		if item == nil {
-			continue
-		}
-		for _, name := range items.Differing(*holderType(r.typeOf(form), at).Of, item, r.at(bare[form], at)) {
-			if v := object(item)[name]; v != nil && v != "" && (name != "id" || len(at) > 1 || !r.typeOf(form).Keyed) {
-				names = append(names, name)
-			}
-		}
-	}
-	return names
-}
-
-// crossGuesses notes the guesses at an item that the author of a change to it had not seen.
-func (r *resolution) crossGuesses(st *site, p path) {
-	for _, c := range r.node(r.form, p).claims {
-		if c.kind == guessed && r.crosses(st, r.paths(r.form, p), &c) {
-			r.doubt(c.by, p)
-		}
-	}
 }

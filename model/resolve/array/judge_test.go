@@ -70,6 +70,8 @@ type actor struct {
 	key    lens.OpKey
 	author string
 	first  uint64
+	// strayed is what first was while the change waited for its item, and landed is the position at which that arrived.
+	strayed, landed uint64
 	// isOdd says that the op did not arrive in its author's order.
 	isOdd, isCopy bool
 }
@@ -79,6 +81,7 @@ type owner struct {
 	*actor
 	change
 	holds    func(any) bool
+	isBirth  bool
 	isShared bool // it is the birth of an item in a create
 }
 

@@ -56,6 +56,9 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		}
 		l.make(c.ID, orNil(c.Old), orNil(c.New))
 	}
+	if l.isRelisted {
+		l.crossPlaces()
+	}
 	order := l.arrange()
 	if l.isPlain() && l.isRelisted && !slices.Equal(keysOf(base), l.earlier) {
 		order = l.overrule(order)

@@ -148,6 +148,13 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 			x.owners["placed"], t.made[change{by.key, id}] = append(x.owners["placed"], l.edit.owner(id)), true
 		}
 	}
+	for _, id := range moved {
+		for _, x := range t.beside(l.value, id) {
+			for _, o := range x.owners["guessed"] {
+				t.allow(by, o)
+			}
+		}
+	}
 	isLate := by.first < t.stamp.Position
 	for _, id := range l.base {
 		isTold := slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Lost.Op == by.key })

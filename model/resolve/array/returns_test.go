@@ -157,3 +157,47 @@ func TestKeepsOfItems(t *testing.T) {
 		w.expect(ana.sync().list("j"), w.told())("Valve, Seal, Meter, Vent", "")
 	})
 }
+
+func TestAStrayThatLandsLate(t *testing.T) {
+	stray := func(w *world) (ana, bo *tablet) {
+		ana, bo = w.tablet(1).edit(set(1, "remark", "old")), w.tablet(2).send("Seal", "j", "k")
+		w.sync(bo, ana)
+		return ana, bo
+	}
+	tell(t, "it does not replace its author's correction", three, func(w *world) {
+		ana, bo := stray(w)
+		ana.row("k", "Seal", "remark", "new").sync()
+		bo.send("Seal", "k", "j").sync()
+		w.expect(w.list("j"), w.told())(`Valve, Meter, Seal "new"`, "")
+	})
+	tell(t, "it loses to a colleague's later value, and can be kept", three, func(w *world) {
+		ana, bo := stray(w)
+		bo.row("k", "Seal", "remark", "new").send("Seal", "k", "j").sync()
+		w.expect(w.list("j"), ana.lost())(`Valve, Meter, Seal "new"`, 1)
+		ana.keepOwn()
+		w.expect(w.list("j"), w.told())(`Valve, Meter, Seal "old"`, "")
+	})
+}
+
+// Ana rewords Meter and adds an item beside it, so that a copy does not say which of the two is the old one.
+func TestAPlacementThatCrossesAGuess(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(object)
+		isTold bool
+	}{
+		"the item is reordered":    {shift(2, 0), true},
+		"it is swapped upwards":    {shift(2, 1), true},
+		"it is swapped downwards":  {shift(2, 3), true},
+		"one is added beside it":   {all(add(task("Flue")), shift(4, 2)), true},
+		"one is added far from it": {all(add(task("Flue")), shift(4, 0)), false},
+	} {
+		for first, order := range []string{" after the guess", " before the guess"} {
+			t.Run(name+order, func(t *testing.T) {
+				w := newWorld(t, four, true)
+				both := []*tablet{w.tablet(1).edit(all(set(2, "text", "Meter, gas"), add(task("Meter, oil")), shift(4, 2))), w.tablet(1).edit(c.change)}
+				w.sync(both[first], both[1-first])
+				w.expect(strings.Contains(w.told(), "guess"))(c.isTold)
+			})
+		}
+	}
+}

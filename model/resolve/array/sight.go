@@ -88,7 +88,7 @@ func (r *resolution) shows(st *site, id string, paths []path, c *claim, isBare b
 		return p == nil && !isBare || r.at(r.base, p) != nil
 	case removed:
 		return r.at(r.base, p) == nil
-	case guessed:
+	case guessed, guessedPlace:
 		return true
 	case placed:
 		if p == nil {
@@ -142,6 +142,11 @@ func (r *resolution) isStale(c *claim) bool {
 // isLater reports whether a claim must not be ended, since the author's op is the earlier: it was held, a restore lost it, or it
 // settles an earlier conflict.
 func (r *resolution) isLater(c *claim) bool { return !r.isDecided && r.by.First.Before(c.by.First) }
+
+// wasOvertaken reports whether a claim was made elsewhere while the author's change waited for its item to arrive.
+func (r *resolution) wasOvertaken(st *site, paths []path, c *claim) bool {
+	return r.strayed != nil && !c.atBirth && r.landing[c.by] == 0 && r.strayed.Before(c.by.First) && !r.saw(st, paths, c, false)
+}
 
 // isMeant reports whether the author of a later claim had seen this op, and so meant to replace it.
 func (r *resolution) isMeant(later *claim) bool {

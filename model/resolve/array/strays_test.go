@@ -105,6 +105,7 @@ func (e *edit) hasGivenUp(o owner, fact string) bool {
 func (e *edit) land(top string) {
 	for _, w := range slices.Clone(e.waiting[e.job]) {
 		late, by := w.edit, *w.edit.by
+		by.strayed, by.landed = by.first, e.stamp.Position
 		late.trial, late.by, by.first, by.isOdd = e.trial, &by, max(by.first, e.by.first), true
 		id := w.id
 		if topOf(id) != top || late.truthOf(id) == nil || !slices.Contains(e.waiting[e.job], w) {

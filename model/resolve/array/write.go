@@ -107,6 +107,8 @@ type resolution struct {
 	adopts, revives bool
 	// recreates says that an item whose id comes from its content may have been born in another create.
 	recreates bool
+	// strayed is the rank of the change when it began to wait for its item, if it has waited.
+	strayed *field.Rank
 
 	losses  []loss
 	arrived []string // the outermost items in which something has been added
@@ -166,6 +168,7 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 			late := r.resolution(r.Family, state, form)
 			key := waiting.path.last().key
 			late.by, late.isPartial, late.guessed[key], late.returned[key] = &by, true, waiting.isGuess, true
+			late.strayed = &waiting.by.First
 			state, _ = late.resolve(waiting.base, waiting.value)
 			landed = true
 		}

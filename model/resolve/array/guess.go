@@ -1,0 +1,99 @@
+package array
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// guess notes that an item was matched by a guess. That matters if the item has values which its author cannot see, or work
+// which its author had not seen. If the guess is that it was removed, the conflict can bring it back.
+func (r *resolution) guess(st *site, p path, isRemoval bool) {
+	n := r.node(r.form, p)
+	if r.at(st.before[r.form], p) == nil {
+		st = &site{before: r.load(n.ghost), ghost: p}
+	}
+	for _, inner := range r.within(p) {
+		for _, c := range inner.claims {
+			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed || c.kind == placed) && paths != nil && r.crosses(st, paths, &c) {
+				r.doubt(c.by, p)
+			}
+		}
+	}
+	if names := r.hiddenFields(st, p); len(names) > 0 {
+		owner := r.by
+		for _, c := range n.claims {
+			if c.kind == wrote && slices.Contains(names, c.field) {
+				owner = c.by
+			}
+		}
+		if r.doubt(owner, p); isRemoval {
+			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
+		}
+	}
+	n.add(claim{by: r.by, kind: guessed})
+}
+
+// hiddenFields returns the names, in any form, of an item's values that the author's form does not determine.
+func (r *resolution) hiddenFields(st *site, p path) (names []string) {
+	if !r.remembers {
+		return nil
+	}
+	bare := r.alone(r.form, r.spine(st.before[r.form], p))
+	for form, at := range r.paths(r.form, p) {
+		item := r.at(st.before[form], at)
+		if item == nil {
+			continue
+		}
+		for _, name := range items.Differing(*holderType(r.typeOf(form), at).Of, item, r.at(bare[form], at)) {
+			if v := object(item)[name]; v != nil && v != "" && (name != "id" || len(at) > 1 || !r.typeOf(form).Keyed) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// crossGuesses notes the guesses at an item that the author of a change to it had not seen.
+func (r *resolution) crossGuesses(st *site, p path) {
+	for _, c := range r.node(r.form, p).claims {
+		if c.kind == guessed && r.crosses(st, r.paths(r.form, p), &c) {
+			r.doubt(c.by, p)
+		}
+	}
+}
+
+// crossPlaces notes the guesses and placements that had not seen each other. If a write that guesses also adds, removes or reorders,
+// a wrong guess leaves the id in another place than its item. That misleads whoever places an item beside it, too.
+func (l *listing) crossPlaces() {
+	cross := func(id, doubted string, kinds ...claimKind) {
+		for _, c := range l.node(l.form, l.path(id)).claims {
+			if slices.Contains(kinds, c.kind) && !c.vague && c.by.IsColleague(l.by) && l.crosses(l.site, l.paths(l.form, l.path(id)), &c) {
+				l.doubt(c.by, l.path(doubted))
+			}
+		}
+	}
+	near := func(order []string, i int) []string { return order[max(i-1, 0):min(i+2, len(order))] }
+	for i, id := range l.wanted {
+		if _, ok := l.placed[id]; !ok || l.item(id) == nil {
+			continue
+		}
+		for _, other := range near(l.wanted, i) {
+			if isKnown := l.peek(l.form, l.path(other)) != nil; isKnown && other == id {
+				cross(id, id, guessed)
+			} else if isKnown {
+				cross(other, other, guessedPlace)
+			}
+		}
+	}
+	for i, id := range l.earlier {
+		if !l.guessed[id] {
+			continue
+		}
+		for _, other := range near(l.earlier, i) {
+			cross(other, id, placed, added)
+		}
+		l.node(l.form, l.path(id)).add(claim{by: l.by, kind: guessedPlace})
+	}
+}
