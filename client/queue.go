@@ -65,7 +65,7 @@ func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 
 func (c *Client) retry(e *Edit) (last *Edit, _ error) {
 	var parts []*Edit
-	for i, ops := range e.edit.Retry() {
+	for i, ops := range c.space(e.Space).shown().Retry(&e.edit) {
 		parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
 		parts[i].edit.Ops = ops
 	}

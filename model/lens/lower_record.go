@@ -82,6 +82,9 @@ func (b *builder) build() error {
 	if b.kind == Create {
 		sh.fill(&b.op)
 	}
+	if b.op.Create && len(sh.siblings) > 1 {
+		b.op.Through = sh.Identity()
+	}
 	slices.SortFunc(b.op.Writes, func(x, y Write) int { return cmp.Compare(x.Slot, y.Slot) })
 	b.noteWholeCopy()
 	if len(sh.siblings) > 1 { // validation cannot tell which of them was named

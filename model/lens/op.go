@@ -57,6 +57,8 @@ type Op struct {
 	Address
 	// Create says that the record need not exist.
 	Create bool
+	// Through is the identity of the table in which a create was made, if that has siblings. It is 0 in an op of release 0.1.
+	Through schema.Slot
 	// WholeCopy says that the app saved a copy of unknown age, so a write may undo a change that its user never saw.
 	WholeCopy bool
 	// Program says that the writer serves many forms at once, as an HTTP writer may. It has seen its own
@@ -77,6 +79,9 @@ type Op struct {
 	Settle *Settlement
 	// Again is nil unless an earlier edit had this op.
 	Again *Again
+	// Confirmed is how far the author of a delete had read when she retried it, after a rejection as [RecordInUse].
+	// The references up to there no longer stop it. For all else, Seen still says what she had seen.
+	Confirmed Cursor
 	// Extra is for later releases. A reader of the log ignores it. A leader rejects an op that it does not wholly understand.
 	Extra string
 }

@@ -39,8 +39,8 @@ func takenReason(sh *shape, id string) string {
 
 // Takes returns why a create must be rejected as [IDTaken], if no collection through which it can have been written shows
 // its record. A record that may have left the collection since the author saw it is spared, since the create is then a late
-// update. saw reports whether the author had seen the write with a stamp.
-func (t *Translator) Takes(version uint32, op *Op, saw func(*Stamp) bool, src Source) (reason string) {
+// update. sawRecord says that the author had seen the record, and saw reports whether she had seen the write with a stamp.
+func (t *Translator) Takes(version uint32, op *Op, sawRecord bool, saw func(*Stamp) bool, src Source) (reason string) {
 	if !op.Create || !t.HidesIn(version, op.Table) {
 		return ""
 	}
@@ -52,7 +52,7 @@ func (t *Translator) Takes(version uint32, op *Op, saw func(*Stamp) bool, src So
 	for _, sh := range t.shapesOf(version, op.Table) {
 		if !r.Exists() || !sh.mayHaveCreated(op) {
 			continue
-		} else if t.meets(sh, subject{op.ID, r, src}) || r.Born/MaxOps <= op.Seen.Cursor.Position && t.mayHaveLeft(sh, r, saw) {
+		} else if t.meets(sh, subject{op.ID, r, src}) || sawRecord && t.mayHaveLeft(sh, r, saw) {
 			return ""
 		}
 		reason = takenReason(sh, op.ID)
@@ -60,8 +60,11 @@ func (t *Translator) Takes(version uint32, op *Op, saw func(*Stamp) bool, src So
 	return reason
 }
 
-// mayHaveCreated reports whether a create writes only what a collection shows or fills in.
+// mayHaveCreated reports whether a create names a collection. If it names none, it must write only what that shows or fills in.
 func (sh *shape) mayHaveCreated(op *Op) bool {
+	if op.Through != 0 {
+		return op.Through == sh.Identity()
+	}
 	return sh.Part == nil && !slices.ContainsFunc(op.Writes, func(w Write) bool { return !sh.shows(w.Slot) && !sh.fillsIn(w.Set) })
 }
 
@@ -75,7 +78,7 @@ func (sh *shape) fillsIn(set Set) bool {
 }
 
 // mayHaveLeft reports whether an author has missed a write on which a collection's conditions depend.
-// The record's own create is no such write: an author who has missed that never saw the record, whatever a cursor from before a restore says.
+// The record's own create is no such write.
 func (t *Translator) mayHaveLeft(sh *shape, r *Record, saw func(*Stamp) bool) bool {
 	return slices.ContainsFunc(r.Cells, func(c Cell) bool {
 		return c.Position > r.Born/MaxOps && !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {

@@ -33,6 +33,9 @@ func (t *Translator) Validate(version uint32, ops []Op) error {
 		if sh == nil || sh.Slot != op.Table {
 			return invalid("op %d: version %d has no collection with slot %d", i+1, version, op.Table)
 		}
+		if named := v.shapes[op.Through]; op.Through != 0 && (!slices.Contains(sh.siblings, named) || named.Part != nil) {
+			return invalid("op %d: its record cannot be created in the collection with slot %d", i+1, op.Through)
+		}
 		if sh, problem := sh.checkAny(op, t.catalog.Erased()); problem != "" {
 			return invalid("%s %s %s at version %d: %s", op.Kind(), sh.Name, quote(op.ID), version, problem)
 		}

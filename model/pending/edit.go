@@ -48,6 +48,17 @@ func (e *Edit) Retry() [][]lens.Op {
 	return [][]lens.Op{ops}
 }
 
+// Retry is [Edit.Retry] for an edit of this space. A delete that was rejected as [lens.RecordInUse] also says how far its user has read by now.
+func (s *Space) Retry(e *Edit) [][]lens.Op {
+	edits := e.Retry()
+	for i := range edits[0] {
+		if op := &edits[0][i]; op.Kind() == lens.Delete && e.Verdict != nil && e.Verdict.Code == lens.RecordInUse {
+			op.Confirmed = s.copy.Cursor
+		}
+	}
+	return edits
+}
+
 // Resend takes back the verdict of an edit, because the cluster has been restored from a backup. The edit is to be sent again
 // under its own number, and its ops now say what became of them. It must not be on show.
 //
@@ -82,6 +93,7 @@ func (e *Edit) DropPositions() {
 	e.Ops = slices.Clone(e.Ops)
 	for i := range e.Ops {
 		op := &e.Ops[i]
+		op.Confirmed = lens.Cursor{}
 		if op.Seen = (lens.Sight{Mine: op.Seen.Mine, Except: []lens.Exception{{NoCursor: true}}}); op.Again != nil {
 			op.Again = &lens.Again{Key: op.Again.Key, Rejected: op.Again.Rejected}
 		}

@@ -69,11 +69,22 @@ func (d *decision) check() *lens.Error {
 		d.prune(op.Table, d.record(op.Key)) // or the answer would depend on when the record was last pruned
 		view := d.by.View(d.lineage, aboutSlot(0))
 		saw := func(stamp *lens.Stamp) bool { return view.Saw(&field.Actor{Stamp: *stamp}) }
-		if reason := d.t.Takes(d.by.Version, op, saw, d); reason != "" {
+		if reason := d.t.Takes(d.by.Version, op, view.Saw(d.creatorOf(d.record(op.Key))), saw, d); reason != "" {
 			return &lens.Error{Code: lens.IDTaken, Reason: reason}
 		}
 	}
 	return d.checkParents(op.Writes)
+}
+
+// creatorOf returns the op that created a record. One that the history lacks is taken to be from the first epoch.
+func (d *decision) creatorOf(r *Record) *field.Actor {
+	born := r.Born / lens.MaxOps
+	for _, raw := range r.entries(0) {
+		if e, _ := raw.head(); e.stamp.Position == born {
+			return raw.decode().actor()
+		}
+	}
+	return &field.Actor{Stamp: lens.Stamp{Epoch: d.lineage[0], Position: born}}
 }
 
 // checkParents requires the parent that some writes give the present op's record, and each pending create of a parent.

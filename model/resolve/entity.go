@@ -50,12 +50,14 @@ func (d *decision) deletesEntityInUse() bool {
 	if !d.DeletesEntity(op) || op.Program {
 		return false
 	}
+	retry := field.Actor{Stamp: d.by.Stamp, Seen: lens.Sight{Cursor: op.Confirmed}}
+	confirmed := retry.View(d.lineage, nil)
 	for _, link := range d.referrers[op.Table] {
 		for _, id := range d.children(link.Table, link.Slot, op.ID) {
 			key := lens.Key{Table: link.Table, ID: id}
 			r, view := d.record(key), d.by.View(d.lineage, d.aboutField(key, link.Slot))
 			for slot, by := range d.claimsOf(link.Table, r).all {
-				if slot == link.Slot && !r.Deleted() && !view.Saw(by) {
+				if slot == link.Slot && !r.Deleted() && !view.Saw(by) && !confirmed.Saw(by) {
 					return true
 				}
 			}

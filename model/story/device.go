@@ -154,7 +154,7 @@ func (d *Device) Edit(version uint32, named []lens.NamedOp, isCopy bool, from ..
 // Retry queues some ops of a rejected edit again: as many as count, from the first.
 func (d *Device) Retry(rejected *pending.Edit, count int) *pending.Edit {
 	e := d.newEdit(rejected.Version)
-	e.Ops = slices.Concat(rejected.Retry()...)[:count]
+	e.Ops = slices.Concat(d.Space.Retry(rejected)...)[:count]
 	e, _ = d.queue(e, nil)
 	return e
 }

@@ -43,7 +43,7 @@ var (
 	}}
 	rareEdit = wire.Edit{Ops: []lens.Op{
 		{
-			Address: lens.Address{Key: i1, Home: "n:d"}, Create: true, WholeCopy: true, Program: true,
+			Address: lens.Address{Key: i1, Home: "n:d"}, Create: true, WholeCopy: true, Program: true, Through: 8193, Confirmed: seen,
 			Writes: []lens.Write{
 				{Set: set(4097, 5), Fill: true},
 				{Set: set(4098, 7), Base: value.MakeDiff(raw(2), raw(7)), Increment: true},

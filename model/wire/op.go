@@ -18,6 +18,8 @@ const (
 	opIncrement
 	opFill
 	opItems
+	opThrough
+	opConfirmed
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -41,6 +43,9 @@ func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
 		if w := &op.Writes[i]; w.Increment || w.Fill || w.Items != nil {
 			b = appendWriteDetails(b, w, uint64(i))
 		}
+	}
+	if b = appendNumberField(b, opThrough, uint64(op.Through)); op.Confirmed != (lens.Cursor{}) {
+		b = appendField(b, opConfirmed, &op.Confirmed, AppendCursor)
 	}
 	return append(b, op.Extra...)
 }
@@ -87,6 +92,10 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 			op.Again = &lens.Again{Key: ReadOpKey(r), First: ReadCursor(r), Former: readCursors(r), Rejected: lens.Code(r.Text())}
 		case opIncrement, opFill, opItems:
 			readWriteDetail(op.Writes, t, r)
+		case opThrough:
+			op.Through = readSlot(r)
+		case opConfirmed:
+			op.Confirmed = ReadCursor(r)
 		default:
 			return false
 		}

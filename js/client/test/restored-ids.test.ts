@@ -46,4 +46,28 @@ async function rejectsDi(lostEdits: number) {
 test("after a restore, a create takes no record from the other side of a partition", () =>
   rejectsDi(0));
 
-test.fails("nor does it if its author had read further in the lost history", () => rejectsDi(10));
+test("nor does it if its author had read further in the lost history", () => rejectsDi(10));
+
+test.each([
+  ["jobs", "alarms"],
+  ["alarms", "jobs"],
+])(
+  "an offline create in %s takes no record of %s, which has the same fields",
+  async (hers, his) => {
+    const { newApp } = await crew(
+      {},
+      `{partition: jobs, into: alarms, where: 'status == "alarm"'}`,
+    );
+    const [di, ed] = [await newApp(), await newApp()];
+    const status = (side: string) => (side === "alarms" ? "alarm" : "open");
+    await di.db.synced();
+    di.db.disconnect();
+    await di.db.space(SPACE)[hers].create({ id: "p", status: status(hers), notes: "hers" });
+    await ed.db.space(SPACE)[his].create({ id: "p", notes: "his" });
+    await ed.db.synced();
+    di.db.connect();
+    await di.db.synced();
+    expect(di.db.rejected.map(({ code }) => code)).toEqual(["id_taken"]);
+    expect(di.db.space(SPACE)[his].get("p").notes).toBe("his");
+  },
+);

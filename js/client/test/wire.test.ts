@@ -248,6 +248,8 @@ test("a device writes the rare parts of an edit", () => {
       home: "n:d",
       create: true,
       wholeCopy: true,
+      through: 8193,
+      confirmed: { epoch: 99, position: 300 },
       writes: [
         { slot: 4097, value: 5, fill: true },
         { ...write(4098, 2, 7), increment: true },

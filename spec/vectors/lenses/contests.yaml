@@ -640,6 +640,12 @@ vectors:
     - v2 creates jobs/old: {title: Seal}
     - rejected: id_taken
     - v2 lists repairs: [old, r]
+  a create takes no record from the other side, even if that side could have written the same:
+    - ana goes offline
+    - bo v2 creates repairs/new: {title: Pump}
+    - ana v2 creates jobs/new: {kind: survey}
+    - rejected: id_taken
+    - v2 lists repairs: [new, r]
   a second create pins the record again:
     - ana goes offline
     - bo v2 creates repairs/r: {title: Pump}

@@ -349,6 +349,15 @@ vectors:
     - ana v1 creates orders/b: {customer: Wile}
     - open conflicts: []
     - v1 reads orders/a: {note: late}
+  a retry of a delete is applied once its author has seen the order:
+    - v3 creates customers/Wile: {customer: Wile}
+    - bo goes offline
+    - v1 creates orders/b: {customer: Wile}
+    - bo v3 deletes customers/Wile
+    - rejected: record_in_use
+    - bo comes back
+    - bo retries
+    - v3 lists orders: []
   a delete that had not seen an order is rejected:
     - bo goes offline
     - v1 creates orders/b: {customer: Wile}

@@ -90,6 +90,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   };
   if (create) op.create = true;
   else if (basis.create) op.needs = basis.create.stamp.op;
+  if (create && shape.siblings.length > 1) op.through = shape.shape ?? shape.slot;
   if (writes.length === 1 && writes[0].slot === shape.list?.order) op.places = true;
   if (intent.wholeCopy) op.wholeCopy = true;
   if (move) {

@@ -7,7 +7,7 @@
 import { entry, equal } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
-import { keyOfOp, MAX_OPS, type Numbered, type SlotWrite } from "../lens/index.js";
+import { keyOfOp, kindOf, MAX_OPS, type Numbered, type SlotWrite } from "../lens/index.js";
 import type { Layer } from "../replica/pending.js";
 import { disowned } from "../store/copies.js";
 import { heldUpTo, QUEUE, UNKNOWN_EPOCH, type OwnOp, type WrittenEdit } from "../store/layout.js";
@@ -125,6 +125,8 @@ export class Editor {
       if (!rejected) throw invalid("it has been dismissed or retried");
       // Retries have a writer of their own, so that none overtakes an edit that is still being saved.
       const [edit, last] = [again(tx, rejected), this.writerOf(`${rejected.space} retries`)];
+      if (rejected.code === "record_in_use")
+        for (const op of edit.ops) if (kindOf(op) === "delete") op.confirmed = edit.made;
       const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
       return parts.map((ops) =>
         enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq }),

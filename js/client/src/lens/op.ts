@@ -136,6 +136,8 @@ export interface Again {
 /** What an author did to one record. An edit is an atomic list of ops. */
 export interface Op extends Address {
   create?: boolean;
+  /** The identity of the table in which a create was made, if that has siblings. */
+  through?: Slot;
   /** The app saved a copy of unknown age, so a write may undo a change that its user never saw. */
   wholeCopy?: boolean;
   /** It was made on a copy from release 0.1, so its homes and hidden ids may not be the server's. */
@@ -150,6 +152,8 @@ export interface Op extends Address {
   move?: ItemMove;
   settle?: Settlement;
   again?: Again;
+  /** How far the author of a delete had read when she retried it, after a rejection as `record_in_use`. */
+  confirmed?: Cursor;
 }
 
 /** The grounds on which an edit is rejected. A lens is never one, and a later server may have more. */

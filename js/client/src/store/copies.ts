@@ -134,6 +134,7 @@ export function disowned<T extends WrittenEdit>(edit: T, epoch: number): T {
     return {
       ...op,
       seen: { cursor: START, mine: seen.mine, except: [{ slot: 0 }] },
+      ...(op.confirmed && { confirmed: START }),
       ...(again && {
         again: { key: again.key, rejected: again.rejected, former: again.former?.map(renamed) },
       }),

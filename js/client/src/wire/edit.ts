@@ -13,6 +13,7 @@ const [CREATE, WHOLE_COPY, PROVISIONAL] = [1, 2, 8];
 /** The tags of an op's details. */
 const [HOME, CURSOR, MINE, EXCEPTION, NEEDS, PARENT] = [1, 2, 3, 4, 5, 6];
 const [MOVE, SETTLE, AGAIN, INCREMENT, FILL, ITEMS] = [7, 8, 9, 10, 11, 12];
+const [THROUGH, CONFIRMED] = [13, 14];
 /** The forms of a base. */
 const [NO_BASE, WHOLE, SPLICE] = [0, 1, 2];
 
@@ -37,7 +38,7 @@ function writeOp(w: Writer, op: Op, shared: Cursor): void {
 const writeText = (w: Writer, text: string) => w.text(text);
 
 function writeDetails(w: Writer, op: Op, shared: Cursor): void {
-  const { home, seen, needs, move, settle, again } = op;
+  const { home, seen, needs, move, settle, again, through, confirmed = START } = op;
   if (home) w.number(HOME).text(home);
   if (!isSameCursor(seen.cursor, shared)) w.field(CURSOR, () => writeCursor(w, seen.cursor));
   for (const { writer, seq } of seen.mine ?? []) w.field(MINE, () => w.number(writer).number(seq));
@@ -60,6 +61,8 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
       w.list(again.former ?? [], writeCursor).text(again.rejected ?? "");
     });
   op.writes.forEach((write, i) => writeNotes(w, write, i));
+  if (through) w.field(THROUGH, () => w.number(through));
+  if (!isSameCursor(confirmed, START)) w.field(CONFIRMED, () => writeCursor(w, confirmed));
 }
 
 function writeNotes(w: Writer, { increment, fill, guessed, returned }: SlotWrite, index: number) {
