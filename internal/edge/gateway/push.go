@@ -212,7 +212,7 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 		c.close(upgradeRequired("version %d is retired", c.hello.Version))
 	case errors.Is(err, space.ErrQuarantined) || errors.Is(err, routing.ErrSpent):
 		verdicts.Wait = p.wait(heldWait)
-	case errors.Is(err, wire.ErrMalformed):
+	case errors.Is(err, routing.ErrBadRun):
 		c.close(malformed("%v", err))
 	case errors.Is(err, budget.ErrNoRoom):
 		verdicts.Wait = p.wait(busyWait)

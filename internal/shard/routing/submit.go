@@ -25,6 +25,7 @@ const (
 var (
 	ErrRetired     = errors.New("the caller's version is retired")
 	ErrWriterTaken = errors.New("another subject uses this writer id")
+	ErrBadRun      = errors.New("a run cannot be unpacked")
 	ErrNotKept     = errors.New("the edit has been applied again already, or is no longer kept")
 	ErrSpent       = errors.New("the shard has no room for more of this subject's rejected edits, so this one must wait")
 )
@@ -196,7 +197,7 @@ func (k *carrier) heed(ctx context.Context, stop decide.Stop) (wire.Status, erro
 	case decide.NotKept:
 		err = ErrNotKept
 	case decide.Malformed:
-		err = fmt.Errorf("a run cannot be unpacked: %w", wire.ErrMalformed)
+		err = fmt.Errorf("%w: %w", ErrBadRun, wire.ErrMalformed)
 	case decide.Quarantined:
 		err = space.ErrQuarantined
 	case decide.Restoring:

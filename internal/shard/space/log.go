@@ -166,7 +166,8 @@ type Usage struct {
 	Edits   uint64
 }
 
-var usageRow = NewKind('u', "counts of edits by version")
+// UsageRow is the kind of the one row that counts a space's edits by version.
+var UsageRow = NewKind('u', "counts of edits by version")
 
 type usages []Usage
 
@@ -194,7 +195,7 @@ func (v *View) Usage() []Usage {
 }
 
 func (v *View) usageWith(t *tail) (all usages) {
-	v.Decode(usageRow, "", all.read)
+	v.Decode(UsageRow, "", all.read)
 	for _, u := range t.usage {
 		all.add(u.Version, u.Edits)
 	}
