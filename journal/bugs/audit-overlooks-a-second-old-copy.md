@@ -19,10 +19,10 @@ Each read equals the device's last read of that ticket before the second copy wa
 
 The checker lets a device that was put back lack its later edits until it has synced (`mayLack` in `lab/audit/second/lib/check.js`). But it ties each edit to the one restore whose copy was taken before the edit and put in place after it. The sync at 26.5 ended that allowance. The second restore did not renew it, since its copy was taken after the edits, although from storage that had lost them.
 
-**Fix.** None yet. The checker is unchanged, so this recording still fails, and another run can fail in the same way. It should count an edit as forgotten again if the device is put back to a copy from between the first restore and the next sync.
+**Fix.** The checker now counts an edit as forgotten again if the device is put back to a copy from between the first restore and the next sync.
 
 No change to the SDK could show an edit that is not in its storage before it has synced. [P6](../../docs/promises.md) says that a device reads its own acknowledged edits, and does not state that exception.
 
-**Test.** None. `--check` repeats the failure on the recording. With the synced reads between the two restores taken out of a copy of the recording, the same checker finds that every promise held. The device's later reads of t27, after a sync, all show edit 116. It did not read t15 after a sync, since that had gone to a space which it does not follow.
+**Test.** [A probe of the checker](../../lab/audit/second/probes/checker.test.js) has these times. Before the fix, `--check` repeated the failure on the recording. With the synced reads between the two restores taken out of a copy of the recording, the same checker finds that every promise held. The device's later reads of t27, after a sync, all show edit 116. It did not read t15 after a sync, since that had gone to a space which it does not follow.
 
 **Cost.** None.

@@ -254,6 +254,7 @@ export function check(events, judged = () => true) {
   const rank = ({ e }) => (e.logged[0] ? e.logged[0].stay * 1e9 + e.logged[0].position : Infinity);
   for (const [k, h] of history) if (k.endsWith("/shared")) h.sort((x, y) => rank(x) - rank(y) || 0);
 
+  const unmatched = of("space").flatMap((x) => x.rejections);
   for (const e of edits.values()) {
     const [job, f, value] = e.writes.at(-1),
       gone = touched(e),
@@ -312,6 +313,10 @@ export function check(events, judged = () => true) {
       bad("P3", `an edit was rejected as ${v.code} with no ground`, `${name(e)}: ${v.reason}`);
     if (!gone && !anonymous && kept.get(e)?.code !== v.code)
       bad("P16", "the server did not keep a rejected edit", `${name(e)}: ${v.code}`);
+    // An edit with no values cannot be told from its author's others, so each rejection must also have a kept one to itself.
+    const match = unmatched.findIndex((x) => x.subject === e.a && x.code === v.code);
+    if (match >= 0) unmatched.splice(match, 1);
+    else bad("P16", "the server keeps too few rejected edits", `${name(e)}: ${v.code}`);
     const final = of("final").find((x) => x.a === e.a);
     if (final && !final.rejected.some((x) => x.n === e.n && x.code === v.code))
       bad("P3", "a device did not keep a rejected edit", name(e));

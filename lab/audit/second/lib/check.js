@@ -44,6 +44,20 @@ export function withLandings(entries) {
   });
 }
 
+/**
+ * Whether a device's storage may lack an edit of its own at some time. A device that was put back to a copy from before
+ * the edit lacks it until it has synced, and so does any copy that is taken meanwhile.
+ */
+export function lacksForgotten(edit, time, restores, syncedReads) {
+  if (!edit.forgotten) return false;
+  const restore = restores.findLast(({ w, at }) => w === edit.w && at < time);
+  if (!restore || syncedReads.some(({ began, at }) => began > restore.at && at <= time))
+    return false;
+  return (
+    restore === edit.forgotten || lacksForgotten(edit, restore.copiedAt, restores, syncedReads)
+  );
+}
+
 class Check {
   violations = [];
   fallen = new Set();
@@ -171,8 +185,8 @@ class Check {
       const told = this.conflictsOf(id).some(
         ({ fields, won, lost }) =>
           fields.includes(`stamps.w${w}`) &&
-          isOrphan(won.value) &&
-          earlier.some((edit) => edit.n === lost.value),
+          isOrphan(won.set?.stamps?.[`w${w}`]) &&
+          earlier.some((edit) => edit.n === lost.set?.stamps?.[`w${w}`]),
       );
       this.expect(told, "P12", `${id}: ${stampOf(orphan)} quietly overwrote its clone's edit`);
     }
@@ -295,6 +309,7 @@ class Check {
   reads() {
     const amendedAt = this.of("shipped").find(({ command }) => command === "amend")?.at;
     const syncedAt = new Map();
+    const syncedReads = groupBy(this.of("read"), ({ w, began }) => began && w).get;
     const httpReads = new Map(TICKETS.map((id) => [id, []]));
     const appliedBy = groupBy(
       this.edits.values(),
@@ -305,10 +320,9 @@ class Check {
       const by = w === undefined ? "HTTP" : `device ${w}, launch ${read.launch}`;
       const where = () => `${id} in ${space}, read by ${by} at ${read.at},`;
       if (began) syncedAt.set(w, began);
-      // A device that was put back to an older copy lacks its own later edits until it has synced.
       const since = syncedAt.get(w) ?? 0;
       const mayLack = (edit) =>
-        edit.w === w && edit.forgotten?.at < read.at && edit.forgotten.at > since;
+        edit.w === w && lacksForgotten(edit, read.at, this.of("restored"), syncedReads(w));
       const promise = w === undefined ? "P2" : "P2 device";
       const wanted = this.compare(
         read,

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
-import { check, load, withLandings } from "../lib/check.js";
+import { check, lacksForgotten, load, withLandings } from "../lib/check.js";
 import { HERE } from "../lib/util.js";
 import { isRough } from "../lib/workload.js";
 
@@ -216,4 +216,19 @@ test("an edit that a node has held up landed no sooner than those before it in i
     withLandings(logs).map(({ landed }) => landed),
     [5, 9, 9, 10, 7],
   );
+});
+
+test("a second old copy may lack a forgotten edit only if it was taken before the device synced", () => {
+  const restores = [
+    { w: 2, copiedAt: 10, at: 16 },
+    { w: 2, copiedAt: 19, at: 28 },
+  ];
+  const edit = { w: 2, at: 14, forgotten: restores[0] };
+  const lacksAt = (time, began) => lacksForgotten(edit, time, restores, [{ began, at: began + 1 }]);
+  assert.deepEqual(
+    [15, 18, 27, 30].map((time) => lacksAt(time, 25)),
+    [false, true, false, true],
+  );
+  assert.equal(lacksAt(30, 17), false, "it synced before the second copy was taken");
+  assert.equal(lacksAt(31, 29), false, "it has synced since");
 });
