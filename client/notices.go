@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A loser is told of a conflict even if somebody else has settled it for the winner, or its record has left the space. The log then
+// Both sides are told of a conflict whose record has left the space, and a loser of one that was settled for the winner. The log then
 // has a notice, which the device lists among its conflicts until its user dismisses it or keeps a side.
 
 // A notice is one that a space has given. Its record's home is spelled out.

@@ -50,3 +50,20 @@ func TestALoserIsToldOfAConflictThatHerSpaceNoLongerHas(t *testing.T) {
 		}
 	}
 }
+
+func TestAWinnerListsAConflictWhoseRecordHasLeft(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, "{create: jobs, fields: {status: string}}")
+	ana, here := w.open(w.config(1, client.NewMemory()))
+	bo, there := w.open(w.config(1, client.NewMemory()))
+	w.sync(ana, bo)
+	must.Get(here.Create("jobs", "j", fields{"status": "unsafe"}))
+	must.Get(there.Create("jobs", "j", fields{"status": "done"}))
+	w.sync(ana, bo)
+	ana.Connect()
+	must.Do(t, here.Move(w.ctx, "jobs", "j", "south:crew"))
+	w.sync(bo)
+	if told := bo.Conflicts(); len(told) != 1 || told[0].Lost.Value != "unsafe" {
+		t.Fatalf("Bo is told %v", told)
+	}
+}

@@ -31,7 +31,7 @@ type News struct {
 	Touched []lens.Key
 	// Conflicts are those that have been opened, changed or closed, in order.
 	Conflicts []ConflictNews
-	// Notices are the device's own. Ended are the conflicts that it had lost in records which have moved here, and that have closed with none.
+	// Notices are the device's own. Ended are its conflicts that have closed, and of which it needs none from any space.
 	Notices, Ended []Notice
 	// Applied are the device's own edits.
 	Applied []Applied
@@ -47,7 +47,7 @@ type ConflictNews struct {
 	Open *lens.Conflict
 }
 
-// A Notice is a conflict that the device has lost, and that its space no longer has.
+// A Notice is a conflict in which the device made a side, and that its space no longer has.
 type Notice struct {
 	Record lens.Address
 	lens.Conflict
@@ -117,7 +117,10 @@ func (r *Replica) takeNotices(step *lens.Step, news *News) {
 		address = step.Op.Address
 	}
 	for _, notice := range e.Notices {
-		if notice.Lost.Author != r.Author {
+		if !notice.Concerns(r.Author) {
+			continue
+		} else if notice.Settled && notice.Lost.Author != r.Author {
+			news.Ended = append(news.Ended, Notice{address, notice})
 			continue
 		} else if i := slices.IndexFunc(record.Conflicts, func(c lens.Conflict) bool { return c.ID() == notice.ID() }); i >= 0 {
 			notice.Lost, notice.Won = record.Conflicts[i].Lost, record.Conflicts[i].Won
@@ -125,7 +128,7 @@ func (r *Replica) takeNotices(step *lens.Step, news *News) {
 		news.Notices = append(news.Notices, Notice{address, notice})
 	}
 	for i := 0; record.Arrived != 0 && len(e.Notices) == 0 && i < len(record.Conflicts); i++ {
-		if c := &record.Conflicts[i]; c.Lost.Author == r.Author && slices.Contains(e.Closed, c.ID()) {
+		if c := &record.Conflicts[i]; c.Concerns(r.Author) && slices.Contains(e.Closed, c.ID()) {
 			news.Ended = append(news.Ended, Notice{lens.Address{Key: step.Key}, *c})
 		}
 	}

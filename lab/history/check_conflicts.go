@@ -6,7 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// A notice tells a loser of a conflict whose record has left the space. It names the positions of the two sides.
+// A notice tells either side of a conflict whose record has left the space. It names the positions of the two sides.
 type notice struct {
 	loser     string
 	lost, won uint64
@@ -18,6 +18,9 @@ func (r *replay) noteNotices(e *lens.Effect) {
 	}
 	for _, c := range e.Notices {
 		r.notices[notice{c.Lost.Author, c.Lost.Position, c.Won.Position}] = true
+		if !c.Settled {
+			r.notices[notice{c.Won.Author, c.Lost.Position, c.Won.Position}] = true
+		}
 	}
 }
 

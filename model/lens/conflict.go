@@ -66,7 +66,7 @@ func (c *Conflict) Concerns(author string) bool {
 	return c.Lost.Author == author || c.Won.Author == author
 }
 
-// Notice returns what tells the loser of a conflict that its space no longer has. It names the slots, and has none of their values,
+// Notice returns what tells the sides of a conflict that its space no longer has. It names the slots, and has none of their values,
 // so no erasure need look for it.
 func (c *Conflict) Notice(settled bool) Conflict {
 	bare := func(side Side) Side {

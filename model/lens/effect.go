@@ -45,7 +45,7 @@ type Effect struct {
 	Opened []Conflict
 	Closed []ConflictID
 
-	// Notices are for the losers of conflicts that the space is about to lose, or that are in another. They change no record: see [Conflict.Notice].
+	// Notices are for the sides of conflicts that the space is about to lose, or that are in another. They change no record: see [Conflict.Notice].
 	Notices []Conflict
 
 	// Whole is the record of a Put.

@@ -1,4 +1,4 @@
-// Package notice keeps the notices that a space has logged for the losers of conflicts, so that a download can bring those which
+// Package notice keeps the notices that a space has logged for the two sides of conflicts, so that a download can bring those which
 // a device has missed. They hold no values.
 package notice
 
@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-var rows = space.NewKind('L', "notices for losers") // the loser's author, the position, an address, the conflict's id -> an effect
+var rows = space.NewKind('L', "notices of conflicts") // a side's author, the position, an address, the conflict's id -> an effect
 
 // Enough is how many notices are read or carried at once.
 const Enough = 256
@@ -30,7 +30,11 @@ func Keep(tx *lead.Tx, position uint64, record lens.Address, notices []lens.Conf
 	for i, c := range notices {
 		about := wire.AppendConflictID(new(c.ID()), wire.AppendAddress(&record, nil))
 		effect := wire.AppendEffect(&lens.Effect{Record: record, Notices: notices[i : i+1]}, nil)
-		tx.Put(rows, rowsOf(c.Lost.Author)+space.Number(position)+string(about), wire.Freeze(effect))
+		for _, author := range []string{c.Lost.Author, c.Won.Author} {
+			if author != "" {
+				tx.Put(rows, rowsOf(author)+space.Number(position)+string(about), wire.Freeze(effect))
+			}
+		}
 	}
 }
 

@@ -33,12 +33,12 @@ var Conflicts = define("conflicts", func(s *scene) (page model.Conflicts, _ *mod
 	return page, nil
 })
 
-// notices returns the writer's last notice of each conflict, up to a position. It leaves out those that are open here again.
+// notices returns the writer's last notice of each conflict that it lost, up to a position. It leaves out those that are open here again.
 func (s *scene) notices(through uint64) (page []model.Conflict) {
 	effects, _ := notice.Between(s.View, s.Writer, s.After, through)
 	for _, effect := range effects {
 		key, c := effect.Record.Key, &effect.Notices[0]
-		if at := seat.Read(s.View, key).Of(effect.Record.Home); at.Erased || at.IsHere() && !c.Settled {
+		if at := seat.Read(s.View, key).Of(effect.Record.Home); c.Lost.Author != s.Writer || at.Erased || at.IsHere() && !c.Settled {
 			continue
 		}
 		if named, shown := s.t.TranslateConflict(key, nil, c, s.Version, nil); shown {

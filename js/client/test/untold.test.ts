@@ -79,6 +79,41 @@ describe.each(["reads the log", "downloads afresh"])("a loser who %s is told", (
   });
 });
 
+describe("a winner", () => {
+  test.each([false, true])("is told after the job has gone (afresh: %s)", async (afresh) => {
+    const { ana, bo } = await crew({ status: "open" });
+    await overwrite(ana, bo);
+    bo.db.disconnect();
+    await reconnect(ana);
+    await ana.jobs.move("j", SOUTH);
+    if (afresh) {
+      await outgrowLog(ana);
+      await bo.db.leave(SPACE);
+      await bo.db.follow(SPACE);
+    }
+    await reconnect(bo);
+    expect(bo.db.conflicts).toMatchObject([{ id: "j", fields: ["status"], outcome: "won" }]);
+    await bo.db.conflicts[0].keep("lost");
+    await bo.db.follow(SOUTH);
+    await bo.db.synced();
+    expect([bo.db.space(SOUTH).jobs.get("j").status, bo.db.conflicts]).toEqual(["unsafe", []]);
+  });
+
+  test.each(["won", "lost"] as const)(
+    "who follows the job lists nothing once %s is kept",
+    async (side) => {
+      const { ana, bo } = await crew({ status: "open" });
+      for (const { db } of [ana, bo]) await db.follow(SOUTH);
+      await overwrite(ana, bo);
+      await bo.jobs.move("j", SOUTH);
+      await reconnect(ana);
+      await ana.db.conflicts[0].keep(side);
+      for (const { db } of [ana, bo]) await db.synced();
+      expect(bo.db.conflicts).toEqual([]);
+    },
+  );
+});
+
 test("a loser who follows the job has its conflict once, and none when her side is kept", async () => {
   const { ana, bo } = await crew({ status: "open" });
   for (const { db } of [ana, bo]) await db.follow(SOUTH);

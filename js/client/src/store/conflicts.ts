@@ -38,6 +38,9 @@ export function isHidden(rows: Readable, conflict: StoredConflict): boolean {
   return names.some((name) => rows.get(HIDDEN_CONFLICTS, name));
 }
 
+const madeSide = (rows: Readable, side: { stamp: { author: string } }) =>
+  side.stamp.author === device(rows).author;
+
 /** Keeps those of some conflicts that concern the device. `home` is as the record has it. */
 export function openConflicts(
   tx: Transaction,
@@ -46,26 +49,25 @@ export function openConflicts(
   home: string,
   conflicts: readonly Conflict[],
 ): void {
-  const { author } = device(tx);
   for (const conflict of conflicts) {
-    if (conflict.lost.stamp.author !== author && conflict.won.stamp.author !== author) continue;
+    if (!madeSide(tx, conflict.lost) && !madeSide(tx, conflict.won)) continue;
     const row = { ...decodedConflict(conflict), space, table, id, home: home || space };
     tx.put(CONFLICTS, rowKey(space, row, idOfConflict(conflict)), row);
   }
 }
 
-/** With `endsNotice`, the loser needs none from any space that the record has left. */
+/** Once a record has moved, this ends any notice from a space that it has left, unless the device has lost and is told so. */
 export function closeConflict(
   tx: Transaction,
   space: string,
   record: Key,
   id: ConflictId,
-  endsNotice = false,
+  { hasMoved, tellsLoser }: { hasMoved: boolean; tellsLoser: boolean },
 ): void {
   const row = tx.get(CONFLICTS, rowKey(space, record, id));
   if (!row) return;
   tx.delete(CONFLICTS, rowKey(space, record, id));
-  if (endsNotice) endNotice(tx, row);
+  if (hasMoved && !(tellsLoser && madeSide(tx, row.lost))) endNotice(tx, row);
 }
 
 const noticeKey = (conflict: StoredConflict) => `notice ${lastingName(conflict)}`;
@@ -77,20 +79,21 @@ export function takeNotice(
   { table, id, home }: Address,
   notice: Conflict,
 ): void {
-  if (notice.lost.stamp.author !== device(tx).author) return;
+  const hasLost = madeSide(tx, notice.lost);
+  if (!hasLost && !madeSide(tx, notice.won)) return;
   const bare = { ...decodedConflict(notice), space, table, id, home: home || space };
   if (isHidden(tx, bare) || tx.get(HIDDEN_CONFLICTS, noticeKey(bare))) return;
   const [open, known] = [rowKey(space, bare, idOfConflict(bare)), noticeKey(bare)].map((key) =>
     tx.get(CONFLICTS, key),
   );
+  if (notice.settled && !hasLost) return known && endNotice(tx, bare);
   const settled = !!(notice.settled || known?.settled);
   tx.put(CONFLICTS, noticeKey(bare), { ...(open ?? known ?? bare), space, notice: true, settled });
 }
 
 /** Drops any notice of a conflict, even one that is still on its way. */
 export function endNotice(tx: Transaction, conflict: StoredConflict): void {
-  if (conflict.lost.stamp.author === device(tx).author)
-    hideConflict(tx, conflict, noticeKey(conflict));
+  hideConflict(tx, conflict, noticeKey(conflict));
 }
 
 /** Drops the conflicts of some of a space's records, or else all that it has given, with its notices. */

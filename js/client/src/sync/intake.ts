@@ -196,7 +196,10 @@ export class Intake {
       if (kind === PUT || kind === DROP)
         dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
       for (const each of closed)
-        closeConflict(tx, space, step.record, each, record.arrived > 0 && !step.effect.notices);
+        closeConflict(tx, space, step.record, each, {
+          hasMoved: record.arrived > 0,
+          tellsLoser: !!step.effect.notices,
+        });
       if (opened.length > 0) openConflicts(tx, space, step.record, record.home, opened);
     }
     for (const [table, records] of touched) {
