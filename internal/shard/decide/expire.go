@@ -14,7 +14,7 @@ const expiredReason = "the reason is no longer kept"
 //
 // It looks at so many writers after the one given, which is at first "", and returns the last unless there are no more.
 func ExpireReceipts(tx *lead.Tx, through uint64, after string, most int) (last string) {
-	for row := range tx.Rows(writerRows, "", after+"\x00") {
+	for row := range tx.Rows(WriterRows, "", after+"\x00") {
 		if most--; most < 0 {
 			return last
 		}

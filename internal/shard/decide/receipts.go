@@ -13,7 +13,7 @@ import (
 // A receipt is a stored verdict. Nearly every edit is simply applied, and has no row of its own: its number is below its writer's next,
 // and is in no gap. Its position is in a span, which is kept for the retention. Any other verdict has a row.
 var (
-	writerRows  = space.NewKind('C', "writers")            // a subject, a writer -> its progress
+	WriterRows  = space.NewKind('C', "writers")            // a subject, a writer -> its progress
 	verdictRows = space.NewKind('D', "verdicts")           // a subject, a writer, isVerdict or isGap, a last number -> a verdict
 	spanRows    = space.NewKind('J', "positions of edits") // a subject, a writer, a last number -> spans
 )
@@ -49,7 +49,7 @@ func writerRow(subject string, writer uint64) string {
 
 func readReceipts(v *space.View, subject string, writer uint64) (rs receipts) {
 	rs = receipts{view: v, row: writerRow(subject, writer), next: 1}
-	v.Decode(writerRows, rs.row, func(r *wire.Reader) {
+	v.Decode(WriterRows, rs.row, func(r *wire.Reader) {
 		rs.next, rs.time, rs.hasRows = r.Uint(), r.Uint(), r.Bool()
 		rs.expired, rs.recent = wire.ReadCursor(r), readSpans(r)
 	})
@@ -62,7 +62,7 @@ func (rs *receipts) save(tx *lead.Tx, now uint64) {
 		tx.Put(spanRows, rs.row+space.Number(last.Seq+last.Count-1), wire.Freeze(appendSpans(nil, rs.recent[:rowSpans])))
 	}
 	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(make([]byte, 0, 128), rs.next), now), rs.hasRows)
-	tx.Put(writerRows, rs.row, wire.Freeze(appendSpans(wire.AppendCursor(&rs.expired, b), rs.recent)))
+	tx.Put(WriterRows, rs.row, wire.Freeze(appendSpans(wire.AppendCursor(&rs.expired, b), rs.recent)))
 }
 
 // appendSpans writes each span as its distance from the one before. Numbers and positions rise, but epochs need not.
@@ -222,7 +222,7 @@ func Repeated(v *space.View, subject string, writer, seq, count uint64) (_ wire.
 
 // HasWritten reports whether a subject has sent any edit to a space, or has had one rejected there.
 func HasWritten(v *space.View, subject string) bool {
-	for range v.Rows(writerRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
+	for range v.Rows(WriterRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
 		return true
 	}
 	var s standing

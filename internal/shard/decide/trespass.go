@@ -56,7 +56,7 @@ func hasHadAccess(v *space.View, subject string) bool {
 	if v.Decode(standingRows, subject, s.read); s.kept > 0 {
 		return true
 	}
-	for row := range v.Rows(writerRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
+	for row := range v.Rows(WriterRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
 		key := wire.NewReader(row)
 		if rs := readReceipts(v, key.Text(), key.Uint()); rs.expired.Position != 0 || len(rs.spans(0, 1)) > 0 {
 			return true

@@ -30,7 +30,7 @@ func (tx *Tx) Adopt(records iter.Seq2[lens.Key, *resolve.Record], usage []Usage)
 	}
 	p.through = wire.LastKey
 	p.finishPages()
-	p.write(command.Row{Key: UsageRow.letter, Value: new(usages(usage)).encode()})
+	p.write(command.Row{Key: usageRow.letter, Value: new(usages(usage)).encode()})
 	p.next.isLast, p.next.end, tx.layout.Converted = true, tx.end, tx.head
 	p.emit()
 }

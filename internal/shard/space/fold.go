@@ -56,7 +56,7 @@ func (v *View) Fold(rewriteBytes int) iter.Seq[*Rewrite] {
 			keys = keys[n:]
 		}
 		usage := v.usageWith(t)
-		p.write(command.Row{Key: UsageRow.letter, Value: usage.encode()})
+		p.write(command.Row{Key: usageRow.letter, Value: usage.encode()})
 		p.next.isLast, p.next.end = true, t.end
 		p.emit()
 	}

@@ -166,8 +166,7 @@ type Usage struct {
 	Edits   uint64
 }
 
-// UsageRow is the kind of the one row that counts a space's edits by version.
-var UsageRow = NewKind('u', "counts of edits by version")
+var usageRow = NewKind('u', "counts of edits by version")
 
 type usages []Usage
 
@@ -195,7 +194,7 @@ func (v *View) Usage() []Usage {
 }
 
 func (v *View) usageWith(t *tail) (all usages) {
-	v.Decode(UsageRow, "", all.read)
+	v.Decode(usageRow, "", all.read)
 	for _, u := range t.usage {
 		all.add(u.Version, u.Edits)
 	}
