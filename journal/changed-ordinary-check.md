@@ -27,6 +27,8 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 - **An old stray replaced newer values** when its item came back, even its own author's correction. It now gives way to what was written meanwhile, as a late op does.
 - **A reordering moved the wrong item in silence** (season 31001.3), after a colleague's copy had reworded one item and added a like one beside it. A placement now crosses any guess at its item.
   A swap may be cut as a move of either item, and an addition is placed by its neighbours. So a placement beside the item counts too, but only if the guess came with a change to the list. Otherwise the id is in the right place even if the guess is wrong.
+- **An addition to a sum counted twice,** in two of 310 episodes of `--kinds count,length`. Its edit had followed its job and been held there, and the job had gone back. The release left a receipt that named the holding space as the edit's own.
+  When the device sent the edit again, a rule for release 0.1 took that for the receipt of another edit. A receipt now always names the space to which its edit was sent, and the rule reads that.
 
 | Judge | Old rule | New rule | Why |
 |---|---|---|---|
@@ -34,3 +36,5 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 | Clashes | A change has strayed if any stray's lost side has its value | The stray must be its author's, and its winning side must lack the value | A stray move has the whole item on both sides, so a change that had been made was taken for a stray |
 | `TestLaws` | A stray that lands replaces any value | It must give way to one that was written after it, and its author must be told unless she wrote that | The first fix above |
 | `TestLaws` | A guess may conflict with an earlier placement of its item | It may with an unseen placement or addition of its item or a neighbour, in either order | The second fix above |
+| Ordinary use, 31005.3 | A removal must be a conflict for whoever wrote to the item after its form was opened | Not if the form showed that very value, and the second write had reached the device before the save | Two people had ticked one item, and the remover saw the tick. A JSON copy that equals the present record cannot say how old it is |
+| Ordinary use, 31005.2 | An item lies between its neighbours, unless it met an unseen `reorder` | An unseen `keep` counts too, if it reversed those very neighbours | No place is then between them |

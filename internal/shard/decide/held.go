@@ -257,7 +257,7 @@ func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 // Again returns the run that decides a kept edit again, in the space that keeps it: one that releases it, or else one by which an admin
 // applies it. Any first ops are put before its own, as part of it. A catalog must have the edit's version.
 func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...lens.Op) Run {
-	run := Run{Redo: &Redo{Position: k.Position, Epoch: k.Epoch, Held: release}}
+	run := Run{Redo: &Redo{Position: k.Position, Epoch: k.Epoch, Held: release, Via: k.Via}}
 	run.Space, run.Writer, run.Seq, run.Version = space, k.Writer, k.Seq, k.Version
 	run.Fingerprint, run.Edits = t.Catalog().Version(k.Version).Fingerprint, wire.MakeEdits(k.Body)
 	var edit wire.Edit

@@ -42,15 +42,20 @@ type Redo struct {
 	Position, Epoch uint64
 	// Held says that it is released, and is decided as of that position. Otherwise an admin applies it again, as a new edit would be.
 	Held bool
+	// Via is the space to which its author sent it, if that is not the run's.
+	Via string
 	// Decided is nil unless another space has decided it, and only the kept edit is left to bring up to date.
 	Decided *wire.Verdict
 }
 
 func (redo *Redo) append(b []byte) []byte {
-	return appendDecided(wire.AppendBool(wire.AppendUint(wire.AppendUint(b, redo.Position), redo.Epoch), redo.Held), redo.Decided)
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, redo.Position), redo.Epoch), redo.Held)
+	return appendDecided(wire.AppendString(b, redo.Via), redo.Decided)
 }
 
-func (redo *Redo) read(r *wire.Reader) { *redo = Redo{r.Uint(), r.Uint(), r.Bool(), readDecided(r)} }
+func (redo *Redo) read(r *wire.Reader) {
+	*redo = Redo{r.Uint(), r.Uint(), r.Bool(), r.Text(), readDecided(r)}
+}
 
 func appendDecided(b []byte, v *wire.Verdict) []byte {
 	if b = wire.AppendBool(b, v != nil); v != nil {

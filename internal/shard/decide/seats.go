@@ -166,10 +166,10 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 	if w.run.Redo != nil {
 		return
 	}
-	if v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq); found && v.Space == w.run.Space {
+	if v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq); found && v.Space == w.run.Space && v.Via != w.run.Space {
 		return // it was sent to another space, by a launch of release 0.1, which had one writer for all
 	} else if found && v.Seq == e.seq {
-		e.verdict, e.isRepeat = v, true
+		e.verdict, e.isRepeat = v.Verdict, true
 	} else if found {
 		e.isOvertaken = true
 	}
@@ -179,6 +179,9 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 func (w *work) keepGuestReceipt(e *edit) {
 	if anchor, ok := w.anchor(); ok && w.isGuest() {
 		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict, Via: w.run.Space}
+		if w.run.Redo != nil {
+			receipt.Via = cmp.Or(w.run.Redo.Via, w.run.Space)
+		}
 		if receipt.Code == lens.Invalid { // the reason may quote a value, and no erasure could follow it
 			receipt.Reason = "the edit does not fit its version; its kept copy says how"
 		}

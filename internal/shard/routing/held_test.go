@@ -85,6 +85,27 @@ func TestAHeldEditFollowsItsRecord(t *testing.T) {
 	n.expect([]string{n.field(c, "j", "count"), n.field(b, "k", "count"), n.kept(a)[0].ReappliedIn}, []string{"1", "2", c})
 }
 
+func TestAKeptEditCountsOnceIfItsRecordHasReturnedToTheEditsOwnSpace(t *testing.T) {
+	for name, apply := range map[string]func(*node){
+		"released":  (*node).release,
+		"reapplied": func(n *node) { must.Get(n.Reapply(n.Context(), b, n.kept(b)[0].Position, "")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ana := withJobs(t)
+			n.rules(broken)
+			n.moveJob("j", a, b)
+			edit := ana.edit(update("j", `"risk": 0, "count": 1`))
+			n.expect(ana.push(edit), "rule_undecided@b")
+			n.moveJob("j", b, a)
+			n.rules(``)
+			apply(n)
+			n.expect([]string{ana.push(edit), n.field(a, "j", "count")}, []string{"ok@a", "1"})
+			n.moveJob("j", a, c)
+			n.expect([]string{ana.push(edit), n.field(c, "j", "count")}, []string{"ok@a", "1"})
+		})
+	}
+}
+
 func TestAnAdminsReapplyAndTheDevicesRetryCountOnce(t *testing.T) {
 	n, ana := withJobs(t)
 	n.rules(`{name: office, collection: jobs, fields: count, allow: "false"}, {name: small, collection: jobs, valid: count < 100}`)

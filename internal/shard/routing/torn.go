@@ -42,7 +42,7 @@ var readTraces = query.Read[traceQuestion, []trace]{
 			a := seat.Rebase(wire.ReadAddress(&in), "", q.Space)
 			traces[i].HasLeft = seat.Read(v, a.Key).Of(a.Home).Pointer != ""
 			if receipt, found := seat.Next(v, a, q.Subject, q.Writer, q.Seq); found && receipt.Seq == q.Seq && receipt.Code == "" {
-				traces[i].Applied = &receipt
+				traces[i].Applied = &receipt.Verdict
 			} else if at := v.Whole(a.Key).Applied(q.Subject, key); at.Position != 0 && at.Epoch != r.Epoch() {
 				traces[i].Applied = &wire.Verdict{Seq: q.Seq, Count: 1, At: at, Space: q.Space}
 			}

@@ -40,21 +40,16 @@ func receiptsOf(a lens.Address, subject string, writer uint64) string {
 	return wire.Freeze(wire.AppendUint(wire.AppendString(receiptsOn(a), subject), writer))
 }
 
-// Next returns the first verdict on a seat that a writer has for a number or a later one.
-func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (verdict wire.Verdict, found bool) {
-	receipt, found := next(v, a, subject, writer, seq)
-	return receipt.Verdict, found
-}
-
 // Via returns the space to which the edit with a stamp was sent, if it was a guest on a seat. Otherwise it returns "".
 func Via(v *space.View, a lens.Address, stamp *lens.Stamp) string {
-	if receipt, _ := next(v, a, stamp.Subject, stamp.Op.Writer, stamp.Op.Seq); receipt.Seq == stamp.Op.Seq {
+	if receipt, _ := Next(v, a, stamp.Subject, stamp.Op.Writer, stamp.Op.Seq); receipt.Seq == stamp.Op.Seq {
 		return receipt.Via
 	}
 	return ""
 }
 
-func next(v *space.View, a lens.Address, subject string, writer, seq uint64) (receipt Receipt, found bool) {
+// Next returns the first receipt on a seat that a writer has for a number or a later one.
+func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (receipt Receipt, found bool) {
 	prefix := receiptsOf(a, subject, writer)
 	for _, stored := range v.Rows(guestRows, prefix, prefix+space.Number(seq)) {
 		r := wire.NewReader(stored)

@@ -1,7 +1,7 @@
-// Histories in which a removed item comes back, each done right and with an error planted.
+// Histories of removals and placements, each done right and with an error planted.
 
 import { test } from "node:test";
-import { add, conflict, item, remove, status, Story, told } from "./story.ts";
+import { add, conflict, item, onItem, remove, status, Story, tick, ticked, told } from "./story.ts";
 
 const list = (...texts: string[]) => ({ checks: texts.map((text) => item(text)) });
 
@@ -41,4 +41,38 @@ test("of two who removed an item in turn, each must be told when her own removal
   story(told(first), told(second)).finds();
   story(told(), told(second)).finds("untold");
   story(told(first), told()).finds("untold");
+});
+
+test("an old form that showed a tick may remove the item after a second tick has reached it", () => {
+  const story = () =>
+    new Story()
+      .save("ana", [tick("k2")])
+      .save("bo", [tick("k2")])
+      .sync("ana", { checks: [ticked("k2"), item("k3")] })
+      .sync("cy")
+      .sync("bo");
+  const removes = (story: Story, seen: number) =>
+    story
+      .save("cy", [remove("k2")], { seen })
+      .sync("cy", list("k3"))
+      .sync("bo");
+  removes(story().sync("cy"), 5).finds();
+  removes(story().sync("cy"), 3).finds("loss");
+  removes(story(), 5).finds("loss");
+});
+
+test("an item need not come between two that an unseen keep has reversed", () => {
+  const lists = conflict("ana", "bo", "checks");
+  const order: [string, string][] = [
+    ["k2", "k4"],
+    ["k4", "k3"],
+  ];
+  const story = (...kept: string[]) =>
+    new Story()
+      .save("cy", [...add("k4"), { ...onItem("add", "k4", "place", null), order }])
+      .add({ type: "keep", user: "ana", side: "lost", conflicts: [lists] })
+      .sync("ana", list(...kept))
+      .sync("cy", list(...kept, "k4"));
+  story("k3", "k2").finds();
+  story("k2", "k3").finds("loss");
 });

@@ -97,6 +97,7 @@ class Judge {
     if (save.user === DISPATCHER)
       return void Object.assign(delivery, { state: "applied", step: 0 });
     this.activity.saves++;
+    delivery.synced = this.person(save.user).lastSync;
     if (save.refused) this.reject({ delivery, code: save.refused.code }, save.refused.reason);
     else this.person(save.user).outbox.push(delivery);
   }
@@ -203,6 +204,7 @@ class Judge {
     };
     const hidden = new HiddenKeep(keep, before!, this.ledger);
     const delivery = Object.assign(this.ledger.add(save), { state: "applied", step: this.step });
+    delivery.reversed = (a, b) => before!.isBefore(a, b) && after.isBefore(b, a);
     this.keeps.push({ hidden, delivery });
   }
 

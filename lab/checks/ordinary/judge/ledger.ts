@@ -9,10 +9,14 @@ export interface Delivery {
   state: "unsent" | "applied" | "rejected" | "uncertain";
   /** The step of the sync that last brought it to the server. */
   step: number;
+  /** The step of its author's last sync before the save. A form that she had opened earlier showed less. */
+  synced?: number;
   /** It has been rejected or lost at some time, so its author may have built on something that was not there. */
   hasFailed: boolean;
   /** The code with which the server last rejected it. */
   rejectedAs?: string;
+  /** For a `keep`: reports whether it has put the second of two items before the first. */
+  reversed?(first: string, second: string): boolean;
   entries: Entry[];
 }
 
@@ -104,10 +108,20 @@ export class Ledger {
     const hadOnShow = (other: Entry) => {
       if (entry.verb !== "keep" || !entry.value || other.delivery.step <= entry.delivery.step)
         return false;
-      const known = writes.filter((write) => knew(other, write));
-      return known.sort((a, b) => a.delivery.step - b.delivery.step).at(-1)?.value === entry.value;
+      return this.valueKnownTo(other, entry.fact) === entry.value;
     };
     return writes.some((other) => knew(other, entry) || hadOnShow(other));
+  }
+
+  /** Reports whether an old form showed the very value of an action, which had reached its device before the form was saved. */
+  formShowed(later: Entry, entry: Entry): boolean {
+    if (!entry.value || entry.delivery.step > (later.delivery.synced ?? -1)) return false;
+    return this.valueKnownTo(later, entry.fact) === entry.value;
+  }
+
+  private valueKnownTo(entry: Entry, name: string) {
+    const known = this.on(name).filter((write) => mayBeApplied(write) && knew(entry, write));
+    return known.sort((a, b) => a.delivery.step - b.delivery.step).at(-1)?.value;
   }
 
   /** Reports whether a conflict names the job and the field of an action. */

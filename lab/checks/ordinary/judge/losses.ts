@@ -271,7 +271,8 @@ export class Losses {
   private wentWithItsHolder(entry: Entry, screen: Screen): boolean {
     const { item } = entry;
     if (item ? screen.holderOf(item) : screen.hasJob(entry.job)) return false;
-    const isWish = (other: Entry) => mayBeApplied(other) && knew(other, entry);
+    const isWish = (other: Entry) =>
+      mayBeApplied(other) && (knew(other, entry) || this.ledger.formShowed(other, entry));
     const departures = item ? this.ledger.on(fact.holder(item)) : [];
     return (
       departures.some(
@@ -304,6 +305,13 @@ export class Losses {
       other.verb === "reorder" &&
       other.delivery.state !== "unsent" &&
       (!knew(entry, other) || other.delivery.hasFailed || this.losses.has(other));
+    // A `keep` that she had not seen reorders too, if it has reversed two of the items by which she placed hers.
+    const isReversedByKeep = (other: Entry) =>
+      !knew(entry, other) &&
+      pairs.some(([first, middle]) =>
+        pairs.some(([same, last]) => same === middle && other.delivery.reversed?.(first, last)),
+      );
+    if (this.ledger.inTopic(entry).some(isReversedByKeep)) return undefined;
     if (pairs.length === 0 || this.ledger.inTopic(entry).some(isRival)) return undefined;
     return pairs.every(([first, second]) => screen.isBefore(first, second));
   }
