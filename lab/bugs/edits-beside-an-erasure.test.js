@@ -80,3 +80,25 @@ story("an erasure names every space that it reaches, however eager the leader is
     assert.deepEqual(spaces, [AWAY, SPACE]);
   assert.deepEqual((await erase(ids[0])).spaces, []);
 });
+
+for (const isErasedFirst of [false, true])
+  story(
+    `a device forgets a job whose move a restore undid (erased first: ${isErasedFirst})`,
+    async () => {
+      const w = await World.start(APP, { settings: ["--erase-within", "1s"] });
+      const erase = () => w.http("records/jobs/j/erase?version=1", {}, { space: AWAY });
+      w.publishRules(1, { name: "title", collection: "jobs", valid: `title != "secret"` });
+      await w.post(1, { ...createJob, set: { title: "Pump" } }, { space: AWAY });
+      w.backup();
+      await w.http("records/jobs/j/move?version=1", { to: SPACE }, { space: AWAY });
+      const cy = (await w.device(1)).off();
+      await cy.s.jobs.update("j", { title: "secret" });
+      await w.restore();
+      if (isErasedFirst) await erase();
+      await cy.transact(({ jobs }) => [jobs.update("j", { title: "secret too" }), jobs.create({})]);
+      await cy.sync();
+      assert.equal(cy.db.rejected.length, 2);
+      if (!isErasedFirst) await erase();
+      await w.until(() => !show(cy.db.rejected).includes("secret"));
+    },
+  );

@@ -207,6 +207,7 @@ func (e *Eraser) finish(ctx context.Context, shard uint32, name string) (done pr
 	// A shard that cannot be told must not keep the values in this one.
 	cleaning := s.clean()
 	done.Marked, err = s.tellOthers()
+	err = cmp.Or(err, s.askSeats())
 	sources, failure := e.Files.Erase(ctx, shard, name)
 	return progress{done.Marked, sources}, cmp.Or(cleaning, err, failure)
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -40,7 +39,7 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 						m.parents = append(m.parents, lens.Address{Key: lens.Key{Table: link.Table, ID: op.Text(link.Slot)}})
 					}
 				}
-				more = !isSound(v, m.Address) || yield(m)
+				more = !seat.IsSound(v, m.Address) || yield(m)
 			}
 		}
 		for kept := range decide.KeptAfter(v, position) {
@@ -48,7 +47,7 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 				visit(edit.Ops, kept.Via, true)
 			} else {
 				for _, m := range mentionsInDraft(v, kept) {
-					more = more && (!isSound(v, m.Address) || yield(m))
+					more = more && (!seat.IsSound(v, m.Address) || yield(m))
 				}
 			}
 		}
@@ -65,13 +64,6 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 			}
 		}
 	}
-}
-
-// isSound reports whether a record could have an address. That of an invalid edit may be anything.
-func isSound(v *space.View, a lens.Address) bool {
-	version := v.Translator().Catalog().Version(a.Table.Version())
-	return version != nil && version.TableBySlot(a.Table) != nil && a.ID != "" && len(a.ID) <= lens.MaxIDBytes &&
-		utf8.ValidString(a.ID) && (a.Home == "" || wire.CheckSpace(a.Home) == nil)
 }
 
 func clone(a lens.Address) lens.Address {
@@ -115,7 +107,7 @@ func survey(v *space.View, position uint64, gone *targets) (found relatives) {
 			parents[a], isUnborn[a] = m.parents, m.isRejected && (m.isBirth || isUnborn[a])
 		}
 		for _, named := range append(m.parents, a) {
-			if m.isRejected && isSound(v, named) {
+			if m.isRejected && seat.IsSound(v, named) {
 				isNamed[named] = true
 			}
 		}

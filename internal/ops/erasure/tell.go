@@ -175,6 +175,25 @@ func (s *site) tellOthers() (others []string, _ error) {
 	return others, nil
 }
 
+// askSeats watches the addresses of the edits that were sent to this space and decided in others.
+func (s *site) askSeats() error {
+	var all []lens.Address
+	err := s.read(func(v *space.View) { all = erase.Unasked(v) })
+	for some := range slices.Chunk(all, addressesAtOnce) {
+		if err == nil {
+			_, err = s.watch(some)
+		}
+		if err == nil {
+			err = s.do(func(tx *lead.Tx) {
+				for _, a := range some {
+					erase.Asked(tx, a)
+				}
+			})
+		}
+	}
+	return err
+}
+
 // watch is for addresses whose seats are elsewhere, and of which kept edits have values. It gives each a row and then asks its seat, so
 // either an erasure finds the row or this finds the erasure. It reports whether it has marked any.
 func (s *site) watch(strangers []lens.Address) (isNew bool, err error) {

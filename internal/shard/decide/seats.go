@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -192,7 +193,22 @@ func (w *work) keepGuestReceipt(e *edit) {
 func (w *work) sendElsewhere(e *edit) Stop {
 	w.reply.Search = w.search()
 	w.reply.Search.Doubted = w.mayBeTorn(e)
+	if e.hasForeign && !w.run.Forbidden {
+		w.watch(w.reply.Search.Named)
+	}
 	return Elsewhere
+}
+
+// watch makes sure that the space hears when any of some records is erased, since its log tells the device that has edited them.
+// It lacks a row for one only if that has never been here, as when a restore has undone its move.
+func (w *work) watch(named []lens.Address) {
+	for _, a := range named {
+		if a = seat.Rebase(a, "", w.tx.Name()); a.Home != "" && !w.seats.Read(w.tx.View, a.Key).Has(a.Home) && seat.IsSound(w.tx.View, a) {
+			seat.Put(w.tx, a.Key, w.seatOf(a))
+			erase.Ask(w.tx, a)
+			w.written += quota.RunBytes + uint64(len(a.ID)+len(a.Home))
+		}
+	}
 }
 
 // search describes the edit for a carrier who must find its records.

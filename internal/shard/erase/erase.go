@@ -22,8 +22,9 @@ var DueRows = space.NewKind('S', "unfinished erasures")
 
 // The rows of that kind.
 const (
-	searchRow = "s" // the head at the time -> the position after which the log and the kept edits may hold erased values
-	untoldRow = "u" // an address of which other spaces may have values -> nothing
+	searchRow  = "s" // the head at the time -> the position after which the log and the kept edits may hold erased values
+	untoldRow  = "u" // an address of which other spaces may have values -> nothing
+	unaskedRow = "w" // an address whose seat, in another space, has yet to be asked whether it is erased -> nothing
 )
 
 // StateRows is the kind of row that a space has once anything has been erased there.
@@ -178,4 +179,18 @@ func Untold(v *space.View) (untold []Erasure) {
 		}
 	}
 	return untold
+}
+
+// Ask notes that the space has a new row for a seat in another, which may have been erased before that.
+func Ask(tx *lead.Tx, a lens.Address) { tx.Put(DueRows, unaskedRow+rowOf(a), "") }
+
+// Asked undoes Ask.
+func Asked(tx *lead.Tx, a lens.Address) { tx.Delete(DueRows, unaskedRow+rowOf(a)) }
+
+// Unasked returns those addresses.
+func Unasked(v *space.View) (all []lens.Address) {
+	for row := range v.Rows(DueRows, unaskedRow, "") {
+		all = append(all, wire.ReadAddress(new(wire.NewReader(row[len(unaskedRow):]))))
+	}
+	return all
 }

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -160,6 +161,13 @@ func (x *Index) Read(v *space.View, key lens.Key) Seats {
 		return nil
 	}
 	return Read(v, key)
+}
+
+// IsSound reports whether a record could have an address. That of an invalid edit may be anything.
+func IsSound(v *space.View, a lens.Address) bool {
+	version := v.Translator().Catalog().Version(a.Table.Version())
+	return version != nil && version.TableBySlot(a.Table) != nil && a.ID != "" && len(a.ID) <= lens.MaxIDBytes &&
+		utf8.ValidString(a.ID) && (a.Home == "" || wire.CheckSpace(a.Home) == nil)
 }
 
 // Rebase returns an address that is relative to one space as it is relative to another. With "" for either, it names its home.
