@@ -117,6 +117,14 @@ var badHistories = []struct {
 	{Durable, "the leader leaves out a write", func(s *story) {
 		s.log["elsewhere"].Effects = []lens.Effect{{Omitted: []schema.Slot{setOf(1, "title", "").Slot}}}
 	}},
+	{Durable, "the leader skips a write that is later replaced", func(s *story) {
+		for i, title := range []string{"Tap", "Gate"} {
+			id, n := s.events["offline"].Edit.EditID, uint64(i)
+			id.Seq += n + 1
+			s.edit(title, id, 2, Op{Op: "create", ID: "i3", Set: fields{"title": title}}, n+3, 2, Time(530+i), 540)
+		}
+		s.log["Tap"].Effects, s.events["east audit"].Audit.Head = []lens.Effect{{Kind: lens.Skip}}, 4
+	}},
 	{Preserved, "the leader changes another field", func(s *story) {
 		s.log["offline"].Effects = []lens.Effect{{Cells: []lens.Cell{{Set: setOf(1, "title", "Gate")}}}}
 	}},

@@ -119,6 +119,11 @@ func (r *replay) install(p *place) {
 	if p.edit != nil {
 		r.checkDecision(p, entry.Ops)
 	}
+	for _, e := range entry.Effects { // nobody here retries an edit, so no op is skipped as a repeat
+		if e.Kind == lens.Skip && (r.record(entry.Ops[e.Op].Key) != nil || !judge.OnlyPlaces(t, &entry.Ops[e.Op])) {
+			r.fail(Durable, "an op of an applied edit was skipped", r.story(entry.Ops[e.Op].ID, p)...)
+		}
+	}
 	var before *lens.Record
 	steps, hidden := stepsOf(entry), map[lens.Key]lens.OpKey{}
 	for i := range steps {

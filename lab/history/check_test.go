@@ -259,6 +259,23 @@ func TestTheLogMayLackOnlyWhatWouldChangeNothing(t *testing.T) {
 	}
 }
 
+func TestAPositionForAMissingEntryMustBeSkipped(t *testing.T) {
+	for _, outcome := range []string{"skipped", "installed", "rejected"} {
+		s := newStory(t)
+		s.rewrite("offline", Op{Op: "update", Collection: "inspections.photos", ID: "gone", Position: "m"}, 1)
+		switch verdict := s.events["offline verdict"].Verdict; outcome {
+		case "skipped":
+			s.log["offline"].Effects = []lens.Effect{{Kind: lens.Skip}}
+		case "rejected":
+			s.log["offline"].Code, verdict.Code, verdict.Reason = lens.RecordMissing, string(lens.RecordMissing), "it is gone"
+			s.events["ana settled"].Settled.Kept.Rejected = []EditID{verdict.EditID}
+		}
+		if report := s.check(t, 1); report.OK() != (outcome == "skipped") {
+			t.Errorf("%s: %s", outcome, report)
+		}
+	}
+}
+
 func TestAReadThatAChangeOverlapsMustShowOnePosition(t *testing.T) {
 	s := newStory(t)
 	r := s.events["bo final"].Read

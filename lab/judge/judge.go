@@ -48,8 +48,8 @@ type Judge struct {
 	edits     map[lens.Numbered]*edit
 	excluded  map[lens.Key]bool
 	conflicts map[lens.Key]map[lens.ConflictID]*conflict
-	ops       map[lens.OpKey]*op     // of the applied edits
-	refused   map[authorship][]*edit // the rejected edits, if any step has been judged
+	ops       map[lens.OpKey]*op   // of the applied edits
+	refused   map[authorship][]*op // of the rejected edits
 	watched   map[lens.Key]*watch
 	tally     Tally
 }
@@ -99,7 +99,7 @@ func (t Tally) String() string {
 // New returns the judge of a space that has no records yet.
 func New(config Config) *Judge {
 	return &Judge{
-		Config: config, edits: map[lens.Numbered]*edit{}, excluded: map[lens.Key]bool{},
+		Config: config, edits: map[lens.Numbered]*edit{}, excluded: map[lens.Key]bool{}, refused: map[authorship][]*op{},
 		conflicts: map[lens.Key]map[lens.ConflictID]*conflict{}, ops: map[lens.OpKey]*op{}, watched: map[lens.Key]*watch{},
 	}
 }
@@ -115,7 +115,12 @@ func (j *Judge) Made(author string, number lens.Numbered, version uint32, body s
 func (j *Judge) Decided(number lens.Numbered, position uint64, rejected bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.edits[number].position, j.edits[number].rejected = position, rejected
+	e := j.edits[number]
+	for i := 0; rejected && !e.rejected && i < len(e.decode()); i++ {
+		a := authorship{e.author, e.ops[i].Key}
+		j.refused[a] = append(j.refused[a], e.ops[i])
+	}
+	e.position, e.rejected = position, rejected
 }
 
 // Exclude leaves out a record that somebody else writes to.
@@ -201,6 +206,11 @@ func OnlyPlaces(t *lens.Translator, op *lens.Op) bool {
 	return s != nil && s.IsOrder()
 }
 
+// rejectedBefore returns the ops on a record that the author of another op had had rejected by then.
+func (j *Judge) rejectedBefore(later *op, key lens.Key) []*op {
+	return slices.DeleteFunc(slices.Clone(j.refused[authorship{later.author, key}]), func(o *op) bool { return !later.follows(o) })
+}
+
 func (j *Judge) inOrder() []*edit {
 	return slices.SortedFunc(maps.Values(j.edits), func(a, b *edit) int { return cmp.Compare(a.position, b.position) })
 }
@@ -228,10 +238,15 @@ type op struct {
 
 func (o *op) String() string { return fmt.Sprintf("the edit of %s at %d", o.author, o.position) }
 
+// follows reports whether o was made on top of another op of its author's.
+func (o *op) follows(earlier *op) bool {
+	isMine := func(n lens.Numbered) bool { return n.Writer == earlier.Writer && n.Seq >= earlier.Seq }
+	return isMine(o.Numbered) || slices.ContainsFunc(o.Seen.Mine, isMine)
+}
+
 // saw reports whether the author of o had seen an earlier op, as far as some slots go. With no slots, it is of the whole record.
 func (o *op) saw(earlier *op, slots ...*lens.Slot) bool {
-	isMine := func(n lens.Numbered) bool { return n.Writer == earlier.Writer && n.Seq >= earlier.Seq }
-	if isMine(o.Numbered) || slices.ContainsFunc(o.Seen.Mine, isMine) {
+	if o.follows(earlier) {
 		return true
 	}
 	return earlier.position <= o.Seen.Cursor.Position && !slices.ContainsFunc(o.Seen.Except, func(x lens.Exception) bool {

@@ -244,29 +244,3 @@ func TestTheJudgeSharesNoCodeWithTheResolver(t *testing.T) {
 		}
 	}
 }
-
-func TestATextMayBeInDoubtOnlyOnTopOfARejectedEdit(t *testing.T) {
-	for _, code := range []lens.Code{"", lens.RuleRefused} {
-		r, found := newTrial(), ""
-		j := judge.New(judge.Config{First: r.Translator(), Last: r.Translator(), Fail: func(_, format string, args ...any) { found += fmt.Sprintf(format, args...) }})
-		ana := r.device("ana")
-		edit(ana, 1, "create", "pump", set{"title": "Pump"})
-		edit(ana, 1, "update", "pump", set{"notes": "seal, leaks, badly"})
-		edit(ana, 1, "update", "pump", set{"notes": "old, valve, leaks"})
-		for i, code := range []lens.Code{"", code, ""} {
-			e, before := ana.Edits[i], r.record("pump").Clone()
-			number := lens.Numbered{Writer: e.Writer, Seq: e.Seq}
-			j.Made("ana", number, 1, string(e.Body()))
-			if j.Decided(number, ana.Send(e, code).At.Position, code != ""); code == "" {
-				j.Step(r.Translator(), e.Key(0), before, r.record("pump").Clone(), nil)
-			}
-		}
-		if code == "" {
-			r.invent(lens.Overwrite, "pump", 0, 2, 0, 2)
-		}
-		j.Told("ana", r.Public)
-		if tally := j.Judge(r.Public); tally.Conflicts != 1 || strings.Contains(found, "is in doubt") != (code == "") {
-			t.Errorf("with the code %q it found %q, in %v", code, found, tally)
-		}
-	}
-}

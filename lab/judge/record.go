@@ -90,10 +90,18 @@ func (o *op) sawCreate(create *op) bool {
 var sawNothing lens.Exception
 
 // createsBlindly reports whether o creates a record that its device did not show, whatever its cursor says. It gives no base, although
-// nothing in the log has hidden the record. A pending delete that is later rejected does that.
-func (o *op) createsBlindly(t *lens.Translator, before *lens.Record) bool {
-	return o.Create && !o.Program && o.Seen.Cursor.Position > 0 && before.Exists() && before.Last(lens.DeletedSlot) == nil &&
-		!t.HidesIn(o.version, o.Table) && !slices.ContainsFunc(o.Writes, func(w lens.Write) bool { return w.Base != "" })
+// nothing in the log has hidden the record, since a pending delete of that or of a parent had. Only a parent's may have been applied.
+func (j *Judge) createsBlindly(t *lens.Translator, o *op, before *lens.Record, above []*lens.Record) bool {
+	wasDeleted := func(r *lens.Record) bool { return r.Exists() && r.Last(lens.DeletedSlot) != nil }
+	if !o.Create || o.Program || o.Seen.Cursor.Position == 0 || !before.Exists() || wasDeleted(before) ||
+		t.HidesIn(o.version, o.Table) || slices.ContainsFunc(o.Writes, func(w lens.Write) bool { return w.Base != "" }) {
+		return false
+	}
+	rejected := j.rejectedBefore(o, o.Key)
+	for link, id := range o.Links(t.LinksOf(o.version, o.Table)) { // an op does not name the edits that lay on its parent
+		rejected = append(rejected, j.refused[authorship{o.author, lens.Key{Table: link.Table, ID: id}}]...)
+	}
+	return slices.ContainsFunc(above, wasDeleted) || slices.ContainsFunc(rejected, func(o *op) bool { return o.Kind() == lens.Delete })
 }
 
 // judgeConflict requires a reason for a conflict, and that both its authors are told.

@@ -68,7 +68,7 @@ func (j *Judge) Step(t *lens.Translator, key lens.OpKey, before, after *lens.Rec
 	if j.watched[o.Key] == nil {
 		j.watched[o.Key] = &watch{o, map[schema.Slot]*fieldWatch{}}
 	}
-	if o.createsBlindly(t, before) {
+	if j.createsBlindly(t, o, before, above) {
 		o.Seen.Except = append(slices.Clip(o.Seen.Except), sawNothing)
 	}
 	s, w := step{j.watch(t, o.Key, after), j.watch(t, o.Key, before), o}, j.watched[o.Key]

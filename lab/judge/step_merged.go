@@ -57,8 +57,7 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s, which %s %q",
 			s.by, c.slot.Def.Name, show(c.base), show(c.value), show(present), show(result), problem, text)
 	}
-	isAbsent := func(text string) bool { return countPiece(c.base, text) > countPiece(present, text) }
-	if s.mergesText(c.slot) && s.followsRejection() && slices.ContainsFunc(piecesOf(c.base), isAbsent) {
+	if s.mergesText(c.slot) && s.hasRejectedWord(c, present) {
 		s.by.isDoubtful = true
 	}
 	was, is := s.before.piecesIn(c.slot), s.piecesIn(c.slot)
@@ -140,15 +139,14 @@ func (s step) judgeCut(cut *lens.Hop, c change, present value.Raw) {
 }
 
 // followsRejection reports whether the op's author had had an edit to the record rejected.
-func (s step) followsRejection() bool {
-	if s.refused == nil {
-		s.refused = map[authorship][]*edit{}
-		for _, e := range s.edits {
-			for i := 0; e.rejected && i < len(e.decode()); i++ {
-				a := authorship{e.author, e.ops[i].Key}
-				s.refused[a] = append(s.refused[a], e)
-			}
-		}
-	}
-	return len(s.refused[authorship{s.by.author, s.key}]) > 0
+func (s step) followsRejection() bool { return len(s.rejectedBefore(s.by, s.key)) > 0 }
+
+// hasRejectedWord reports whether the base of a change has a word that the record lacks, and that a rejected op had put there.
+func (s step) hasRejectedWord(c change, present value.Raw) bool {
+	isAbsent := func(text string) bool { return countPiece(c.base, text) > countPiece(present, text) }
+	return slices.ContainsFunc(s.rejectedBefore(s.by, s.key), func(o *op) bool {
+		return slices.ContainsFunc(o.Writes, func(w lens.Write) bool {
+			return slices.ContainsFunc(c.slot.Field(), isSlot(w.Slot)) && slices.ContainsFunc(piecesOf(w.Value), isAbsent)
+		})
+	})
 }
