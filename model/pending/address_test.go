@@ -7,6 +7,19 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
+func (w *world) follow(name string) *pending.Space {
+	w.Space(name).SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
+	return w.Space(name)
+}
+
+func (w *world) moveJob(from, to *pending.Space, position uint64) {
+	key := w.key("j")
+	arrived := from.Copy().Records.Record(key.Table, key.ID).Clone()
+	arrived.Home, arrived.Arrived = "a", position
+	to.Copy().Records.Put(key, arrived)
+	to.Advance(at(position), key)
+}
+
 // A new visit follows its job into a space where the device has written to another visit with that id.
 func TestAnOpDoesNotShowOnAPendingRecordFromAnotherSpace(t *testing.T) {
 	const (
@@ -17,15 +30,11 @@ func TestAnOpDoesNotShowOnAPendingRecordFromAnotherSpace(t *testing.T) {
 	)
 	for _, steps := range [][]string{{own, otherUpdate, move}, {otherUpdate, own, move}, {otherUpdate, move, own}, {own, otherCreate, move}} {
 		w := newWorld(t)
-		key, b := w.key("j"), w.Space("b")
-		b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
+		b := w.follow("b")
 		for _, step := range steps {
 			switch step {
 			case move:
-				arrived := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
-				arrived.Home, arrived.Arrived = "a", 20
-				b.Copy().Records.Put(key, arrived)
-				b.Advance(at(20), key)
+				w.moveJob(w.a, b, 20)
 			case own:
 				w.save(step)
 			default:
@@ -36,4 +45,15 @@ func TestAnOpDoesNotShowOnAPendingRecordFromAnotherSpace(t *testing.T) {
 		w.shows(job["visits"], `[{"id": "w", "who": null}]`)
 		w.expect(w.saveIn(b, parse[lens.NamedOp](otherUpdate)).Ops[0].Home, "a")
 	}
+}
+
+func TestAChildThatWasFirstMadeWithoutItsParentFollowsThat(t *testing.T) {
+	w := newWorld(t)
+	b, c := w.follow("b"), w.follow("c")
+	w.saveIn(b, parse[lens.NamedOp](`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`))
+	w.moveJob(w.a, b, 20)
+	w.saveIn(b, parse[lens.NamedOp](`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j", "set": {"who": "Cy"}}`))
+	w.moveJob(b, c, 30)
+	job, _, _ := c.Get(1, "jobs", "j")
+	w.shows(job["visits"], `[{"id": "w", "who": "Cy"}]`)
 }

@@ -113,24 +113,25 @@ func (d *Device) placeOf(a lens.Address, depth int) *Space {
 	if s, _ := d.newest(a); s != nil {
 		return s
 	}
+	var alone *Space // where it shows if none of its creates has a parent on show
 	for _, q := range d.ops[a.Key] {
 		if !q.op().Create || q.address() != a {
 			continue
 		}
 		parents := d.createdBelow(q)
+		if len(parents) == 0 || depth >= maxAncestors {
+			return cmp.Or(alone, d.Space(q.Space))
+		}
 		for _, parent := range parents {
-			if depth >= maxAncestors {
-				break
-			} else if s := d.placeOf(parent.Address, depth+1); s != nil {
+			if s := d.placeOf(parent.Address, depth+1); s != nil {
 				return s
 			}
 		}
-		if len(parents) > 0 && depth < maxAncestors && q.op().Seen.Cursor.Position > 0 { // it has a cursor only if its parents were on show
-			return d.Space(away)
+		if alone = cmp.Or(alone, d.Space(q.Space)); q.op().Seen.Cursor.Position > 0 { // it has a cursor only if its parents were on show
+			alone = d.Space(away)
 		}
-		return d.Space(q.Space)
 	}
-	return nil
+	return alone
 }
 
 // homeOf returns the home of the record that an id means in the space: that of its copy, or else of the first pending create that shows there.
