@@ -92,3 +92,19 @@ func TestMovesAreChecked(t *testing.T) {
 		}
 	}
 }
+
+// Bo has heard no verdict, and the copy holds the second of his two writes to the address.
+func TestAnOpMustLeaveTheShowOnceTheCopyHasPassedIt(t *testing.T) {
+	for _, code := range []lens.Code{"", lens.TooLarge} {
+		for address, isRight := range map[string]bool{"2 Mill Ln": true, "9 Low Rd": false} {
+			s := newJourney(t)
+			s.rewrite("late 1", Op{Op: "update", Collection: "inspections", ID: "i1", Set: fields{"address": "2 Mill Ln"}}, 2)
+			s.log["late 1"].ops[0].Home, s.log["late 0"].Code, s.events["late 0"].Edit.Expect = north, code, string(code)
+			s.drop("late 0 verdict")
+			s.events["bo east"].Read.Cursor, s.doc("bo east")["address"], s.doc("bo east")["fax"] = 6, address, nil
+			if report := s.check(t, 1); report.OK() != isRight {
+				t.Errorf("with the code %q and the address %q: %s", code, address, report)
+			}
+		}
+	}
+}

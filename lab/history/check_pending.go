@@ -14,10 +14,6 @@ type shownEdit struct {
 	ops []lens.Op
 	// mayBeGone says that the device may have had a verdict that takes it off the show, since it is rejected or the copy has it.
 	mayBeGone bool
-	// isStray says that it is rejected, and is for a child that the copy lacks. Two pending children with one id show as one,
-	// whichever spaces they were sent to.
-	isStray    bool
-	hasVerdict bool // surely, on the device
 }
 
 // pendingOf returns, in order, the edits of a read's device that may have been on show.
@@ -36,12 +32,14 @@ func (r *replay) pendingOf(rd *read) (pending []shownEdit) {
 		if e.place == nil && e.Unsure || a.forgot(e.Start, rd.launches) || t.Catalog().Version(e.Version) == nil {
 			continue
 		}
-		shown := shownEdit{edit: e, ops: e.made(), hasVerdict: isKnown}
+		shown := shownEdit{edit: e, ops: e.made()}
 		shown.mayBeGone = e.rejected() || e.place != nil && !slices.ContainsFunc(shown.ops, func(op lens.Op) bool { return !r.has(rd, e, &op) })
-		shown.isStray = e.rejected() && len(r.replays) > 1 && len(shown.ops) == 1 &&
-			r.record(shown.ops[0].Key) == nil && r.nameOf(shown.ops[0].ID) != shown.ops[0].ID
-		mayLie := func(op lens.Op) bool { return r.record(op.Key) == nil || r.liesHere(e, &op, nil) }
-		if (!shown.mayBeGone || !isKnown) && slices.ContainsFunc(shown.ops, mayLie) {
+		shown.ops = slices.DeleteFunc(shown.ops, func(op lens.Op) bool {
+			record := r.record(op.Key)
+			return rd.ID != "" && r.nameOf(op.ID) != r.nameOf(rd.ID) ||
+				record != nil && (cmp.Or(record.Home, r.name) != cmp.Or(op.Home, e.Space) || r.hasPassed(e, &op))
+		})
+		if (!shown.mayBeGone || !isKnown) && len(shown.ops) > 0 {
 			pending = append(pending, shown)
 		}
 	}
@@ -56,17 +54,15 @@ func (r *replay) has(rd *read, e *edit, op *lens.Op) bool {
 	return e.place.Position <= r.position || !rd.Local
 }
 
-// withoutPassedOps leaves out each op of a rejected edit whose record has had a later edit by its author. A device takes that op off
-// the show at once, and the edit's others when it has the verdict.
-func (r *replay) withoutPassedOps(pending []shownEdit) []shownEdit {
-	pending = slices.Clone(pending)
-	for i, e := range pending {
-		if e.rejected() && e.place != nil {
-			isLater := func(p *place) bool { return p.Author == e.Author && p.Position > e.place.Position }
-			pending[i].ops = slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool { return slices.ContainsFunc(r.touched[op.ID], isLater) })
-		}
-	}
-	return pending
+// hasPassed reports whether the space's copy of an op's record holds the op, or one that its author made on top of that.
+// The op must then be off the show, whether or not its device has had the verdict.
+func (r *replay) hasPassed(e *edit, op *lens.Op) bool {
+	covers := func(n lens.Numbered) bool { return n.Writer == e.Launch && n.Seq >= e.Seq }
+	isOnTop := func(later lens.Op) bool { return later.Key == op.Key && slices.ContainsFunc(later.Seen.Mine, covers) }
+	return slices.ContainsFunc(r.touched[op.ID], func(p *place) bool {
+		return p.Author == e.Author && p.Position <= cmp.Or(r.record(op.Key).Frozen, r.position) &&
+			(covers(lens.Numbered{Writer: p.Launch, Seq: p.Seq}) || slices.ContainsFunc(opsIn(p.body), isOnTop))
+	})
 }
 
 // maxDoubts is how many doubts about a read are tried in every combination.
@@ -75,12 +71,7 @@ const maxDoubts = 10
 // waysToShow ranges over the edits that a device may have on show. Verdicts arrive in order, so it first takes away the earliest.
 func waysToShow(pending []shownEdit) iter.Seq[[]shownEdit] {
 	return func(yield func([]shownEdit) bool) {
-		plain := slices.Clone(pending)
-		for i := range plain {
-			plain[i].isStray = false
-		}
-		_ = eachSuffix(plain, yield) && eachSuffix(pending, yield) &&
-			eachCombination(nil, plain, maxDoubts, yield) && eachCombination(nil, pending, maxDoubts, yield)
+		_ = eachSuffix(pending, yield) && eachCombination(nil, pending, maxDoubts, yield)
 	}
 }
 
@@ -104,44 +95,26 @@ func eachCombination(shown, rest []shownEdit, doubts int, yield func([]shownEdit
 		eachCombination(slices.Concat(shown, rest[:next]), rest[next+1:], doubts-1, yield)
 }
 
-// showsTwice reports whether a read of a record shows a sum with a pending difference that the copy has already.
-// The figure that an edit typed is no double, and nor is a difference on top of an empty sum.
-func (r *replay) showsTwice(rd *read, t *lens.Translator, got map[string]any, pending []shownEdit) bool {
-	table := r.versions.latest().Catalog().Version(rd.Version).Table(rd.Collection)
-	record, figure := r.record(lens.Key{Table: table.Slot, ID: rd.ID}), func(v any) float64 { n, _ := v.(float64); return n }
+// pendingHomes returns the home of each record that shows in the space although the copy lacks it. The first create takes its id.
+func (r *replay) pendingHomes(pending []shownEdit) map[lens.Key]string {
+	homes := map[lens.Key]string{}
 	for _, e := range pending {
-		for i := 0; record != nil && e.mayBeGone && !e.rejected() && i < len(e.ops); i++ {
-			for _, field := range table.Fields {
-				w, slot := e.ops[i].Find(field.Slot), t.Slot(field.Slot)
-				if e.ops[i].ID != rd.ID || w == nil || slot == nil || !t.ShowsAsDifference(w, e.Version) {
-					continue
-				}
-				held, typed := figure(t.FoldField(slot, record.Cells)[slot.Index].Value), figure(w.Value.Decode())
-				doubled := held + (typed - figure(w.Base.Apply(w.Value).Decode()))
-				if got[field.Path] == doubled && held != 0 && doubled != typed && doubled != held {
-					return true
-				}
+		isHere := func(p lens.Parent) bool { return r.homeOf(p.Key, homes) == cmp.Or(p.Home, e.Space) }
+		for _, op := range e.ops {
+			if op.Create && r.homeOf(op.Key, homes) == "" && (e.Space == r.name || slices.ContainsFunc(parentsOf(r.versions.latest(), e.edit, &op), isHere)) {
+				homes[op.Key] = cmp.Or(op.Home, e.Space)
 			}
 		}
 	}
-	return false
+	return homes
 }
 
-// liesHere reports whether a pending op is for a record that shows in the space. It adds to homes, which has those of pending records.
-func (r *replay) liesHere(e *edit, op *lens.Op, homes map[lens.Key]string) bool {
-	isHere := func(a lens.Address) bool {
-		if record := r.record(a.Key); record != nil {
-			return cmp.Or(record.Home, r.name) == cmp.Or(a.Home, e.Space)
-		}
-		return homes[a.Key] == cmp.Or(a.Home, e.Space) || homes[a.Key] == "" && e.Space == r.name
+// homeOf returns the home of a record that is in the copy or is pending, or else "".
+func (r *replay) homeOf(key lens.Key, pending map[lens.Key]string) string {
+	if record := r.record(key); record != nil {
+		return cmp.Or(record.Home, r.name)
 	}
-	if !op.Create || r.record(op.Key) != nil {
-		return isHere(op.Address)
-	} else if e.Space == r.name || slices.ContainsFunc(parentsOf(r.versions.latest(), e, op), func(p lens.Parent) bool { return isHere(p.Address) }) {
-		homes[op.Key] = cmp.Or(op.Home, e.Space)
-		return true
-	}
-	return false
+	return pending[key]
 }
 
 // parentsOf returns the parents that an op names.
@@ -157,18 +130,11 @@ func parentsOf(t *lens.Translator, e *edit, op *lens.Op) []lens.Parent {
 
 // view returns what a read should give: the log so far, without what its device has a newer copy of, and under some edits.
 func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documents {
-	shown, homes := lens.Overlay{Under: r.state, Top: lens.NewState(t)}, map[lens.Key]string{}
-	for _, e := range pending { // an op that was made before a create of its record shows once that does
-		for j := range e.ops {
-			if op := &e.ops[j]; !r.liesHere(e.edit, op, homes) && e.isStray && op.Create {
-				homes[op.Key] = cmp.Or(op.Home, e.Space)
-			}
-		}
-	}
+	shown, homes := lens.Overlay{Under: r.state, Top: lens.NewState(t)}, r.pendingHomes(pending)
 	for i, e := range pending {
 		for j := range e.ops {
 			op := &e.ops[j]
-			if r.liesHere(e.edit, op, homes) || e.isStray {
+			if r.homeOf(op.Key, homes) == cmp.Or(op.Home, e.Space) {
 				key := lens.OpKey{Writer: e.Launch, Seq: e.Seq, Index: uint32(j)}
 				shown.Lay(op, lens.Stamp{Position: lens.PendingPosition + uint64(i) + 1, Version: e.Version, Author: e.Author, Op: key})
 			}

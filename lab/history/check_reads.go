@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -27,23 +28,36 @@ func (r *replay) checkRead(rd *read) (done bool) {
 		return true
 	}
 	eras, pending := r.erasOf(rd), r.pendingOf(rd)
-	if r.showsTwice(rd, eras[len(eras)-1], got[rd.ID], pending) {
-		r.fail(Visible, "a pending difference shows on top of a copy that has it", rd)
-		return true
-	}
-	for _, edits := range [][]shownEdit{pending, r.withoutPassedOps(pending)} {
-		for shown := range waysToShow(edits) {
-			if slices.ContainsFunc(eras, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, shown)) }) {
-				r.checkWindow(rd)
-				return true
-			}
+	for shown := range waysToShow(pending) {
+		if slices.ContainsFunc(eras, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, shown)) }) {
+			r.checkWindow(rd)
+			return true
 		}
 	}
 	if r.position < min(rd.CursorAfter, r.audit.Head) {
 		return false
 	}
-	r.explain(rd, got, eras[len(eras)-1], pending)
+	r.explain(rd, got, eras[len(eras)-1], r.nearestWay(rd, got, eras[len(eras)-1], pending))
 	return true
+}
+
+// nearestWay returns the edits on show that leave the fewest of a read's fields wrong, so that a report names one that is.
+func (r *replay) nearestWay(rd *read, got documents, t *lens.Translator, pending []shownEdit) (nearest []shownEdit) {
+	fewest := math.MaxInt
+	for shown := range waysToShow(pending) {
+		wrong, want := 0, r.view(t, rd, shown)
+		for id, doc := range got {
+			for name, v := range doc {
+				if !reflect.DeepEqual(v, want[id][name]) {
+					wrong++
+				}
+			}
+		}
+		if wrong < fewest {
+			fewest, nearest = wrong, slices.Clone(shown)
+		}
+	}
+	return nearest
 }
 
 // mayBeHeld reports whether an app may have read through lenses that the catalog never had: those in its own bundle, which lacks an
