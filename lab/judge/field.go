@@ -94,11 +94,17 @@ func (r *record) judgeValue(writes []change) {
 			}
 			return !stays || !agrees || old.by.Writer == w.by.Writer
 		})
-		if w.value != value.Null || !w.by.Find(w.slot.ID).Fill { // a create that left a field empty has nothing to lose there
+		if !r.isLeftEmpty(w) {
 			standing = append(standing, w)
 		}
 	}
 	r.needValue(writes[len(writes)-1])
+}
+
+// isLeftEmpty reports whether a change is a create's fill of null that its author never chose, and so cannot lose.
+func (r *record) isLeftEmpty(c change) bool {
+	chose := func(o *op) bool { w := o.Find(c.slot.ID); return w != nil && !w.Fill && w.Value == value.Null }
+	return c.value == value.Null && !chose(c.by) && !slices.ContainsFunc(r.rejectedBefore(c.by, r.key), chose)
 }
 
 func (r *record) inFormOf(s *lens.Slot, c change) value.Raw {

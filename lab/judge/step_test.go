@@ -104,12 +104,14 @@ func TestACreateUnderARejectedDeleteNeedsAConflict(t *testing.T) {
 
 func dropConflicts(r *lens.Record) { r.Conflicts = nil }
 
-func TestANullOfACreateNeedsAConflictUnlessItIsAFill(t *testing.T) {
-	for isFill, want := range map[bool]string{true: "", false: "there is no conflict"} {
+func TestAFillOfNullNeedsAConflictOnlyIfItsAuthorHadChosenIt(t *testing.T) {
+	for isChosen, want := range map[bool]string{false: "", true: "there is no conflict"} {
 		r := newWatchedTrial()
 		ana, bo := r.device("ana"), r.device("bo")
-		create := edit(ana, 1, "create", "tap", set{"title": "Tap", "fax": nil})
-		create.Ops[0].Find(r.set("fax", "").Slot).Fill = isFill
+		tap := set{"title": "Tap", "fax": nil}
+		refused, create := edit(ana, 1, "create", "tap", tap), edit(ana, 1, "create", "tap", tap)
+		refused.Ops[0].Find(r.set("fax", "").Slot).Fill, create.Ops[0].Find(r.set("fax", "").Slot).Fill = !isChosen, true
+		r.send(ana, refused, lens.RuleRefused)
 		r.send(ana, create, "")
 		r.send(bo, edit(bo, 1, "update", "tap", set{"fax": "0113"}), "", dropConflicts)
 		r.needFinding(t, want)
