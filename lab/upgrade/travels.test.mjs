@@ -179,8 +179,6 @@ async function changeSumAfter(t, set) {
 test("a sum is not doubted because the edit before it has followed a record", async (t) =>
   assert.equal(await changeSumAfter(t, { title: "Later" }), 0));
 
-// This is expected to fail: see docs/known-issues.md.
-test("known issue: it is if that edit ends a push", async (t) => {
-  const count = await changeSumAfter(t, { title: "Later".repeat(120_000) });
-  assert.throws(() => assert.equal(count, 0));
+test("nor is it if that edit ends a push", async (t) => {
+  assert.equal(await changeSumAfter(t, { title: "Later".repeat(120_000) }), 0);
 });

@@ -32,7 +32,7 @@ type Run struct {
 	// Redo is nil unless the run is one kept edit, which is decided again: see [Kept.Again].
 	Redo *Redo
 	// Before, unless it is nil, is the verdict that another space has just given the edit before the run. The run's own space keeps
-	// it, so that a run which is sent again need not follow each of its edits again.
+	// it, so that a run which is sent again need not follow each of its edits again. If no edit follows that one, it may be the run itself.
 	Before *wire.Verdict
 }
 
@@ -120,7 +120,7 @@ func (run *Run) read(r *wire.Reader) {
 		run.Redo = new(Redo)
 		run.Redo.read(r)
 	}
-	if run.Before = readDecided(r); run.Before != nil && (run.Before.Seq != run.Seq-1 || run.Before.Count != 1) {
+	if run.Before = readDecided(r); run.Before != nil && (run.Seq-run.Before.Seq > 1 || run.Before.Count != 1) {
 		r.Fail()
 	}
 	if run.Count() == 0 || run.Redo != nil && run.Count() > 1 || run.Seq == 0 || run.Seq > value.MaxSafeInt-uint64(run.Count()) || run.Writer == 0 {

@@ -95,12 +95,13 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 			return outcome
 		}
 	}
-	isExplained := run.Seq == rs.next+1 && run.Before != nil && run.Before.Code == ""
+	follows := run.Before != nil && run.Before.Seq < run.Seq
+	isExplained := run.Seq == rs.next+1 && follows && run.Before.Code == ""
 	if run.Seq > rs.next && !w.isGuest() && !isExplained { // the edits in the gap may have been rejected in another space
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	var fresh []wire.Verdict
-	if run.Before != nil && len(rs.between(run.Seq-1, run.Seq)) == 0 {
+	if follows && len(rs.between(run.Seq-1, run.Seq)) == 0 {
 		fresh = append(fresh, *run.Before)
 	}
 	w.log.begin(run, "")
@@ -116,6 +117,8 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		} else if len(run.Drafts) > 0 && run.Drafts[i].Decided != nil {
 			w.flush()
 			e.verdict = *run.Drafts[i].Decided
+		} else if run.Before != nil && run.Before.Seq == e.seq {
+			e.verdict = *run.Before
 		} else if w.resultBytes > maxResultBytes {
 			w.reply.Stop = Full
 			break

@@ -180,6 +180,11 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 	if run.Redo == nil && len(run.Drafts) == 0 {
 		hasMore := k.rest[0].Count() > 1
+		if !hasMore && verdict.Code == "" && isProvisional(run) {
+			k.rest = slices.Clone(k.rest)
+			k.rest[0].Before = verdict
+			return nil
+		}
 		err := k.take([]wire.Outcome{{Verdicts: []wire.Verdict{*verdict}}})
 		// A held edit's verdict will change, and an invalid one's may quote a value that no erasure could follow.
 		if hasMore && verdict.Code != lens.RuleUndecided && verdict.Code != lens.Invalid {
@@ -194,6 +199,14 @@ func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 		k.rest[0].Drafts[0].Decided = verdict
 	}
 	return nil
+}
+
+// isProvisional reports whether a run's one edit was made on a copy from release 0.1. The sums in its writer's next edits may then have no
+// history to explain them, and are trusted only if their space knows that none of the earlier edits was rejected.
+func isProvisional(run *Run) bool {
+	var edit wire.Edit
+	err := edit.Decode(new(wire.NewReader(run.Edits.Joined())).Text())
+	return err == nil && slices.ContainsFunc(edit.Ops, func(op lens.Op) bool { return op.Provisional })
 }
 
 // find looks for an edit's records. If it creates one below a parent in another space, that seat is first taken there.
