@@ -21,6 +21,9 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 	writes := op.Writes
 	if op.Create && r.Exists() {
 		writes = t.CreateAgain(r.Cells, writes)
+		for i := 0; i < len(writes) && r.Last(DeletedSlot) == nil; i++ {
+			writes[i] = t.asAddition(writes[i], stamp.Version)
+		}
 	} else if op.Create {
 		r.Home, r.Born = op.Home, stamp.Position*MaxOps+uint64(stamp.Op.Index)
 	}
@@ -37,6 +40,16 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 		o.layMove(r, op, stamp)
 	}
 	o.put(op.Key, r)
+}
+
+// asAddition returns a write of a create that meets a record which its author had not seen. It adds its items and members, and removes none.
+func (t *Translator) asAddition(w Write, version uint32) Write {
+	s, added := t.Slot(w.Slot), w
+	added.Base = cmp.Or(w.Base, value.MakeDiff(value.Null, w.Value))
+	if t.ShowsByItem(&added) || s != nil && t.MergeRule(s, version) == schema.MergeSet {
+		return added
+	}
+	return w
 }
 
 // withOwnCells is [Record.Clone], but shares the conflicts, which may be many.

@@ -95,6 +95,14 @@ func TestAnEditWhoseRejectionIsUnheardDoesNotCoverOneOfALaterLaunch(t *testing.T
 	w.expect(w.job()["note"], "done")
 }
 
+func TestACreateThatMeetsAColleaguesRecordAddsItsItemsAndMembers(t *testing.T) {
+	w := newWorld(t)
+	w.save(`{"op": "create", "collection": "jobs", "id": "k", "set": {"tags": ["a"], "checks": [{"label": "Valve"}]}}`)
+	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "k", "set": {"tags": ["b"], "checks": [{"label": "Valve"}, {"label": "Seal"}]}}`)
+	k, _, _ := w.a.Get(1, "jobs", "k")
+	w.shows([]any{k["tags"], k["checks"]}, `[["b", "a"], [{"label": "Valve"}, {"label": "Seal"}]]`)
+}
+
 func TestOnlyTheNewestCopyOfAMovedRecordShows(t *testing.T) {
 	w := newWorld(t)
 	e := w.save(addFive)

@@ -5,9 +5,12 @@ import { entry, equal } from "../base/data.js";
 import { toJson } from "../expr/index.js";
 import {
   applyDiff,
+  DELETED,
   fold,
   holds,
+  lastCell,
   makeCell,
+  makeDiff,
   MAX_OPS,
   NO_RECORDS,
   prune,
@@ -50,8 +53,12 @@ export function isDifference(
 export function layOp(reader: Translator, record: StoredRecord, part: PendingOp): void {
   const { op, stamp } = part;
   const { cells } = record;
-  const writes =
-    op.create && record.born ? reader.formulas.createAgain(cells, op.writes) : op.writes;
+  let { writes } = op;
+  if (op.create && record.born) {
+    writes = reader.formulas.createAgain(cells, writes);
+    if (!lastCell(record, DELETED))
+      writes = writes.map((w) => asAddition(reader, w, stamp.version));
+  }
   if (op.create) record.born ||= stamp.position * MAX_OPS + part.index;
   for (const write of writes) {
     const node = reader.nodes.get(write.slot);
@@ -75,6 +82,13 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
     cells.push(...sideCells(reader, cells, op.shows, !!op.settle!.conflict.item, stamp));
   if (op.move) layMove(reader, cells, part);
   prune(reader.nodes, cells);
+}
+
+/** Returns a write of a create that meets a record which its author had not seen. It adds its items and members, and removes none. */
+function asAddition(reader: Translator, write: SlotWrite, version: number): SlotWrite {
+  const node = reader.nodes.get(write.slot);
+  const adds = node && (isCut(node.def.type) || reader.rules.of(write.slot, version) === "set");
+  return adds && !write.base ? { ...write, base: makeDiff(null, write.value) } : write;
 }
 
 /** Returns a cell that adds a write's difference to another form of its sum, if its own slot would lose a remainder. */
