@@ -155,6 +155,9 @@ func (d *device) Change(change *wire.Change) error {
 		c.saveNews(s, &news)
 		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
+		if change.Author == "" { // records may have moved in
+			c.findReapplied(s)
+		}
 		if s.shown().Copy().Records == s.replica.State {
 			s.shown().Advance(s.cursor(), news.Touched...)
 		} else {
@@ -210,6 +213,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		s.former = nil
 		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
+		c.findReapplied(s)
 		s.showCopy()
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()

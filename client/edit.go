@@ -50,6 +50,8 @@ type notes struct {
 	MayBeErased bool `json:"mayBeErased,omitempty"`
 	// Overtaken says that it was rejected for want of access, and that to retry it unasked would undo a later edit.
 	Overtaken bool `json:"overtaken,omitempty"`
+	// Reapplied says that an admin has applied it since it was rejected, and that the app has yet to dismiss it.
+	Reapplied bool `json:"reapplied,omitempty"`
 	// Rejection is the verdict that it had before a restore, if that was one. It stands until the edit is decided again.
 	Rejection *Verdict `json:"rejection,omitempty"`
 }

@@ -19,11 +19,12 @@ func (c *Client) Pending() []*Edit {
 	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.isSendable(e) || e.notes.Rejection != nil })
 }
 
-// Rejected returns the user's rejected edits, oldest first. They are kept until they are dismissed or retried.
+// Rejected returns the user's rejected edits, oldest first. They are kept until they are dismissed or retried, even
+// if an admin applies them: see [Edit.Reapplied].
 func (c *Client) Rejected() []*Edit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.editsWhere(func(e *Edit) bool { return c.own(e) && e.isRejected() })
+	return c.editsWhere(func(e *Edit) bool { return c.own(e) && e.isListedAsRejected() })
 }
 
 // Aside returns the user's edits that are set aside, oldest first: by [Client.SetAside], or by a restore whose operator asked for that.
@@ -54,7 +55,7 @@ func (c *Client) isSendable(e *Edit) bool { return c.own(e) && !e.notes.Aside }
 func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 	defer c.session.Wake()
 	err = c.update(func() error {
-		if !c.has(e) || !e.isRejected() {
+		if !c.has(e) || !e.isListedAsRejected() {
 			return errors.New("the edit is not rejected, or has been dismissed or retried")
 		}
 		again, err = c.retry(e)
@@ -120,6 +121,8 @@ func (c *Client) Dismiss(e *Edit) error {
 	return c.update(func() error {
 		if c.has(e) && (e.notes.Aside || e.isRejected() || e.isReturned()) {
 			c.forget(e)
+		} else if c.has(e) && e.notes.Reapplied {
+			c.dismissReapplied(e)
 		}
 		return nil
 	})
@@ -243,7 +246,7 @@ func (c *Client) showEdits() {
 
 // decide gives an edit a verdict. Only a rejection can give way to another, as when a held edit is released.
 func (c *Client) decide(e *Edit, v wire.Verdict) {
-	old := e.verdict()
+	old, wasFinal := e.verdict(), e.isFinallyRejected()
 	if e.isApplied() || e.edit.Verdict != nil && v.Code != "" && (old.Code != lens.RuleUndecided || v.Code == old.Code || v.Code == lens.Forgotten) {
 		return
 	}
@@ -254,6 +257,7 @@ func (c *Client) decide(e *Edit, v wire.Verdict) {
 	} else if c.decided = append(c.decided, e); e.promise.isKept() {
 		e.promise = newPromise()
 	}
+	c.setReapplied(e, v.Code == "" && (e.notes.Reapplied || wasFinal))
 	c.saveVerdict(e)
 	if v.Code != "" {
 		c.hide(e)

@@ -28,7 +28,9 @@ func (s *Space) trimHistory(bytes int) {
 	for len(s.history) > 0 && (s.historyBytes > bytes || bytes == 0) {
 		e := s.history[0]
 		s.history[0], s.history, s.historyBytes = nil, s.history[1:], s.historyBytes-len(e.body)
-		s.client.forget(e)
+		if !e.notes.Reapplied {
+			s.client.forget(e)
+		}
 	}
 }
 
@@ -88,7 +90,7 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.isApplied() {
 			e.notes.Rejection = nil
 		} else {
-			e.notes.Rejection = e.verdict()
+			e.notes.Rejection, e.notes.Reapplied = e.verdict(), e.notes.Reapplied && !e.isRejected() // the restore may have lost what the admin did
 		}
 		if e.edit.Resend(ended); epoch == 0 {
 			e.edit.DropPositions()

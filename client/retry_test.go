@@ -67,13 +67,32 @@ func TestARetryMergesAsTheEditWouldHave(t *testing.T) {
 			c.ends(fields{"used": 12})
 		})
 	}
-	run("an edit that an admin has applied is no longer rejected", 1, 1, func(c *crew) {
-		c.refuse(update(fields{"used": 12.0}))
-		c.relent()
-		operator := admin.New(c.url, "")
-		must.Get(operator.Reapply(c.ctx, c.space, must.Get(operator.Rejections(c.ctx, c.space, "")).Rejections[0].Position, model.Reapply{}))
-		c.ends(fields{"used": 12})
-	})
+	for _, isDownloaded := range []bool{false, true} {
+		for _, isRetried := range []bool{false, true} {
+			run(fmt.Sprint("an edit that an admin has applied is marked, downloaded: ", isDownloaded, ", retried: ", isRetried), 1, 1, func(c *crew) {
+				c.refuse(update(fields{"used": 12.0}))
+				if c.relent(); isDownloaded {
+					must.Do(c.T, c.ana.Leave(c.space))
+				}
+				operator := admin.New(c.url, "")
+				must.Get(operator.Reapply(c.ctx, c.space, must.Get(operator.Rejections(c.ctx, c.space, "")).Rejections[0].Position, model.Reapply{}))
+				must.Do(c.T, c.ana.Follow(c.space))
+				c.sync(c.ana)
+				c.relaunch(1)
+				if listed := c.ana.Rejected(); len(listed) != 1 || !listed[0].Reapplied() {
+					c.Fatalf("%d edits are listed, and should be one that is marked", len(listed))
+				} else if isRetried {
+					must.Get(c.ana.Retry(listed[0]))
+				} else {
+					must.Do(c.T, c.ana.Dismiss(listed[0]))
+				}
+				if job, _ := c.ana.Space(c.space).Get(jobs, "j"); job["used"] != 12.0 {
+					c.Errorf("the job shows as %v", job)
+				}
+				c.ends(fields{"used": 12})
+			})
+		}
+	}
 	run("one that cannot be saved leaves the rejection", 1, 1, func(c *crew) {
 		disk := &refusingStorage{Storage: c.storage}
 		c.storage = disk

@@ -12,3 +12,6 @@ A device no longer keeps a figure, since [a record says which ops it holds](what
 | The laws in `model/resolve/lifecycle_test.go` | A resent edit hides what has arrived under it, even if the device's copy holds it | It does so only if the log that the device has read lacks it | Such an edit no longer shows, so its author sees the later values. The judge reads the log, and not the record's list |
 | The array laws, with seeds 204697 and 221262 | They fail | They pass | A resent write no longer lies on a copy that holds it, which changes these histories. The bug about order is still open |
 | The fault suite's check of reads | It left out a sum or a set with a pending change, after a move or a download | It compares them | This is stricter |
+| `client/retry_test.go`: an admin applies a rejected edit | It is no longer listed | It is listed and marked until it is dismissed or retried, as in the SDK | A device keeps a rejected edit until then |
+| The SDK's `promises.test.ts`: a retry of such an edit | Nothing is pending straight after it | The figure is the same straight after it, and nothing is pending after a sync | A retry that only dismissed the edit would lose it, if a restore had undone what the admin did |
+| The SDK's `figures.test.ts`: the same retry | Its script logged the admin's op with no key | The op has its key, and the figures are the same | The real server gives it one |

@@ -49,3 +49,5 @@ No entry expires, since a device that has missed a verdict may be away for any l
 
 - We took the last number of each writer to be enough. But an op of an earlier launch, whose rejection a download has passed over, would then lie on the same user's later, applied value. An op already names the other writers' edits that it was made on, so those are listed with it.
 - A higher number does not always mean that the copy holds an edit, since a held one is applied after later ones. An exact verdict therefore outranks the number.
+- One wrong array was left after that, and had nothing to do with doubt. A second create showed its empty array in place of the record's items, although the server only adds a second create's items. It now shows so too.
+- A new child had once shown without its parent, and we looked for the cause in this code. [A random test](../js/client/test/orphans.test.ts) found none in 6,000 histories. At `98974d5c`, where it had been seen, the same test fails after 155. So it had been fixed since.

@@ -37,8 +37,8 @@ async function adding() {
     ]);
     return step({ page, pageBytes: page.length, cursor: 9 });
   };
-  const arrive = (n: number, space: string, skipped: number, held = 0) => {
-    const whole = { ...copy(n, held), home: space === SPACE ? "" : SPACE, arrived: 9 };
+  const arrive = (n: number, space: string, skipped: number, held = 0, isRepeat = false) => {
+    const whole = { ...copy(n, held, isRepeat), home: space === SPACE ? "" : SPACE, arrived: 9 };
     return { ...effects(9, { kind: PUT, record, whole }), space, skipped };
   };
   const leave = effects(3, { kind: DROP, record, space: OTHER });
@@ -120,6 +120,7 @@ test.each([
   const { db, jobs, line, download } = await adding();
   await line.say(verdicts([REFUSAL]));
   await line.say(download(44, held, isRepeat));
+  expect(db.rejected.map((edit) => !!edit.reapplied)).toEqual([isRepeat]);
   await db.rejected[0].retry();
   expect(jobs.get("a").hours).toBe(figure);
 });
@@ -131,11 +132,32 @@ test.each([
   const { db, jobs, line, schema, hours } = await adding();
   const [run] = line.runs;
   await line.say(verdicts([{ rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] }]));
-  if (isApplied)
-    await line.say(line.echo({ ...run, edits: logged(schema, 3, [hours(18)]).edits }, 3, "ana"));
+  const again = { key: { writer: run.writer, seq: 1, index: 0 } };
+  const { edits } = logged(schema, 3, [{ ...hours(18), again }]);
+  if (isApplied) await line.say(line.echo({ ...run, edits }, 3, "ana"));
   expect(db.rejected.map((edit) => !!edit.reapplied)).toEqual([isApplied]);
   await db.rejected[0].retry();
   expect(jobs.get("a").hours).toBe(figure);
+});
+
+test("a job that comes back tells that an admin has applied an edit, until a restore may have lost that", async () => {
+  const { db, line, arrive, leave } = await adding();
+  await line.say(verdicts([REFUSAL]));
+  await line.say(leave, arrive(44, SPACE, 5, 1, true));
+  expect(db.rejected.map((edit) => edit.reapplied)).toEqual([true]);
+  await line.say(close("restored", { epoch: 2 }));
+  expect(db.rejected.map((edit) => edit.reapplied)).toEqual([undefined]);
+});
+
+test("a create that meets a colleague's record adds its items and members", async () => {
+  const schema = inline(
+    "{create: jobs, fields: {tags: {type: array, of: string, merge: set}, tools: {type: array, of: {name: string}}}}",
+  );
+  const { jobs, line } = await connected(scripted(), schema, memory());
+  await jobs.create({ id: "a", tags: ["mine"], tools: [] });
+  const tools = job(schema, UPDATE, "a", "tools", [{ name: "Saw" }]);
+  await line.say(logged(schema, 1, [job(schema, CREATE, "a", "tags", ["theirs"]), tools]));
+  expect(jobs.get("a")).toEqual({ id: "a", tags: ["theirs", "mine"], tools: [{ name: "Saw" }] });
 });
 
 async function lastSight(storage) {

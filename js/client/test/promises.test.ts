@@ -83,6 +83,8 @@ test("a figure that was typed after a refusal is in no doubt once an admin has a
   expect([ana.jobs.get("j").hours, ana.db.conflicts.length]).toEqual([62, 0]);
   expect(ana.db.rejected).toMatchObject([{ reapplied: true }]);
   await ana.db.rejected[0].retry();
+  expect(ana.jobs.get("j").hours).toBe(62);
+  await ana.db.synced();
   expect([ana.jobs.get("j").hours, ana.db.rejected, ana.db.pending]).toEqual([62, [], []]);
 });
 

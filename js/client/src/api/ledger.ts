@@ -186,18 +186,13 @@ export class Ledger {
 
   private presentRejected(key: string, edit: StoredRejection): RejectedEdit | undefined {
     if (!isOwn(edit, this.user)) return undefined;
-    const remove = () => this.store.transact((tx) => void dismiss(tx, key));
-    const applied = () => ({
-      id: edit.ops[0].id,
-      verdict: Promise.resolve<Verdict>({ status: "applied" }),
-    });
     return {
       ...this.presentEdit(key, edit),
       code: edit.code,
       reason: edit.reason,
       ...(edit.reapplied && { reapplied: true }),
-      dismiss: remove,
-      retry: () => (edit.reapplied ? remove().then(applied) : this.editor.retry(key)),
+      dismiss: () => this.store.transact((tx) => void dismiss(tx, key)),
+      retry: () => this.editor.retry(key),
     };
   }
 }

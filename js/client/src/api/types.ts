@@ -120,7 +120,7 @@ export interface SetAsideEdit extends EditInfo {
 export interface RejectedEdit extends EditInfo {
   readonly code: RejectionCode;
   readonly reason: string;
-  /** An admin has applied it since, so a retry only dismisses it. */
+  /** An admin has applied it since, so a retry adds nothing. */
   readonly reapplied?: boolean;
   dismiss(): Promise<void>;
   /** Queues it again, as it was written, behind all other edits. After `parted`, each op goes as an edit of its own. */

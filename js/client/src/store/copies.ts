@@ -24,7 +24,7 @@ import {
   SPACES,
   updateDevice,
 } from "./layout.js";
-import type { WrittenEdit } from "./layout.js";
+import type { QueuedEdit, WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Transaction } from "./rows.js";
@@ -106,12 +106,17 @@ export function changeEpoch(
       tx.put<WrittenEdit>(bucket, key, disowned(edit, ended));
 }
 
+const isToApply = (edit?: QueuedEdit) => !!edit && !edit.quiet;
+
 /** The device cannot tell which edits a restore has lost, so it sends all that it has, rejected ones too. */
 function requeue(tx: Transaction, ended: number, adopts: boolean): void {
   const decided = takeHistory(tx);
   if (adopts) decided.clear();
-  for (const [key, edit] of adopts ? [] : [...tx.all(REJECTED)].filter(([, e]) => !e.reapplied))
-    decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
+  for (const [key, { reapplied, ...edit }] of tx.all(REJECTED)) {
+    if (reapplied && (decided.get(key)?.applied || isToApply(tx.get(QUEUE, key)))) continue;
+    if (reapplied) tx.put(REJECTED, key, edit); // the restore may have lost what the admin did
+    if (!adopts) decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
+  }
   for (const [key, { applied, quiet, ...edit }] of tx.all(QUEUE)) {
     if (applied) decided.set(key, { ...asWritten(edit), applied });
     else if (!quiet) decided.delete(key);

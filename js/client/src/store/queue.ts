@@ -5,8 +5,9 @@
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
 import { extended } from "../base/data.js";
-import { DELETED, nameOfKey, type Cursor, type Op, type Parent } from "../lens/index.js";
+import { DELETED, keyOfOp, nameOfKey, type Cursor, type Op, type Parent } from "../lens/index.js";
 import { decodeHead, decodeRecord } from "../wire/record.js";
+import { hasRepeated } from "../wire/writers.js";
 import type { Readable } from "./buckets.js";
 import type { DecidedEdit } from "./history.js";
 import {
@@ -104,12 +105,28 @@ export function asWritten(edit: WrittenEdit): WrittenEdit {
   return { space, user, version, fingerprint, writer, seq, ops, time, made };
 }
 
-/** Records where the server has applied an edit. One that had been rejected no longer is. */
+/** Records where the server has applied an edit. One that a rule had held is no longer rejected, and any other stays listed. */
 export function acknowledge(tx: Transaction, key: string, applied: Applied): void {
   const edit = tx.get(QUEUE, key)!;
   tx.put(QUEUE, key, extended(edit, edit.quiet ? { applied, quiet: false } : { applied }));
-  if (edit.quiet) tx.delete(REJECTED, key);
+  const rejected = edit.quiet ? tx.get(REJECTED, key) : undefined;
+  if (rejected?.code === "rule_undecided") tx.delete(REJECTED, key);
+  else if (rejected) markReapplied(tx, key, rejected);
   if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
+}
+
+function markReapplied(tx: Transaction, key: string, edit: StoredRejection): void {
+  tx.put(REJECTED, key, { ...edit, awaitsAccess: false, reapplied: true });
+}
+
+/** Marks the rejected edits that a space's records hold. It is for copies that have come whole, and not by the log. */
+export function findReapplied(tx: Transaction, space: string): void {
+  for (const [key, edit] of tx.all(REJECTED)) {
+    const isListed = (op: Op, i: number) =>
+      hasRepeated(decodeHead(tx.records.peek(space, op)), keyOfOp(edit, op, i));
+    if (!edit.reapplied && edit.code !== "rule_undecided" && edit.ops.some(isListed))
+      markReapplied(tx, key, edit);
+  }
 }
 
 /** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */

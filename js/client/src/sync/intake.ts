@@ -11,7 +11,7 @@ import type { Erasure } from "../store/erase.js";
 import { arriving, cursorOf, device, QUEUE, REJECTED, SPACES, STAGED } from "../store/layout.js";
 import type { WrittenEdit } from "../store/layout.js";
 import { hasTravelled, noteArrival } from "../store/places.js";
-import { acknowledge, askAboutHeld, asWritten } from "../store/queue.js";
+import { acknowledge, askAboutHeld, asWritten, findReapplied } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { entryOf, type Change } from "../wire/change.js";
 import { ProtocolError } from "../wire/codec.js";
@@ -101,6 +101,7 @@ export class Intake {
     });
     for (const change of changes)
       if (change.author === device(tx).author) this.takeAsVerdicts(change);
+    if (changes.some(({ author }) => !author)) findReapplied(tx, space); // records may have moved in
   }
 
   /** Takes a step of a download. `resume` is that of the last which this connection brought, or asked to follow. */
@@ -139,6 +140,7 @@ export class Intake {
     if (step.cursor < known) return discardPages(tx, space);
     if (!installDownload(tx, step)) return;
     this.installArrivals(space);
+    findReapplied(tx, space);
     askAboutHeld(tx, this.by.user);
     this.erasures.push(...erasedFields.map((table) => ({ table, id: "", space })));
   }
@@ -253,8 +255,6 @@ export class Intake {
       if (!isOfWriter(edit) || !edits[index] || results[index]?.code) continue;
       tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
       apply(key, edit, index);
-      if (edit.code !== "rule_undecided")
-        tx.put(REJECTED, key, { ...edit, awaitsAccess: false, reapplied: true });
     }
     askAboutHeld(tx, by.user);
   }

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// Reapplied reports whether an admin has applied the edit since it was rejected. It stays in [Client.Rejected] until it is dismissed,
+// and a retry adds nothing.
+func (e *Edit) Reapplied() bool { return locked(e.client, &e.notes.Reapplied) }
+
+func (e *Edit) isListedAsRejected() bool { return e.isRejected() || e.notes.Reapplied }
+
+// isFinallyRejected leaves out an edit that a rule holds, which the server applies unasked.
+func (e *Edit) isFinallyRejected() bool {
+	return e.isRejected() && e.verdict().Code != lens.RuleUndecided
+}
+
+func (c *Client) setReapplied(e *Edit, is bool) {
+	if e.notes.Reapplied != is {
+		e.notes.Reapplied = is
+		c.saveEdit(e)
+	}
+}
+
+// findReapplied marks the rejected edits that a space's records hold. It is for copies that have come whole, and not by the log.
+func (c *Client) findReapplied(s *Space) {
+	for _, e := range c.edits {
+		for i := 0; i < len(e.edit.Ops) && e.isFinallyRejected(); i++ {
+			if r := s.replica.Record(e.edit.Ops[i].Table, e.edit.Ops[i].ID); r != nil && r.Writers.HasRepeated(e.edit.Key(i)) {
+				c.setReapplied(e, true)
+			}
+		}
+	}
+}
+
+// dismissReapplied leaves an edit that is no longer rejected in the queue or the history, if it is there, in case of a restore.
+func (c *Client) dismissReapplied(e *Edit) {
+	if c.setReapplied(e, false); e.isAbsorbed && !slices.Contains(c.space(e.Space).history, e) {
+		c.forget(e)
+	}
+}
