@@ -1,7 +1,7 @@
 // Edits that are late because they were held, rejected or lost in a restore, and creates of an id that has been used.
 // The numbers are those of journal/known-issues-of-0.1.md.
 import assert from "node:assert/strict";
-import { knownBug, SPACE, story, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
 const OTHER = "g:other";
 const JOBS = `{create: jobs, fields: {title: string, kind: string, size: int,
@@ -271,7 +271,7 @@ story(
   },
 );
 
-knownBug("49: a pending create does not show on a lost record across a partition", async () => {
+story("49: a pending create does not show on a lost record across a partition", async () => {
   const w = await World.start([JOBS, `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`]);
   w.backup();
   const ana = (await w.device(2)).off();

@@ -42,6 +42,23 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 	o.put(op.Key, r)
 }
 
+// Crosses reports whether a create, whose author had no copy, meets a live record on another side of a partition. The record may be nil.
+func (t *Translator) Crosses(version uint32, op *Op, r *Record) (crosses bool) {
+	if !op.Create || !r.Exists() || r.Deleted() || slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Base != "" }) {
+		return false
+	}
+	alone := &Record{Born: r.Born}
+	Install(alone, &Step{Op: op})
+	for _, sh := range t.shapesOf(version, op.Table) {
+		if sh.hides() && sh.List == nil && t.meets(sh, subject{op.ID, alone, nil}) {
+			if crosses = !t.meets(sh, subject{op.ID, r, nil}); !crosses {
+				break
+			}
+		}
+	}
+	return crosses
+}
+
 // asAddition returns a write of a create that meets a record which its author had not seen. It adds its items and members, and removes none.
 func (t *Translator) asAddition(w Write, version uint32) Write {
 	s, added := t.Slot(w.Slot), w

@@ -212,7 +212,7 @@ func (d *Device) lay(q queued) {
 	op, address := q.op(), q.address()
 	s := cmp.Or(d.placeOf(address, 0), d.Space(q.Space))
 	r := s.stored(op.Key)
-	isAnother := s.homeOf(op.Key) != address.Home
+	isAnother := s.homeOf(op.Key) != address.Home || d.t.Crosses(q.Version, op, r)
 	if isAnother || s.lists(q, r) ||
 		q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
 		return

@@ -214,13 +214,17 @@ func TestAFormKeepsItsCursorThroughTheErasureOfAnotherRecord(t *testing.T) {
 }
 
 func TestAnAdditionInACoarserUnitKeepsTheRemainderOnShow(t *testing.T) {
-	w := &world{T: t, version: 2, writer: 1, t: translator("{create: jobs, fields: {units: {type: int, merge: sum}}}",
-		"{convert: jobs.units, to: {boxes: {type: int, merge: sum}}, up: units / 12, down: boxes * 12}")}
-	w.Device = pending.New(w.t)
-	w.a = w.Space("a")
-	w.a.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(0)})
+	w := emptyWorld(t, "{create: jobs, fields: {units: {type: int, merge: sum}}}",
+		"{convert: jobs.units, to: {boxes: {type: int, merge: sum}}, up: units / 12, down: boxes * 12}")
 	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "j", "set": {"units": 29}}`)
 	w.save(update(`{"boxes": 5}`))
 	w.version = 1
 	w.expect(w.job()["units"], 65.0)
+}
+
+func TestACreateDoesNotShowOnARecordAcrossAPartition(t *testing.T) {
+	w := emptyWorld(t, "{create: jobs, fields: {title: string, kind: string}}", `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`)
+	w.save(`{"op": "create", "collection": "jobs", "id": "j", "set": {"kind": "tag"}}`)
+	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "j", "set": {"kind": "alarm", "title": "Bo's"}}`)
+	w.shows([]any{w.a.List(2, "jobs"), len(w.a.List(2, "alarms"))}, `[[], 1]`)
 }

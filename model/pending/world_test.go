@@ -45,12 +45,19 @@ type world struct {
 	position    uint64
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{T: t, t: translator(versions...), version: 1, writer: 1}
+// emptyWorld has no records, and its app has the last version.
+func emptyWorld(t *testing.T, steps ...string) *world {
+	w := &world{T: t, t: translator(steps...), version: uint32(len(steps)), writer: 1}
 	w.Device = pending.New(w.t)
 	w.SetEpoch(epoch)
 	w.a = w.Space("a")
 	w.a.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(0)})
+	return w
+}
+
+func newWorld(t *testing.T) *world {
+	w := emptyWorld(t, versions...)
+	w.version = 1
 	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "j", "set": {"status": "open", "address": "12 Elm, Dover", "count": 0,
 		"tags": ["a"], "checks": [{"label": "Valve"}, {"label": "Seal"}], "visits": [{"id": "v", "who": "Bo"}]}}`)
 	return w

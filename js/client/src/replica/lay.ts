@@ -8,10 +8,12 @@ import {
   DELETED,
   fold,
   holds,
+  isDeleted,
   lastCell,
   makeCell,
   makeDiff,
   MAX_OPS,
+  meets,
   NO_RECORDS,
   prune,
   Reading,
@@ -82,6 +84,21 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
     cells.push(...sideCells(reader, cells, op.shows, !!op.settle!.conflict.item, stamp));
   if (op.move) layMove(reader, cells, part);
   prune(reader.nodes, cells);
+}
+
+/** Reports whether a create, whose author had no copy, meets a live record on another side of a partition. */
+export function crosses(
+  reader: Translator,
+  record: StoredRecord,
+  { op, stamp }: PendingOp,
+): boolean {
+  if (!op.create || !record.born || isDeleted(record) || op.writes.some(({ base }) => base))
+    return false;
+  const alone = op.writes.map(({ slot, value, fill }) => makeCell(stamp, slot, value, fill));
+  const sides = (reader.shape(stamp.version, op.table)?.siblings ?? []).filter(
+    (shape) => !shape.part && !shape.list && meets(shape, op.id, alone, NO_RECORDS),
+  );
+  return sides.length > 0 && !sides.some((shape) => meets(shape, op.id, record.cells, NO_RECORDS));
 }
 
 /** Returns a write of a create that meets a record which its author had not seen. It adds its items and members, and removes none. */

@@ -24,7 +24,7 @@ import { changedCopy, type Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
 import { hasPassed, hasRepeated } from "../wire/writers.js";
 import { idsOf } from "../lens/items/index.js";
-import { formsOf, layOp, mayAdd } from "./lay.js";
+import { crosses, formsOf, layOp, mayAdd } from "./lay.js";
 import { Lenses } from "./lenses.js";
 import { Pending, type Layer, type PendingOp } from "./pending.js";
 import { withOp, type Basis } from "./sight.js";
@@ -269,8 +269,10 @@ export class Replica {
     const isFormer = isLogged && epoch !== device(this.rows).epoch;
     if (isFormer && op.again?.former?.some((at) => at.epoch === epoch && at.position <= cursor))
       return false;
+    const { reader } = this.lenses.of(space);
+    if (isLogged && crosses(reader, look, part)) return false;
     look.basis = withOp(look.basis, part, true, !!op.create && !look.born);
-    layOp(this.lenses.of(space).reader, look, part);
+    layOp(reader, look, part);
     return true;
   }
 
