@@ -106,6 +106,7 @@ The model that wrote those fixes also made these changes, and nobody else has re
 | 201684 | A late removal that does nothing is told | Unless it is a retry, and its own author has since put the item back | That is her later choice |
 | 300282 | A waiting removal hides work, if a return has landed before it | Not if the item stays, and the remover has a conflict with that return | Nothing is hidden |
 | 401646, 410160 | A removal and a guess that cross are a conflict | Not if a waiting return really puts the item back in the same step | As for 2346. The return closes the conflicts over the removal |
+| 708092 | Each move of an item is work that a guess may cross | Only each author's last move is | Nothing is left of her earlier one |
 
 Seed 601744 was a fault of the product. A change to a missing step strayed again whenever another step was added.
 

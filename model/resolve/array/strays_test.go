@@ -157,10 +157,13 @@ func (t *trial) move(by *actor, from, id, to string) {
 		for _, remover := range x.owners["removed"] {
 			t.may[[2]lens.OpKey{by.key, remover.key}] = true
 		}
+		isReplaced := func(o owner) bool { // nothing is left of her own earlier move
+			return o.author == by.author && o.first <= by.first && slices.ContainsFunc(t.events, func(e *event) bool { return e.stamp.Op == o.key && e.op.Move != nil })
+		}
 		t.count("moves")
 		delete(t.aliases, to+id)
 		t.leftFor[from+id], t.leftFor[to+id] = to, ""
-		t.made[change{by.key, id}], x.owners["added"] = true, append(x.owners["added"], e.owner(id))
+		t.made[change{by.key, id}], x.owners["added"] = true, append(slices.DeleteFunc(slices.Clone(x.owners["added"]), isReplaced), e.owner(id))
 		e.land(id)
 	}
 }
