@@ -109,5 +109,6 @@ The model that wrote those fixes also made these changes, and nobody else has re
 | 708092 | Each move of an item is work that a guess may cross | Only each author's last move is | Nothing is left of her earlier one |
 
 Seed 601744 was a fault of the product. A change to a missing step strayed again whenever another step was added.
+So was 714311, and a worse one. An amendment skipped a record whose only change was the arrival of a removed item, so that kept the wrong lens's values, and the leader decided otherwise than a restarted follower.
 
 Two tests in `lab/bugs` were expected to fail, and are now stricter. Number 18 has four ways to move a word, and wants the exact text among the lost sides. Number 68 wants the exact record and lost order, over HTTP and on a device.

@@ -72,8 +72,12 @@ func (e *entry) written() []schema.Slot {
 	for _, c := range e.cellsAfter(nil) {
 		written = append(written, c.Slot)
 	}
-	for _, w := range decodeNote(e.note).writes {
+	note := decodeNote(e.note)
+	for _, w := range note.writes {
 		written = append(written, w.Slot)
+	}
+	if note.items != "" { // a removed item arrives, or is changed by a settlement, with no cell
+		written = append(written, decodeItemNote(note.items).slot)
 	}
 	return written
 }
