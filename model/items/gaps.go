@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -16,12 +17,13 @@ type Gap struct {
 	Values []any
 }
 
-// Gaps compares what the two sides hold now, so it finds a gap whichever side wrote last.
+// Gaps compares what the two sides hold now, so it finds a gap whichever side wrote last. An item has none if the
+// other side holds only what the lens makes of this one, such as "n/a" for null.
 func (d *Direction) Gaps(source, target any) (gaps []Gap) {
 	if !d.Computes() {
 		return nil
 	}
-	p := &pass{d, passBudget}
+	p, back := &pass{d, passBudget}, &pass{d.back, passBudget}
 	var search func(t, from schema.Type, route, path []string, source, target any)
 	search = func(t, from schema.Type, route, path []string, source, target any) {
 		switch path = slices.Clip(path); {
@@ -41,7 +43,9 @@ func (d *Direction) Gaps(source, target any) (gaps []Gap) {
 			inputs := p.inputs(from, source, d.from)
 			for i, program := range d.compute {
 				if name := d.to[i]; field(target, name) == nil && slices.ContainsFunc(inputs, func(v any) bool { return v != nil }) {
-					if _, ok := p.evaluate(program, inputs, t.Fields[name]); !ok {
+					if _, ok := p.evaluate(program, inputs, t.Fields[name]); ok {
+						continue
+					} else if !expr.Equal(inputs, p.inputs(from, back.walk(from, t, nil, target, nil, nil), d.from)) {
 						gaps = append(gaps, Gap{path, name, d.from, inputs})
 					}
 				}

@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -44,14 +45,15 @@ func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []
 		if len(gaps) == 0 {
 			continue
 		}
-		beyond := slices.DeleteFunc(t.dependencies(sides[0], cells), func(c Cell) bool {
-			return c.Version == 0 || !slices.Contains(t.Slot(c.Slot).route, a[0])
-		})
-		if len(beyond) == 0 { // nobody wrote what fails
-			continue
+		// A cell of all the array's forms may have replaced the one that says who wrote there.
+		last := Cell{Stamp: Stamp{Version: sides[0].ID.Version()}, Set: Set{Slot: sides[0].ID}}
+		for _, c := range t.dependencies(sides[0], cells) {
+			if c.Version != 0 && slices.Contains(t.Slot(c.Slot).route, a[0]) {
+				last = c
+			}
 		}
-		last := beyond[len(beyond)-1]
 		write := t.NameWrite(&last.Stamp, Set{Slot: last.Slot})
+		write.Field = cmp.Or(write.Field, f.path) // no version shows a slot that lies between two steps
 		for _, gap := range gaps {
 			var written []NamedWrite
 			for i, name := range gap.From {

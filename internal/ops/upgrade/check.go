@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
 	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
@@ -61,9 +62,16 @@ func (c *converter) readsAlike(version uint32, table *schema.Table, id string, w
 	if table.Source != nil && !slices.EqualFunc(c.Old.RowsIn(version, oldShape, id, was, c.was), c.New.RowsIn(version, shape, id, is, now), isSameRow) {
 		return false
 	}
-	// A cell of a whole field has every version's value, and says which are untranslated. Inside an item it cannot, which is no reason to stop.
-	return slices.EqualFunc(failed, fails, func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }) ||
-		slices.ContainsFunc(is.Cells, func(cell lens.Cell) bool {
-			return cell.Wide != nil && slices.ContainsFunc(c.New.Slot(cell.Slot).Field(), (*lens.Slot).HasItems)
-		})
+	var marked, marks []string
+	for _, mark := range failed {
+		marked = append(marked, mark.Field)
+	}
+	for _, mark := range fails {
+		marks = append(marks, mark.Field)
+	}
+	// A mark inside an item is not stored. It follows from the values, which have been compared.
+	isDerived := func(path string) bool {
+		return slices.ContainsFunc(table.Fields, func(f schema.Field) bool { return strings.HasPrefix(path, f.Path+".") })
+	}
+	return slices.Equal(slices.DeleteFunc(marked, isDerived), slices.DeleteFunc(marks, isDerived))
 }

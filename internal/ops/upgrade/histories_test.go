@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -126,8 +127,8 @@ func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see docs/known-issues.md.
 func TestMarksInsideMergedItemsStayAsTheyWere(t *testing.T) {
+	count := 0
 	for name, c := range recorded {
 		if name != "items 15, after step 8" {
 			continue
@@ -135,10 +136,36 @@ func TestMarksInsideMergedItemsStayAsTheyWere(t *testing.T) {
 		now := stored(c)
 		for key, was := range c.all {
 			_, before := c.Old.View(1, key.Table, key.ID, was, c.was)
-			if _, after := c.New.View(1, schema.Slot(key.Table), key.ID, now.Record(schema.Slot(key.Table), key.ID), now); len(after) != len(before) {
-				t.Skipf("known issue: %d marks have become %d", len(before), len(after))
+			_, after := c.New.View(1, schema.Slot(key.Table), key.ID, now.Record(schema.Slot(key.Table), key.ID), now)
+			if count += len(before); !slices.EqualFunc(before, after, func(a oldlens.Untranslated, b lens.Untranslated) bool {
+				return a.Field == b.Field && a.Written[0].Field == b.Written[0].Field && a.Written[0].Value == b.Written[0].Value
+			}) {
+				t.Errorf("the marks %v have become %v", before, after)
 			}
 		}
 	}
-	t.Error("the marks now stay: remove the known issue, and its exception in check.go")
+	if count == 0 {
+		t.Error("the state has no mark")
+	}
+}
+
+// The random migrations turn null into "?" or 1, and cannot read those back. Release 0.1 marked some such stand-ins.
+func TestNoRecordedMarkOfAWrittenValueIsLost(t *testing.T) {
+	isWritten := func(w oldlens.Write) bool {
+		return w.Value != nil && strings.Trim(fmt.Sprint(w.Value), "?,") != "" && w.Value != 1.0
+	}
+	for name, c := range recorded {
+		now := stored(c)
+		for key, was := range c.all {
+			for _, v := range c.New.Catalog().Versions() {
+				_, before := c.Old.View(v.Number, key.Table, key.ID, was, c.was)
+				_, after := c.New.View(v.Number, schema.Slot(key.Table), key.ID, now.Record(schema.Slot(key.Table), key.ID), now)
+				for _, mark := range before {
+					if slices.ContainsFunc(mark.Written, isWritten) && !slices.ContainsFunc(after, func(u lens.Untranslated) bool { return u.Field == mark.Field }) {
+						t.Errorf("%s: version %d has lost the mark %v", name, v.Number, mark)
+					}
+				}
+			}
+		}
+	}
 }

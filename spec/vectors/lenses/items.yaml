@@ -1074,3 +1074,28 @@ vectors:
     - v1 updates: {notes: [first, 7, null]}
     - ana v1 creates: {notes: [first, 7]}
     - v1 reads: {notes: [first, 7, null]}
+---
+about: marks inside items follow from the values
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {sku: string, qty: string}}}}]}
+  - version: 2
+    steps: [{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: 'qty == null ? "n/a" : string(qty)'}]
+vectors:
+  a mark outlasts a cell of all the forms:
+    - v1 creates: {parts: [{sku: a, qty: a few}, {sku: b, qty: "1"}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 2}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 3}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 4}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 5}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 6}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 7}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 8}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 9}]}
+    - v2 updates: {parts: [{sku: a}, {sku: b, qty: 10}]}
+    - v1 reads: {parts: [{sku: a, qty: a few}, {sku: b, qty: "10"}]}
+    - v2 flags: {parts.0.qty: [v1 parts.0.qty: a few]}
+  the stand-in for null is not marked, whoever has written to the array:
+    - v2 creates: {parts: [{sku: a}]}
+    - v2 flags: {}
+    - v1 updates: {parts: [{sku: a, qty: n/a}, {sku: b, qty: some}]}
+    - v2 flags: {parts.1.qty: [v1 parts.1.qty: some]}

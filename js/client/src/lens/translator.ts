@@ -10,6 +10,7 @@ import type { Op, SlotValue } from "./op.js";
 import {
   bornKey,
   NO_RECORDS,
+  NOBODY,
   text,
   type Cell,
   type Fields,
@@ -193,9 +194,12 @@ export class Translator {
     const gaps = first.items!.gaps(source.value, target.value);
     const isBeyond = (c: Cell) =>
       c.stamp.version > 0 && this.nodes.get(c.slot)?.route.includes(first);
-    const last = gaps[0] && dependencies(this.nodes, source, cells).filter(isBeyond).pop();
-    if (!last) return;
-    const write = this.write(last.stamp, { slot: last.slot, value: null });
+    if (gaps.length === 0) return;
+    // A cell of all the array's forms may have replaced the one that says who wrote there.
+    const last = dependencies(this.nodes, source, cells).filter(isBeyond).pop();
+    const stamp = last?.stamp ?? { ...NOBODY, version: Math.floor(source.slot / MAX_SLOTS) };
+    const write = this.write(stamp, { slot: (last ?? source).slot, value: null });
+    write.field ||= field; // no version shows a slot that lies between two steps
     for (const { path, field: name, from } of gaps) {
       const written = from.map(([name, value]) => {
         return { ...write, field: [write.field, ...path, name].join("."), value };

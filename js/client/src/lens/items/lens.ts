@@ -199,7 +199,10 @@ export class Direction {
     return fits ? (result as Value) : undefined;
   }
 
-  /** Compares what the two sides hold now, so it finds a gap whichever side wrote last. */
+  /**
+   * Compares what the two sides hold now, so it finds a gap whichever side wrote last. An item has none if the
+   * other side holds only what the lens makes of this one, such as "n/a" for null.
+   */
   gaps(source: Value, target: Value): Gap[] {
     const gaps: Gap[] = [];
     const search = (
@@ -232,11 +235,13 @@ export class Direction {
           const field = this.to[i];
           if (at(to, field) !== null || inputs.every((input) => input === null)) return;
           if (this.evaluate(tree, inputs, type.fields![field]) !== undefined) return;
+          const implied = this.back.walk(other, type, [], to, null, null);
+          if (equal(inputs, this.inputs(other, implied, this.from))) return;
           gaps.push({ path, field, from: this.from.map((name, j) => [name, inputs[j]]) });
         });
       }
     };
-    this.left = PASS_BUDGET;
+    this.left = this.back.left = PASS_BUDGET;
     try {
       search(this.target, this.source, this.route, [], source, target);
     } catch {
