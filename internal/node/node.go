@@ -60,6 +60,8 @@ type Config struct {
 	Collectors []prometheus.Collector
 	// Migrations are published, if they are not yet, before the node is ready.
 	Migrations []migration.File
+	// RefusesLoss stops the node if one of them that is new has a lens that loses data. Otherwise that is only logged.
+	RefusesLoss bool
 
 	// MemoryBytes is the size of the budget. See [budget.New].
 	MemoryBytes int
@@ -200,7 +202,7 @@ func Start(config Config) (*Node, error) {
 			expiry.Run(ctx, expiry.Config{Leader: leader, Upkeep: state.Upkeep, Retention: config.Retention, Logger: config.Cluster.Logger}, n.Shards.Count)
 		},
 		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier, config.Cluster.Logger) },
-		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
+		func(ctx context.Context) { n.publish(ctx, config.Migrations, !config.RefusesLoss) },
 		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, state}, hub) },
 		func(ctx context.Context) { events.rebuildCorrupt(ctx, member, config.Cluster.Logger) },
 	)

@@ -52,10 +52,10 @@ func (n *Node) watchCluster(ctx context.Context) {
 // publish publishes the migrations that the node was started with. Other nodes may be doing the
 // same, and a catalog that they are half way through can look wrong, so a refusal counts only
 // when it comes twice at one revision.
-func (n *Node) publish(ctx context.Context, files []migration.File) {
+func (n *Node) publish(ctx context.Context, files []migration.File, allowLoss bool) {
 	var refusedAt *uint64
 	for len(files) > 0 {
-		_, err := n.api.Publish(ctx, "", files, true) // with nobody to ask, a loss is only logged
+		_, err := n.api.Publish(ctx, "", files, allowLoss)
 		if err == nil {
 			break
 		}

@@ -7,15 +7,12 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
@@ -46,7 +43,10 @@ func newRootCommand(start StartNode) *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			return readEnvironment(cmd.Flags())
+			if err := readEnvironment(cmd.Flags()); err != nil {
+				return err
+			}
+			return checkVariables(cmd, os.Environ())
 		},
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
@@ -87,29 +87,4 @@ func newGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
 	}
 	group.AddCommand(commands...)
 	return group
-}
-
-// variableKey is the annotation that names a flag's environment variable.
-const variableKey = "variable"
-
-// bindEnvironment lets each named flag be given as a variable too: --peer-listen as
-// SHAPESHIFT_PEER_LISTEN. The flag wins.
-func bindEnvironment(flags *pflag.FlagSet, names ...string) {
-	for _, name := range names {
-		variable := "SHAPESHIFT_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
-		flags.Lookup(name).Annotations = map[string][]string{variableKey: {variable}}
-	}
-}
-
-func readEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		for _, variable := range flag.Annotations[variableKey] {
-			if text := os.Getenv(variable); text != "" && !flag.Changed {
-				if setErr := flags.Set(flag.Name, text); setErr != nil {
-					err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
-				}
-			}
-		}
-	})
-	return err
 }

@@ -25,6 +25,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.listen, "listen", fmt.Sprintf(":%d", defaultPort), "the `address` for devices and the HTTP API")
 	f.StringVar(&s.publicBase, "public-url", "", "the `URL` at which clients reach this very node (default from --listen)")
 	f.StringVar(&s.migrations, "migrations", "", "a `directory` of migrations to publish before the node is ready")
+	f.BoolVar(&s.allowLoss, "allow-loss", false, "publish those even if the check takes a lens for a mistake")
 	s.bindAccess(f)
 	s.bindCluster(f)
 	s.bindLimits(f)

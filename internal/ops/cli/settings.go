@@ -44,7 +44,7 @@ type settings struct {
 	listen, publicBase, seeds, migrations, pidFile string
 	maxLifetime, stopDelay                         time.Duration
 	found                                          string
-	noAuth, peerInsecure                           bool
+	noAuth, peerInsecure, allowLoss                bool
 	tlsCert, tlsKey                                string
 	peerCA, peerCert, peerKey                      string
 	fileStore                                      string
@@ -73,6 +73,7 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 		return *config, err
 	}
 	config.Collectors = []prometheus.Collector{s.expiryGauge()}
+	config.RefusesLoss = !s.allowLoss
 	if s.migrations != "" {
 		if config.Migrations, err = migration.Load(s.migrations); err != nil {
 			return *config, fmt.Errorf("--migrations: %w", err)

@@ -85,6 +85,8 @@ func (n *Node) Start() error {
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "SHAPESHIFT_")
 	})
+	// A draft's mistakes are only warned of. This is a variable because the binary may be of a release that lacks the flag.
+	cmd.Env = append(cmd.Env, "SHAPESHIFT_ALLOW_LOSS=true")
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
