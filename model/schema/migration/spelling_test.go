@@ -126,6 +126,11 @@ func TestARuleThatIsPublishedAgainKeepsItsReach(t *testing.T) {
 		{extract, locked, "", ""},
 		{extract, ofTitle, ofTitle, ""},
 		{`{rename: jobs.readings, to: values}`, locked, locked, ""},
+		{`{filter: jobs, where: 'title != ""'}`, locked, locked, "records of jobs that version 2 does not show"},
+		{`{remove: jobs.readings}`, locked, locked, "records of jobs.readings that version 2 does not show"},
+		{`{remove: jobs.readings}`, ofTitle, ofTitle, ""},
+		{`{alter: jobs.readings, type: array}`, locked, locked, ""},
+		{partition, locked, locked + `,{name: drafts, collection: drafts, allow: "true"}`, ""},
 	} {
 		catalog := must.Get(catalogOfTexts(jobsWithReadings, "{version: 2, steps: ["+c.step+"]}"))
 		entry, _, err := migration.Rules(catalog, "rules.yaml", []byte("{version: 1, rules: ["+c.before+"]}"))
@@ -133,6 +138,17 @@ func TestARuleThatIsPublishedAgainKeepsItsReach(t *testing.T) {
 		_, _, err = migration.Rules(must.Get(catalog.Apply(entry)), "rules.yaml", []byte("{version: 2, rules: ["+c.after+"]}"))
 		says(t, c.step+" and "+c.after, err, c.want)
 	}
+}
+
+func TestARuleNeedNotGuardWhatOnlyRetiredVersionsShow(t *testing.T) {
+	const rules = `rules: [{name: locked, collection: jobs, on: update, allow: before.approved != true}]}`
+	catalog := must.Get(catalogOfTexts(jobsWithReadings, "{version: 2, steps: [{remove: jobs.readings}]}"))
+	entry, _, err := migration.Rules(catalog, "rules.yaml", []byte("{version: 1, "+rules))
+	must.Do(t, err)
+	catalog = must.Get(catalog.Apply(entry))
+	catalog = must.Get(catalog.Apply(schema.Entry{Revision: catalog.Revision() + 1, Kind: schema.Retire, Number: 1}))
+	_, _, err = migration.Rules(catalog, "rules.yaml", []byte("{version: 2, "+rules))
+	must.Do(t, err)
 }
 
 func TestJSONIsRefusedForLettersThatNobodyWouldType(t *testing.T) {
