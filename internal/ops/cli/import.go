@@ -54,7 +54,10 @@ func newImportCommand() *cobra.Command {
 				im.Space = "{" + spaceColumn + "}"
 			}
 			im.Notice = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-			switch im.Zone, err = time.LoadLocation(zone); {
+			if zone != "" {
+				im.Zone, err = time.LoadLocation(zone)
+			}
+			switch {
 			case err != nil:
 				return fmt.Errorf("--time-zone: %w", err)
 			case !slices.Contains([]string{"", "point", "comma"}, im.Decimal):
@@ -88,7 +91,7 @@ func newImportCommand() *cobra.Command {
 	flags.IntVar(&in.table.HeaderLine, "header-line", 0, "the `line` that names the columns (default the first below any titles)")
 	flags.StringVar(&im.Decimal, "decimal", "", "point or comma (default by each column's values)")
 	flags.StringVar(&im.DateOrder, "date-order", "", "dmy or mdy, for a date such as 01/02/2027 (default by each column's values)")
-	flags.StringVar(&zone, "time-zone", "UTC", "the `zone` of times that name none, such as Europe/London")
+	flags.StringVar(&zone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/London")
 	flags.StringArrayVar(&im.Nulls, "null", nil, "a `cell` that stands for no value even in a column of text; '' if there is none")
 	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import a last row that looks like the totals of the others")
 	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")

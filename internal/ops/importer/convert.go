@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -133,7 +132,7 @@ func (im *Import) convertSpelled(t *target, v any, text string) (any, error) {
 	case plain == "":
 		return nil, fmt.Errorf("%.60q is not a date that exists, with a year of four digits, such as 2027-02-28 or 2027-02-28 09:30", text)
 	case t.Kind == schema.Timestamp:
-		return withZone(plain, cmp.Or(im.Zone, time.UTC))
+		return withZone(plain, im.Zone)
 	case t.Kind == schema.Date:
 		return strings.TrimSuffix(strings.TrimSuffix(plain, "T00:00:00"), "T00:00:00Z"), nil
 	case t.Kind == schema.Decimal:

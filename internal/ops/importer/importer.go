@@ -56,7 +56,7 @@ type Import struct {
 	Decimal, DateOrder string
 	// Nulls are the cells that stand for no value even in a column of text. If it is nil, a cell that may be either stops the import.
 	Nulls []string
-	// Zone is that of times that name none. The default is UTC.
+	// Zone is that of times that name none. Without it, such a time is ambiguous.
 	Zone *time.Location
 	// KeepTotals imports a last row that looks like the sums of the others.
 	KeepTotals bool

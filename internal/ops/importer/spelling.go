@@ -150,6 +150,8 @@ func withZone(text string, zone *time.Location) (string, error) {
 	}
 	if strings.ContainsAny(text[len(clock):], "Z+-") {
 		return text, nil
+	} else if zone == nil {
+		return "", fmt.Errorf("%s names no time zone: give --time-zone, such as UTC or Europe/London", text)
 	}
 	t, err := time.ParseInLocation(clock, text[:len(clock)], zone)
 	if err != nil {

@@ -69,6 +69,9 @@ func (s *survey) add(row Row) error {
 			s.otherIDs = s.otherIDs || !floatID.MatchString(text)
 			s.firstID = cmp.Or(s.firstID, found)
 		}
+		if err := s.checkZone(t, found); err != nil && !s.isNull(t, v) {
+			return fmt.Errorf("%v: %w", found, err)
+		}
 		if s.isNull(t, v) {
 			s.nulls[found.text] = true
 		} else if c := conventionOf(t.Kind); c != nil && t.way == "" {
@@ -78,6 +81,16 @@ func (s *survey) add(row Row) error {
 		}
 	}
 	return nil
+}
+
+// checkZone refuses a time that could be in any zone.
+func (s *survey) checkZone(t *target, found example) (err error) {
+	if t.Kind == schema.Timestamp && s.Zone == nil {
+		if both := dateOrders.readings(found.text); both != [2]string{} {
+			_, err = withZone(cmp.Or(both[0], both[1]), nil)
+		}
+	}
+	return err
 }
 
 func (s *survey) weigh(t *target, found example, commaIsCommon bool) {

@@ -34,6 +34,9 @@ type layout struct {
 // separatorLine is the first line with which a file can tell a spreadsheet its separator.
 var separatorLine = regexp.MustCompile(`(?i)^"?sep=(.)"?$`)
 
+// underline matches the dashes that database clients print below each heading, once commas join them.
+var underline = regexp.MustCompile(`^-+(,-+)+$|^--+$`)
+
 func (t Table) reader(file *File, separator string) *cellReader {
 	r := &cellReader{lineReader: file.lines(), separator: separator, bare: t.BareTabs && separator == "\t"}
 	for line, ok := r.next(); ok; line, ok = r.next() {
@@ -146,6 +149,9 @@ func (t Table) Rows(file *File) Source {
 		for found, ok := in.nextRow(); ok; found, ok = in.nextRow() {
 			// Files that were joined repeat their header.
 			if found.line <= l.header.line || len(columns) > 1 && slices.EqualFunc(found.cells, l.header.cells, isHeading) {
+				continue
+			}
+			if len(l.below) > 0 && found.line == l.below[0].line && underline.MatchString(strings.Join(found.cells, ",")) {
 				continue
 			}
 			row := rowOf(columns, found)
