@@ -47,7 +47,7 @@ func (c *call) decode(into any) error {
 	body, err := c.tab.Account.ReadUpTo(c.ctx, io.TeeReader(c.r.Body, &arrived), MaxRequestBytes+1)
 	if err == nil {
 		_ = control.SetReadDeadline(time.Time{})
-		err = c.compute(len(body), func() error { return json.Unmarshal(body, into) })
+		err = c.compute(len(body), func() error { return decodeExactly(body, into) })
 	}
 	if err == nil {
 		if arrived.Settle(); c.grant != nil { // a body may take minutes to arrive

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -11,11 +12,21 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
+// decodeExactly refuses a member that it does not know, since a misspelt "cutOff" or "onlyNew" must not pass for false.
+func decodeExactly(body []byte, into any) error {
+	if !json.Valid(body) {
+		return json.Unmarshal(body, into) // for its error, since a decoder stops at the first value
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
 // explainJSON puts an error from package json in words that name no Go type.
 func explainJSON(err error) string {
 	wrong, ok := errors.AsType[*json.UnmarshalTypeError](err)
 	if !ok {
-		return strings.TrimPrefix(err.Error(), "json: ")
+		return fmt.Sprintf("%.200s", strings.TrimPrefix(err.Error(), "json: "))
 	}
 	wanted := "a whole number, and not negative"
 	switch wrong.Type.Kind() {

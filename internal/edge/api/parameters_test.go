@@ -18,3 +18,14 @@ func TestAGuessedParameterIsRefused(t *testing.T) {
 		t.Errorf("the deleted records are %v", page.Records)
 	}
 }
+
+func TestAMisspeltMemberOfABodyIsRefused(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "w", 1, create("a", `{"title": "x"}`)).verdicts("applied")
+	ops := `"ops": [` + create("a", `{"title": "y"}`) + `]`
+	s.do("POST", crew+"/records/inspections/a/move?version=1", `{"to": "north:away", "cut_off": true}`).fails(model.BadRequest)
+	s.do("POST", crew+"/edits", `{"version": 1, "writer": "w", "only_new": true, "edits": [{"seq": 2, `+ops+`}]}`).fails(model.BadRequest)
+	s.do("POST", crew+"/edits", `{"version": 2, "writer": "w", "edits": [{"seq": 2, "verison": 1, `+ops+`}]}`).fails(model.BadRequest)
+	s.get(crew + "/records/inspections/a?version=1").has(`{"title": "x"}`)
+}

@@ -85,6 +85,7 @@ type unreadEdits []unreadEdit
 // UnmarshalJSON stops at the limit, before a body of empty objects can fill the memory.
 func (edits *unreadEdits) UnmarshalJSON(data []byte) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
 	if token, _ := decoder.Token(); token != json.Delim('[') {
 		return model.BadRequest.With("edits must be an array")
 	}
