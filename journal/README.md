@@ -100,6 +100,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 | [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |
+| [A second reading of the defaults](defaults-read-again.md) | Which defaults still lost, leaked or misled? |
 | [Marks inside items](marks-inside-items.md) | When is a field of an item untranslated, if its cells no longer say who wrote it? |
 
 ### The device
