@@ -52,4 +52,4 @@ No new input was tried for PgBouncer, Expo, steering, founding, the file store's
 | Test | Before | Now |
 |---|---|---|
 | The restores of 0.1's backups in `lab/released` and `lab/upgrade` | Their tokens went on working | They give `--keep-tokens`, and expect the same. Two new tests cover the default and `--since` |
-| Three files with times in `import_test.go` | They were read as UTC | They give `--time-zone UTC`, and expect the same. A new case covers the default |
+| Three files and one query with times, in the two `import_test.go` | They were read as UTC | They give `--time-zone UTC`, and expect the same. A new case covers the default |

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,7 +23,7 @@ func TestAQueryIsImportedAndComesBackTheSame(t *testing.T) {
 		n / 7::float8 AS hours, n % 2 = 0 AS done, date '2027-01-01' + n AS due, timestamptz '2027-01-01 10:00:00.25+01' AS seen,
 		timestamp '2027-01-01 10:00' AS made, '\x00ff'::bytea AS signature, jsonb_build_object('n', n) AS extra, NULL::int AS nothing
 		FROM generate_series(1, 3500) n`))
-	im := importer.Import{Client: o.client, Version: 1, Collection: "jobs", Space: "{crew}"}
+	im := importer.Import{Zone: time.UTC, Client: o.client, Version: 1, Collection: "jobs", Space: "{crew}"}
 	source := importer.Query(t.Context(), o.url, "SELECT * FROM old; ")
 	must.Get(o.client.Publish(t.Context(), model.File{Name: "001.yaml", Source: must.Get(im.Propose(source))}))
 	for _, want := range []importer.Counts{{Imported: 3500}, {Existing: 3500}} {
