@@ -8,7 +8,6 @@ At each warning and each safety option it asked what happens to somebody who has
 | The default | Now | What else was weighed |
 |---|---|---|
 | A misspelt variable was ignored, so `SHAPESHIFT_RETENSION` kept 90 days | One that resembles a setting which is not given stops the command. A node names any other | To refuse every unknown one would stop a node for an image's `SHAPESHIFT_VERSION`, or for a later release's setting. Kubernetes' variables are told by their form, since a Service `shapeshift-files` looks like `FILES` |
-| A backup of release 0.1 brought revoked tokens back | It revokes all, like any other backup | An upgrade by restore names an old data directory, and then signs nobody out |
 | `serve --migrations` published a lens that loses data, with a line in the log | It needs `--allow-loss`. `dev` still only warns | To go by loopback would miss a node behind a local proxy |
 | A rule that was raised past a filter or a removed list stopped guarding what old apps write there | It is refused until those versions are retired | |
 | An import took a time with no zone for UTC | It stops, and asks for `--time-zone` | The machine's zone is another guess |
@@ -18,6 +17,7 @@ At each warning and each safety option it asked what happens to somebody who has
 
 ## Not fixed
 
+- **A backup of release 0.1 brings back tokens that were revoked after it,** unless `--since` is given. Commit `293a3f41` revoked every token there too, and was taken back. A script that restores such a backup as 0.1 documented, and goes on with the tokens that it has, must keep working, and the check of what 0.1 stored is such a script.
 - **A quantity in an array's items cannot be a sum,** even once they are extracted. Each of three ways to ask for it is refused, so nothing is lost. A sum needs its own rules for increments, retries, rejected bases, restores and units, and arrays have a separate resolver with none of those. Just to add differences there would count some twice.
 - **A scripted restore from backups alone undoes later erasures,** says so, and exits with 0. [Nothing can know of them](outliving-a-restore.md), and to fail would stop every such script in a disaster.
 - **An import without `--upsert` names the rows that differ, and exits with 0.** [It cannot tell a changed file from an edited record](imports.md).
@@ -51,5 +51,4 @@ No new input was tried for PgBouncer, Expo, steering, founding, the file store's
 
 | Test | Before | Now |
 |---|---|---|
-| The restores of 0.1's backups in `lab/released` and `lab/upgrade` | Their tokens went on working | They give `--keep-tokens`, and expect the same. Two new tests cover the default and `--since` |
 | Three files and one query with times, in the two `import_test.go` | They were read as UTC | They give `--time-zone UTC`, and expect the same. A new case covers the default |

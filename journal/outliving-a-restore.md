@@ -25,11 +25,10 @@ A backup notes since when the lists are complete, so a restore can tell "nothing
 Where there is no store, the first two options apply in the forms that break nothing: a question at a terminal, and revoking every token.
 
 At first a list under five minutes old counted as complete, so that a planned move signed nobody out. That made safety depend on a stopwatch and on two machines' clocks, and a quick rehearsal behaved unlike the real thing. A planned move can name the old cluster, so the exception is gone.
-A backup of 0.1 was another exception, so that an upgrade by restore would sign nobody out. It let revoked tokens back in, and has gone for the same reason.
 
 ## What is left
 
-- With nothing left but backups, a restore that is not run at a terminal brings later erasures back, and only says so.
+- A backup of 0.1 keeps its tokens, as it did in that release. No store has its lists, so otherwise every upgrade by restore would sign the whole fleet out. A token that was revoked after such a backup works again, unless `--since` is given.
 - A store cannot know that a later cluster has run on another. The operator must name that one.
 - The erasures are applied just after the cluster opens, so a device may be sent the values and then their erasure.
 

@@ -184,18 +184,6 @@ test("an upgraded node can be restarted and backed up, and the backup restored",
   assert.equal((await read(w, "late")).bolts, 113);
 });
 
-for (const isNamed of [false, true])
-  test(`a restore of an old backup ${isNamed ? "keeps the tokens that an old directory has not revoked" : "revokes every token if nothing else is left"}`, async (t) => {
-    const w = unpack(t);
-    await w.start(["restored"]);
-    const since = isNamed ? ["--since", w.at("single")] : [];
-    w.command("restore", w.at("backup"), ...since);
-    const status = async (subject) =>
-      (await w.http("catalog", { token: w.oldToken(subject) })).status;
-    assert.equal(await status("thief"), 401);
-    assert.equal(await status("somebody-else"), isNamed ? 200 : 401);
-  });
-
 test("a node refuses a directory of release 0.1, and an undone upgrade leaves every file as it was", async (t) => {
   const w = unpack(t),
     dir = w.at("single"),
