@@ -94,6 +94,7 @@ type Gateway struct {
 	uploads   *uploads
 	tickets   *tickets
 	unheard   *unheard
+	waiting   waitingPushes
 
 	mu        sync.Mutex
 	conns     map[*conn]struct{}

@@ -204,9 +204,6 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 	if err == nil {
 		verdicts.Outcomes, err = c.submit(p)
 	}
-	if c.ctx.Err() != nil {
-		g.unheard.keep(c.epoch, &p.Submission, verdicts.Outcomes)
-	}
 	switch last := len(verdicts.Outcomes) - 1; {
 	case errors.Is(err, routing.ErrRetired):
 		c.close(upgradeRequired("version %d is retired", c.hello.Version))
@@ -253,27 +250,45 @@ func (c *conn) awaitPushes() {
 }
 
 // submit waits for the subject's own turn before it unpacks anything, or joins any queue that others share.
-func (c *conn) submit(p *push) ([]wire.Outcome, error) {
+func (c *conn) submit(p *push) (outcomes []wire.Outcome, _ error) {
 	g, ctx := c.gateway, context.Background()
 	if outcomes := c.repeated(p); len(outcomes) == len(p.Runs) {
 		return outcomes, nil
 	} else if len(outcomes) > 0 {
 		return outcomes, errPartlyDecided
 	}
-	done, err := c.subject.account.Turn(ctx, budget.Writes(g.Shards.Of(p.Runs[0].Space)), p.Price())
+	done, err := c.awaitTurn(p)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
+	defer func() { // before the next copy of the push has its turn
+		if c.ctx.Err() != nil {
+			g.unheard.keep(c.epoch, &p.Submission, outcomes)
+		}
+	}()
 	if err := p.grant.Revoked(); err != nil { // it may have waited long, and its connection may have gone
 		return nil, err
 	}
 	if !p.isLive() {
+		if known := g.unheard.find(c.epoch, &p.Submission); len(known) == len(p.Runs) {
+			return known, nil
+		}
 		return c.submitInTurns(ctx, p.Submission)
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
 	return g.Shards.Submit(ctx, p.Submission)
+}
+
+// awaitTurn waits until a push's subject may have it decided.
+func (c *conn) awaitTurn(p *push) (done func(), _ error) {
+	ctx, leave := context.Background(), func() {}
+	if !p.isLive() {
+		ctx, leave = c.gateway.waiting.enter(c.ctx, &p.Submission)
+	}
+	defer leave()
+	return c.subject.account.Turn(ctx, budget.Writes(c.gateway.Shards.Of(p.Runs[0].Space)), p.Price())
 }
 
 // manyRuns is how many runs a push may have and still be proposed again when it is repeated.
