@@ -107,6 +107,9 @@ The model that wrote those fixes also made these changes, and nobody else has re
 | 300282 | A waiting removal hides work, if a return has landed before it | Not if the item stays, and the remover has a conflict with that return | Nothing is hidden |
 | 401646, 410160 | A removal and a guess that cross are a conflict | Not if a waiting return really puts the item back in the same step | As for 2346. The return closes the conflicts over the removal |
 | 708092 | Each move of an item is work that a guess may cross | Only each author's last move is | Nothing is left of her earlier one |
+| 800575 and others | A stray replaces any write of its own author's | Not one that she made after the stray | It had counted her later correction as seen |
+| 801095 and others | A kept item has no neighbours | It has those that it gets, and may cross a guess at one | A side has only its own item |
+| 802726 | A step of a removed item is always removed when asked | Not if the remover has a conflict with a later return of it | As for 300282 |
 
 Seed 601744 was a fault of the product. A change to a missing step strayed again whenever another step was added.
 So was 714311, and a worse one. An amendment skipped a record whose only change was the arrival of a removed item, so that kept the wrong lens's values, and the leader decided otherwise than a restarted follower.

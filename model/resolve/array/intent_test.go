@@ -247,7 +247,7 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 	_, shownFact, wasShown := intent(name, shown)
 	var ended, later []owner
 	for _, o := range x.owners[fact] {
-		hasOvertaken := by.landed > o.landed && o.first > by.strayed && !o.isBirth && !e.couldSee(by, o)
+		hasOvertaken := by.landed > o.landed && o.first > by.strayed && !o.isBirth && (!e.couldSee(by, o) || o.author == by.author && o.turn > by.turn)
 		if !o.holds(next) && (o.first > by.first || hasOvertaken) && !(o.isShared && wasShown(x.facts[fact])) {
 			later = append(later, o)
 		} else if !o.holds(next) {
@@ -313,10 +313,11 @@ func (e *edit) remove(id string, x *truth, shown any) {
 	for _, o := range x.owners["added"] {
 		if o.first > e.by.first {
 			e.may[[2]lens.OpKey{e.by.key, o.key}] = true
-			hasLost = hasLost || slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Lost.Op == e.by.key && c.Won.Op == o.key })
+			hasLost = hasLost || !o.isBirth && slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Lost.Op == e.by.key && c.Won.Op == o.key })
 		}
 	}
-	if e.after.items[id] != nil && (!e.entered[id] || hasLost) && !e.awaitsReturn(id) { // it has given way, which checkLists judges
+	isHidden := topOf(id) != id && e.after.items[topOf(id)] == nil
+	if (e.after.items[id] != nil && (!e.entered[id] || hasLost) || isHidden && hasLost && x.isLive) && !e.awaitsReturn(id) { // it has given way, which checkLists judges
 		return
 	}
 	for _, o := range e.workOn(id) {

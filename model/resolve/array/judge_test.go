@@ -36,6 +36,7 @@ type screen struct {
 	under map[lens.OpKey]changes // what it had read when it made each pending edit
 	// former is what it had read of each history that a restore has since lost.
 	former []changes
+	turn   int // how many edits anybody had made before
 	// isVague says that the judge cannot tell which view the device took, so that known may have too much.
 	isVague bool
 	// destination is that of the job to which the op moves an item.

@@ -148,8 +148,12 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 			x.owners["placed"], t.made[change{by.key, id}] = append(x.owners["placed"], l.edit.owner(id)), true
 		}
 	}
+	placedIn := l.value
+	if l.edit.undoes && len(placedIn) == 1 { // a side has only its own item
+		placedIn = is
+	}
 	for _, id := range moved {
-		for _, x := range t.beside(l.value, id) {
+		for _, x := range t.beside(placedIn, id) {
 			for _, o := range x.owners["guessed"] {
 				t.allow(by, o)
 			}

@@ -78,6 +78,7 @@ func (p *person) note(e *pending.Edit, s screen) {
 	if e.Writer != p.writer { // no form outlasts a launch
 		p.writer, p.forms = e.Writer, nil
 	}
+	s.turn = len(p.run.screens)
 	p.run.screens[e.Key(0)], p.risky[e] = s, p.run.chance(0.25) && (!e.Ops[0].Create || e.Ops[0].ID == "n")
 	p.run.log("  ", e.Key(0), "v", e.Version, describe(p.Translator(), &e.Ops[0]))
 }
