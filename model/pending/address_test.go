@@ -57,3 +57,19 @@ func TestAChildThatWasFirstMadeWithoutItsParentFollowsThat(t *testing.T) {
 	job, _, _ := c.Get(1, "jobs", "j")
 	w.shows(job["visits"], `[{"id": "w", "who": "Cy"}]`)
 }
+
+func TestACopyThatArrivesAfterANewerOneHasLeftStaysHidden(t *testing.T) {
+	w := newWorld(t)
+	key, lagging, c := w.key("j"), w.follow("b"), w.follow("c")
+	older := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
+	w.moveJob(w.a, c, 30)
+	for _, s := range []*pending.Space{w.a, c} {
+		w.NotePlaces(func(_ lens.Key, in string) bool { return w.Space(in) == s })
+		s.Copy().Records.Put(key, nil)
+		s.Advance(at(31), key)
+	}
+	older.Home, older.Arrived = "a", 20
+	lagging.Copy().Records.Put(key, older)
+	lagging.Advance(at(20), key)
+	w.shows(lagging.List(1, "jobs"), `[]`)
+}

@@ -38,12 +38,14 @@ func (d *Device) ForgetPlaces() {
 func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 	for key := range d.moved {
 		for _, s := range d.spaces {
-			if !s.isOutranked(key) {
+			r := s.stored(key)
+			if !r.Exists() || !isReplaced(key, s.name) || s.isOutranked(key) {
 				continue
 			}
-			a := lens.Address{Key: key, Home: cmp.Or(s.stored(key).Home, s.name)}
-			if in, r := d.newest(a); in != nil && isReplaced(key, in.name) {
-				d.notePlace(a, Place{in.name, lens.Cursor{Epoch: in.copy.Cursor.Epoch, Position: r.Arrived}})
+			for _, other := range d.spaces {
+				if mayBeSentOlder := other.copy.Records != nil && other.copy.Cursor.Position < r.Arrived; mayBeSentOlder || other.isOutranked(key) {
+					d.notePlace(lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}, Place{s.name, lens.Cursor{Epoch: s.copy.Cursor.Epoch, Position: r.Arrived}})
+				}
 			}
 		}
 	}
