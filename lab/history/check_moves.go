@@ -77,14 +77,48 @@ func (r *replay) shouldFollow(p *place, a lens.Address) bool {
 		(p.Launch != 0 || p.In == p.Space)
 }
 
-// isOutranked reports whether a device's copy of another space has a record since later than its copy of this one does.
+// isOutranked reports whether a device's copy of another space has had a record since later than its copy of this one has.
+// That is sure if the device has read anything there during the record's stay.
 func (r *replay) isOutranked(key lens.Key, rd *read) bool {
 	for name, cursor := range rd.Others {
-		if c := r.lastCrossing(key, name, cursor); c.arrives && c.Position > r.record(key).Arrived {
+		holds := func(cursor uint64) bool {
+			c := r.lastCrossing(key, name, cursor)
+			return c.arrives && c.Position > r.record(key).Arrived
+		}
+		held := func(earlier *read) bool {
+			return earlier.Author == rd.Author && earlier.End < rd.Start && holds(earlier.Cursor) && !r.authors[rd.Author].forgot(earlier.End, rd.launches)
+		}
+		if holds(cursor) || r.hasPassedThrough(key, name, cursor) && slices.ContainsFunc(r.spaces[name].reads, held) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasPassedThrough reports whether a record has reached another space by some position, after its stay in this one.
+func (r *replay) hasPassedThrough(key lens.Key, space string, position uint64) bool {
+	return space != r.name && slices.ContainsFunc(r.crossings[key], func(c crossing) bool {
+		return c.In == space && c.arrives && c.Position > r.record(key).Arrived && c.Position <= position
+	})
+}
+
+// mayKnowOfDeparture reports whether a device may have heard that the one record of a read has since been in another space. A download
+// of that space would not have told it. It may also have heard that one of its own edits was applied there.
+func (r *replay) mayKnowOfDeparture(rd *read) bool {
+	key := lens.Key{Table: r.versions.latest().Catalog().Version(rd.Version).Table(rd.Collection).Slot, ID: rd.ID}
+	if rd.Author == "" || r.record(key) == nil {
+		return false
+	}
+	for name, cursor := range rd.Others {
+		if r.hasPassedThrough(key, name, cursor) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.authors[rd.Author].edits[:rd.made], func(e *edit) bool {
+		return e.place != nil && !e.rejected() && r.hasPassedThrough(key, e.place.In, e.place.Position) &&
+			slices.ContainsFunc(e.told, func(told Time) bool { return told < rd.End }) &&
+			slices.ContainsFunc(e.made(), func(op lens.Op) bool { return op.Key == key })
+	})
 }
 
 // checkOwnStep checks what the server is about to do to a record by itself.

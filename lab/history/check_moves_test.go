@@ -3,9 +3,11 @@ package history
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -105,6 +107,61 @@ func TestAnOpMustLeaveTheShowOnceTheCopyHasPassedIt(t *testing.T) {
 			if report := s.check(t, 1); report.OK() != isRight {
 				t.Errorf("with the code %q and the address %q: %s", code, address, report)
 			}
+		}
+	}
+}
+
+// The record goes on from the east to the west, while Di's copy of the north still has it.
+func TestAnOldCopyStaysHiddenOnceANewerOneHasLeft(t *testing.T) {
+	const west = "west:crew"
+	for _, c := range []struct {
+		eastCursor             uint64
+		hasSeenIt, shows, isOK bool
+	}{{8, true, false, true}, {8, true, true, false}, {8, false, true, true}, {8, false, false, true}, {0, false, false, false}} {
+		s := newJourney(t)
+		onward := func(step, other string) []lens.Effect {
+			effects := slices.Clone(s.log[step].Effects)
+			for i := range effects {
+				if effects[i].Space = other; effects[i].Whole != nil {
+					effects[i].Whole = effects[i].Whole.Clone()
+					effects[i].Whole.Arrived = 8
+				}
+			}
+			return effects
+		}
+		s.drop("late 0", "late 0 verdict", "late 0 logged", "late 1", "late 1 verdict", "late 1 logged", "bo east")
+		s.logged("freeze again", wire.Change{Space: east, Position: 7, Skipped: 2}, onward("freeze", "")...)
+		s.logged("arrive again", wire.Change{Space: west, Position: 8, Skipped: 7}, onward("arrive", east)...)
+		s.logged("leave again", wire.Change{Space: east, Position: 8}, onward("leave", west)...)
+		s.add("west audit", Event{Audit: &Audit{Space: west, Head: 8, Revision: 6}})
+		s.events["east audit"].Audit.Head = 8
+		late, early := s.events["di north"].Read, s.events["cy east"].Read
+		if late.ID, late.Others[east], late.Start, late.End = "i1", c.eastCursor, 90, 95; c.hasSeenIt {
+			early.Author = "di"
+		}
+		if c.shows {
+			late.Records = early.Records
+		}
+		if report := s.check(t, 1); report.OK() != c.isOK {
+			t.Errorf("%+v: %s", c, report)
+		}
+	}
+}
+
+// A program writes to the east before the record has ever been there.
+func TestAProgramsIDMeansNoRecordThatArrivesOnlyLater(t *testing.T) {
+	for code, isRight := range map[lens.Code]bool{lens.RecordMissing: true, "": false} {
+		s := newJourney(t)
+		s.drop("photo", "photo verdict", "photo logged", "bo east", "cy east")
+		for _, step := range []string{"freeze", "arrive", "leave"} {
+			s.log[step].Effects = s.log[step].Effects[:1]
+		}
+		s.edit("early", EditID{east, "office", 0, 1}, 1, Op{Op: "update", ID: "i1", Set: fields{"notes": "Seized"}}, 2, 1, 21, 25)
+		e, verdict := s.log["early"], s.events["early verdict"].Verdict
+		e.Change.Space, e.Via, e.Writer, e.Code = north, east, program.Writer("", "office", east), code
+		verdict.Code, verdict.Reason = string(code), string(code)
+		if report := s.check(t, 1); report.OK() != isRight {
+			t.Errorf("with the code %q: %s", code, report)
 		}
 	}
 }

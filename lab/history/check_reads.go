@@ -26,6 +26,9 @@ func (r *replay) checkRead(rd *read) (done bool) {
 	if err != nil {
 		r.fail(Visible, "a read makes no sense: "+err.Error(), rd)
 		return true
+	} else if len(got) == 0 && r.mayKnowOfDeparture(rd) {
+		r.checkWindow(rd)
+		return true
 	}
 	eras, pending := r.erasOf(rd), r.pendingOf(rd)
 	for shown := range waysToShow(pending) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 	"reflect"
 	"slices"
 
@@ -128,10 +127,10 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 }
 
 // means reports whether an address in the edit at a place is that of a record with its id. A program gives only ids, which
-// mean what they do in the space that it wrote to.
+// mean what they then did in the space that it wrote to.
 func (r *replay) means(p *place, a lens.Address, record *lens.Record) bool {
 	return cmp.Or(record.Home, p.In) == cmp.Or(a.Home, p.Space) ||
-		p.Launch == 0 && (p.In == p.Space || r.lastCrossing(a.Key, p.Space, math.MaxUint64).place != nil)
+		p.Launch == 0 && (p.In == p.Space || r.lastCrossing(a.Key, p.Space, p.Position).place != nil)
 }
 
 // hasAll reports whether the log has, in order, each op that a user asked for, with each value that the record did not show already.
