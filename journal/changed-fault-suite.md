@@ -52,7 +52,7 @@ With six side by side, 11 of 12 runs of `TestShortRun`'s configuration failed. A
 | 10 | A device's second create conflicted with its own earlier edit | An exception with the zero cursor was taken to mean that nothing was on show, but a write inherits one from any pending write to a record that the device lacked. A write that has a base has now seen its writer's edits |
 | 2 | A status was overwritten in silence | Its author had typed it again over her pending create, so it was sent as a fill. That create was rejected, and a fill had no claim. A fill that is no default, null or pin now has one. To ask the lenses which defaults a create would fill in failed, since an amendment then gave a follower other claims than the leader's |
 
-Three rules of the checker changed. Nobody else has checked these changes yet.
+Three rules of the checker changed.
 
 | Runs | Before | Now | Why |
 |---|---|---|---|
@@ -60,14 +60,50 @@ Three rules of the checker changed. Nobody else has checked these changes yet.
 | 1 | A rejected edit with no verdict showed whole or not at all | It may also lack exactly those ops whose records have had a later edit by its author | [The device's specification](../spec/device.md#7-showing-pending-edits) takes an op off the show at that moment |
 | 0 | A first create's fill of null needed a conflict if it was replaced unseen | It needs none | Its author left the field empty, as it was on show. This was found by reading, and three histories had one such fill in all |
 
-The kept histories of the first two rows failed before these changes, and those violations are gone after them. The changes have no smaller tests.
+The kept histories of the first two rows failed before these changes, and those violations are gone after them.
 
-A fourth rule changed after 2 of the next 24 runs had failed on it, and nobody else has checked that either. Only a write to a sum could be in doubt. Now a write to a merged text can too, if its author has had an edit to the record rejected, and its base has a word that the record lacks.
+A fourth rule changed after 2 of the next 24 runs had failed on it. Only a write to a sum could be in doubt. Now a write to a merged text can too, if its author has had an edit to the record rejected, and its base has a word that the record lacks.
 In one run "ls-1, 84320, 53.5" was typed over a rejected text and became "ls-1 84320 53.5", so the server was right to tell its author. A test shows that the same conflict is still refused without the rejection.
 
 Later runs found a third bug in the product. An address is split into parts, and its postcode is split again. If the postcode filled only one of its own parts, that did not count as a part of the address.
 So a conflict lacked the postcode, or its author was not told at all. The first fix looked for a clash in the finer parts, and mended only the former: 29 of 4,000 short random histories of that tree still failed the judge. Now the parts of a part are parts, and none does.
 
-A fifth rule changed after one more run, again with no second reader. An op that only gave a position to a missing entry of a list had to be rejected. Now it must be skipped, as [the specification](../spec/server.md#21-verdicts) says. Only that run's history has tested the change.
+A fifth rule changed after one more run. An op that only gave a position to a missing entry of a list had to be rejected. Now it must be skipped, as [the specification](../spec/server.md#21-verdicts) says.
 
 So did a sixth. Somebody knowingly replaced the status "other" with a text that the enum lacks, whose fallback is also "other", and the judge took the first value to be still there. It now ends if an author who had seen it replaces it, and the enum shows only a fallback.
+
+## A second reading of those six rules
+
+A model that wrote none of them read each, and gave each a test with a planted error, in [the judge](../lab/judge/step_test.go) or [the checker](../lab/history). Four were looser than their causes called for, and are now tighter.
+
+| Rule | As strict as before? | Now |
+|---|---|---|
+| 1. A create with no base has seen nothing | No. It asked for no cause, so a device that dropped its bases passed, with needless conflicts | Its author must have had a delete of the record or its parent rejected, or the parent must have been deleted |
+| 2. A rejected edit may lack its passed ops | No. It accepted the op both on and off the show | The op must be off. So must an applied op that the copy holds, which also replaces the rule against a doubled sum |
+| 3. A fill of null needs no conflict | No. It also excused a null that was typed again over a rejected create | Only a null that its author never chose is excused |
+| 4. A text can be in doubt | No. Any rejected edit to the record would do, even a later one or one to another field, and a colleague could have removed the word | An earlier rejected op must have written the missing word to that field |
+| 5. A position for a missing entry is skipped | Yes. But the judge is shown no skipped op, so a leader could always have skipped a write that was later replaced | Any other skip fails |
+| 6. An enum's fallback ends a value | Yes. It ends only a value that the writer had seen and replaced | Unchanged |
+
+## New seeds
+
+Of the first 11 long runs on new seeds, 9 failed. Not each of those was traced, since the kept sums and sets, which have since gone, seemed to be behind several. These causes were found there and in the independent check's histories.
+
+| Seeds | Symptom | Cause | Whose |
+|---|---|---|---|
+| 23203 | An edit conflicted with its author's own | The first cause under "The short run on a busy machine". The run was made three minutes before that fix. Its story is now a test, which fails without the fix | The product's |
+| 2, 26100 | A sum was off in its last digits | Kilos did not convert back to exactly the stored grams. The resolver took that for a remainder, and added the difference in the other unit | The product's |
+| 23204, one read | A new entry showed another record's value | The Go client compared addresses only if it had a copy, so two pending records with one id showed as one. The checker had an excuse for a part of that, which has gone | The product's |
+| 26202 | A new entry stayed behind when its job moved | The Go client went by the entry's first create alone, which had been made while the job was elsewhere | The product's |
+| 23204, five reads | A device seemed to hide its own write | The checker tried only ten undecided edits both on and off the show. Taking off the ops that the copy had passed explained all five | The checker's |
+| 26205 | A job showed in no space | The device had followed it through a second space, and rightly hid its old copy in the first | The checker's |
+| 26206 | A program's edit was `record_missing` | It named an entry that reached its space only 14 s later. The checker had looked at the whole run | The checker's |
+
+The reports of 23204 misled two readers. They named a field that differed from the first view tried, although another view had only `steps` wrong. A report now uses the nearest view.
+
+The last two rows changed rules, and nobody else has checked those. A program's id now means only what had been in its space by then, which also forbids applying such an edit.
+An old copy had to show again once a newer one had left. Now it must stay hidden if the device had read the newer space during the record's stay. It may be hidden if the device could have heard of that stay, from the log or from a verdict, and must show otherwise.
+Writing that rule found one more bug in the Go client: an old copy that arrived after the newer had left did show.
+
+**The device that did not finish syncing** was an SDK device in the promise check, and its record is gone. Its cases were played 992 times while two of three nodes were killed 32 times, and none hung.
+With [the bug of the empty space](growing-protocol.md#what-went-wrong) put back, none of 1,029 hung either. So that guess is still unproved, and no disk was filled.
