@@ -30,7 +30,7 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 	for i := range writes {
 		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill}, &writes[i]
 		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
-			c.Set = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
+			c.Set, c.Wide = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
 		}
 		r.Cells = append(r.Cells, c)
 	}
@@ -98,23 +98,30 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 }
 
 // withRemainder returns the set that gives a slot its laid value. That is of a finer form of a sum, if the slot would lose a remainder.
-func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Cell) Set {
+// If that form would round to another figure, as it may beyond zero, the cell sets both, as the server's will.
+func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Cell) (Set, *Wide) {
 	if len(s.field) == 1 || !schema.MergeSum.Suits(&s.Def.Type) {
-		return Set{s.ID, laid}
+		return Set{s.ID, laid}, nil
 	}
 	alone := func(set Set) Values { return t.FoldField(s, []Cell{{Set: set}}) }
 	present := t.FoldField(s, cells)
 	kept, base, v := alone(Set{s.ID, encoded(present[s.Index].Value)}), alone(Set{s.ID, w.Base.Apply(w.Value)}), alone(w.Set)
+	sets := []Set{{s.ID, laid}}
 	for _, form := range s.field {
 		figure := func(of Values) float64 { n, _ := of[form.Index].Value.(float64); return n }
-		if figure(present) == figure(kept) {
+		finer := Set{form.ID, encoded(figure(present) + figure(v) - figure(base))}
+		if figure(present) == figure(kept) || finer.Value == "" || !form.Holds(finer.Value.Decode()) {
 			continue
-		} else if finer := (Set{form.ID, encoded(figure(present) + figure(v) - figure(base))}); finer.Value != "" && form.Holds(finer.Value.Decode()) &&
-			encoded(alone(finer)[s.Index].Value) == laid {
-			return finer
+		} else if encoded(alone(finer)[s.Index].Value) == laid {
+			return finer, nil
 		}
+		sets = append(sets, finer)
 	}
-	return Set{s.ID, laid}
+	if len(sets) == 1 {
+		return sets[0], nil
+	}
+	slices.SortFunc(sets, func(a, b Set) int { return cmp.Compare(a.Slot, b.Slot) })
+	return sets[0], &Wide{Sets: sets[1:]}
 }
 
 // laid returns the value of a slot once the difference that a write makes is laid on some cells.

@@ -220,6 +220,13 @@ func TestAnAdditionInACoarserUnitKeepsTheRemainderOnShow(t *testing.T) {
 	w.save(update(`{"boxes": 5}`))
 	w.version = 1
 	w.expect(w.job()["units"], 65.0)
+
+	w.version = 2
+	w.save(update(`{"boxes": -1}`)) // the units that are left would round to 0 boxes
+	w.expect(w.job()["boxes"], -1.0)
+	w.save(update(`{"boxes": 1}`))
+	w.version = 1
+	w.expect(w.job()["units"], 17.0)
 }
 
 func TestACreateDoesNotShowOnARecordAcrossAPartition(t *testing.T) {

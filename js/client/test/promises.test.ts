@@ -57,6 +57,8 @@ test("a pending change to a sum in a coarser unit keeps the remainder on show", 
   const newer = await launch(2, { ...device, schema: schemaOf(2) });
   await newer.db.synced();
   newer.db.disconnect();
+  await newer.jobs.update("j", { days: -1 }); // the hours that are left would round to 0 days
+  expect(newer.jobs.get("j").days).toBe(-1);
   await newer.jobs.update("j", { days: 4 });
   await newer.db.close();
   const older = await launch(1, { ...device, schema: schemaOf(1), connect: false });

@@ -76,3 +76,14 @@ test("an item need not come between two that an unseen keep has reversed", () =>
   story("k3", "k2").finds();
   story("k2", "k3").finds("loss");
 });
+
+test("an addition may conflict with a reordering only if that has reversed its neighbours", () => {
+  const story = (...order: [string, string][]) =>
+    new Story()
+      .save("ana", [...add("k4"), { ...onItem("add", "k4", "place", null), order }])
+      .save("bo", [{ ...onItem("reorder", "k3", "place", null), order: [["k3", "k2"]] }])
+      .sync("bo", list("k3", "k2"))
+      .sync("ana", list("k3", "k2", "k4"), told(conflict("ana", "bo", "checks")));
+  story(["k2", "k4"], ["k4", "k3"]).finds();
+  story(["k2", "k4"]).finds("needless-conflict");
+});

@@ -169,7 +169,7 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 }
 
 // renameAliases replaces the aliases in one array. While an addition is pending, a device may show its item under several ids.
-// The one that its author has changed, or else kept, stands for the item. So to remove only one removes nothing.
+// The one that its author has changed, or else reordered, or else kept, stands for the item. So to remove only one removes nothing.
 func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base, value any) (_, _ any) {
 	names := map[string][]string{}
 	for _, item := range slices.Concat(list(base), list(value)) {
@@ -190,17 +190,20 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 			names[id] = append(names[id], alias)
 		}
 	}
-	const absent, dropped, kept, changed = 0, 1, 2, 3
+	const absent, dropped, kept, shifted, changed = 0, 1, 2, 3, 4
 	fate := func(name string) int {
 		switch old, new := r.child(base, name), r.child(value, name); {
 		case old == nil && new == nil:
 			return absent
 		case new == nil:
 			return dropped
-		case old == nil || items.Equal(*t.Of, old, new):
-			return kept
+		case old == nil:
+		case !items.Equal(*t.Of, old, new):
+			return changed
+		case slices.Index(among(keysOf(base), keysOf(value)), name) != slices.Index(among(keysOf(value), keysOf(base)), name):
+			return shifted
 		}
-		return changed
+		return kept
 	}
 	found := map[string]string{}
 	for _, id := range slices.Sorted(maps.Keys(names)) {

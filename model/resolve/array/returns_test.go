@@ -140,6 +140,13 @@ func TestKeepsOfItems(t *testing.T) {
 		bo.keepOwn()
 		w.expect(w.list("j"), ana.lost())(`Valve "by Bo", Seal, Meter`, 1)
 	})
+	tell(t, "an item that shows twice while its addition is retried can be reordered as either", three, func(w *world) {
+		ana := w.tablet(1)
+		refused := ana.edit(all(add(task("Vent")), shift(3, 0))).risk()
+		ana.edit(tick(0)).keepOwn()
+		ana.Retry(refused, 1)
+		w.expect(ana.edit(shift(0, 1)).sync().list("j"), w.told())("Valve, Vent+, Seal, Meter", "")
+	})
 	tell(t, "a kept removal of a refused addition holds when that is retried", three, func(w *world) {
 		ana := w.tablet(1)
 		refused := ana.edit(add(task("Vent"))).risk()

@@ -12,9 +12,12 @@ import (
 )
 
 // once returns a base and a value that have each item once, although a device may show one under two ids for a while.
-// Its user means the one that she has changed, or else one that she has left. If she has changed both, one change is a stray.
+// Its user means the one that she has changed, or else reordered, or else one that she has left. If she has changed both, one change is a stray.
 func (e *edit) once(parent string, base, value []any) (_, _ []any) {
-	const changed = 4
+	const changed = 6
+	place := func(name string, list, other []any) int {
+		return slices.Index(slices.DeleteFunc(items.IDs(list), func(id string) bool { return items.Index(other, id) < 0 }), name)
+	}
 	meant, weights := map[string]string{}, map[string]int{"": -1}
 	for _, item := range slices.Concat(base, value) {
 		name, id := items.ID(item), e.idOf(parent, item)
@@ -22,6 +25,8 @@ func (e *edit) once(parent string, base, value []any) (_, _ []any) {
 		_, new := items.Take(value, name)
 		if weights[name] = 0; new != nil && old != nil && !reflect.DeepEqual(old, new) {
 			weights[name] = changed
+		} else if place(name, base, value) != place(name, value, base) {
+			weights[name] = 4
 		} else if new != nil {
 			weights[name] = 2
 		}

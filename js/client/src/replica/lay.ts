@@ -108,7 +108,10 @@ function asAddition(reader: Translator, write: SlotWrite, version: number): Slot
   return adds && !write.base ? { ...write, base: makeDiff(null, write.value) } : write;
 }
 
-/** Returns a cell that adds a write's difference to another form of its sum, if its own slot would lose a remainder. */
+/**
+ * Returns a cell that adds a write's difference to another form of its sum, if its own slot would lose a remainder.
+ * If that form would round to another figure, as it may beyond zero, the cell sets both, as the server's will.
+ */
 function addedInFinerForm(
   reader: Translator,
   node: SlotNode,
@@ -122,6 +125,7 @@ function addedInFinerForm(
     reader.slotValue(to, [makeCell(stamp, from, value)]);
   const present = reader.slotValue(node.slot, cells);
   const total = Number(present) + write.value - Number(baseOf(write));
+  const sets: SlotValue[] = [{ slot: node.slot, value: total }];
   for (const form of node.marks) {
     const had = reader.slotValue(form, cells);
     const [kept, base, value] = [present, baseOf(write), write.value].map((n) =>
@@ -130,10 +134,14 @@ function addedInFinerForm(
     if (typeof had !== "number" || reader.nodes.get(form)!.origin !== node.origin || had === kept)
       continue;
     const sum = had + Number(value) - Number(base);
-    if (holds(reader.nodes.get(form)!.def.type, sum) && convert(form, sum, node.slot) === total)
-      return makeCell(stamp, form, sum);
+    if (!holds(reader.nodes.get(form)!.def.type, sum)) continue;
+    if (convert(form, sum, node.slot) === total) return makeCell(stamp, form, sum);
+    sets.push({ slot: form, value: sum });
   }
-  return undefined;
+  if (sets.length === 1 || !holds(node.def.type, total)) return undefined;
+  sets.sort((a, b) => a.slot - b.slot);
+  const { slot, value } = sets.shift()!;
+  return makeCell(stamp, slot, value, false, { sets, untranslated: [] });
 }
 
 /** Returns the value of a slot once the difference that a write makes is laid on some cells. */
