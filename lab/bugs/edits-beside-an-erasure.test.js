@@ -102,3 +102,28 @@ for (const isErasedFirst of [false, true])
       await w.until(() => !show(cy.db.rejected).includes("secret"));
     },
   );
+
+story(
+  "a job takes edits after its space has announced the erasure of another with its id",
+  async () => {
+    const w = await World.start(APP);
+    await w.post(1, createJob, { space: AWAY });
+    w.backup();
+    await w.http("records/jobs/j/move?version=1", { to: SPACE }, { space: AWAY });
+    const cy = (await w.device(1)).off();
+    await cy.s.jobs.update("j", { title: "theirs" });
+    await w.restore();
+    await cy.sync();
+    await cy.s.jobs.create({ id: "j", title: "ours" });
+    await cy.sync();
+    await w.http("records/jobs/j/erase?version=1", {}, { space: AWAY });
+    await cy.s.jobs.update("j", { title: "still ours" });
+    await cy.sync();
+    assert.deepEqual([codesOf(cy), cy.s.jobs.get("j").title], [[], "still ours"]);
+    for (const path of ["changes?version=1&follow=false", "records/jobs/j/history?version=1"]) {
+      const told = await (await fetch(`${w.url}/v1/spaces/${SPACE}/${path}`)).text();
+      assert.match(told, /still ours/);
+      assert.doesNotMatch(told, /delete|erase/);
+    }
+  },
+);

@@ -76,6 +76,10 @@ func (w saving) address(v *View, key lens.Key) (lens.Address, lens.OpKey) {
 func (w saving) complete(q queued, v *View) {
 	t, op := w.device.t, q.op()
 	look := w.sightOf(v, op.Key)
+	if op.Create && look.hasCopy && !w.Record(op.Table, op.ID).Exists() { // the copy is of a record that has left, which the author cannot mean
+		look = sight{home: w.name}
+		w.covered[op.Key] = look
+	}
 	op.Seen.Cursor = look.cursor
 	if op.Address, op.Needs = w.address(v, op.Key); op.Create {
 		op.Needs = lens.OpKey{}

@@ -157,6 +157,17 @@ func TestAnOpDoesNotShowOnAnotherRecordWithItsID(t *testing.T) {
 	w.expect(k["note"], nil)
 }
 
+func TestACreateIsNotOfTheRecordOfAHiddenCopy(t *testing.T) {
+	w := newWorld(t)
+	w.a.Copy().Records.Put(w.key("k"), &lens.Record{Home: "b", Born: 1, Arrived: 2})
+	w.a.Advance(at(2), w.key("k"))
+	w.SetEpoch(epoch + 1) // a restore has undone the move
+	restored := lens.NewState(w.t)
+	restored.Put(w.key("k"), &lens.Record{Born: 1})
+	w.Space("b").SetCopy(pending.Copy{Records: restored, Cursor: lens.Cursor{Epoch: epoch + 1, Position: 1}})
+	w.expect(w.save(`{"op": "create", "collection": "jobs", "id": "k"}`).Ops[0].Home, "")
+}
+
 func TestAnEditThatIsSentAgainShowsOnlyWhereItIsMissing(t *testing.T) {
 	w := newWorld(t)
 	backup := lens.NewState(w.t)

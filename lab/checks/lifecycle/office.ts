@@ -14,10 +14,19 @@ export const COLLECTIONS = ["jobs", "notes"];
 /** What each set of rules makes of a risky op. */
 const RULES = { open: "true", strict: "false", broken: "1 / after.never > 0" };
 
+/** A job in a space, as a read gave it that began at a time. */
+interface Sighting {
+  from: string;
+  job: Row;
+  readAt: number;
+}
+
 export class Office {
   private readonly api: Api;
   /** The ids of the jobs that are to stay where they are. */
   private readonly busy = new Set<string>();
+  /** When the last move of each job was answered, by its address. */
+  private readonly movedAt = new Map<string, number>();
   private readonly revoked: Pick<DeviceOptions, "user" | "token" | "spaces">[] = [];
 
   constructor(
@@ -57,8 +66,8 @@ export class Office {
   }
 
   /** Moves a job and cuts off its old writers. If that succeeds, the job stays where it is during `then`. */
-  takeAway(from: string, job: Row, then: () => Promise<void>): Promise<void> {
-    return this.move(from, job, true, then);
+  takeAway(seen: Sighting, then: () => Promise<void>): Promise<void> {
+    return this.move(seen, true, then);
   }
 
   /** Revokes a user's token, and returns a new one. */
@@ -121,21 +130,25 @@ export class Office {
   }
 
   private async dispatch(from: string): Promise<void> {
+    const readAt = performance.now();
     const job = this.random.pick(await this.rows(from, "jobs"));
-    if (job) await this.move(from, job, this.random.chance(0.2));
+    if (job) await this.move({ from, job, readAt }, this.random.chance(0.2));
   }
 
-  private async move(from: string, job: Row, cutOff: boolean, then?: () => Promise<void>) {
+  private async move({ from, job, readAt }: Sighting, cutOff: boolean, then?: () => Promise<void>) {
     const { ledger, busy } = this;
     if (busy.has(job.id)) return;
     busy.add(job.id);
     const to = this.random.pick(SPACES.filter((space) => space !== from));
     const path = `/v1/spaces/${from}/records/jobs/${job.id}/move?version=1`;
     const { status, body } = await this.api.call(path, { to, cutOff });
+    const isOutdated = (this.movedAt.get(addressOf("jobs", job)) ?? 0) > readAt;
     // A move that was repeated after a fault may have been made before its job was erased.
     if (status === 200 || ledger.isErased(addressOf("jobs", job))) ledger.moved.add(job.id);
+    else if (status === 404 && isOutdated) ledger.note("overtaken moves", path);
     else if (body.code !== "id_taken") ledger.find("a move was refused", `${path}: ${body.detail}`);
     if (status === 200) {
+      this.movedAt.set(addressOf("jobs", job), performance.now());
       ledger.lately.add(addressOf("jobs", job));
       if (cutOff) ledger.cutOff.add(addressOf("jobs", job));
       ledger.note(cutOff ? "cut-offs" : "moves", `${addressOf("jobs", job)}, ${from} to ${to}`);

@@ -69,9 +69,10 @@ export class Technician {
   /** A job is taken from a contractor, who goes on with it. */
   private async loseAJob(): Promise<void> {
     const [space] = this.options.spaces;
+    const readAt = performance.now();
     const job = this.random.pick((await this.sync()).spaces[space].jobs);
     if (!job) return;
-    await this.office.takeAway(space, job, async () => {
+    await this.office.takeAway({ from: space, job, readAt }, async () => {
       const edit: Addition[] = [];
       const op = this.update(edit, "jobs", job);
       if (!op) return;

@@ -128,6 +128,8 @@ func (s *Space) take(n uint32, step *lens.Step, e *Edit) {
 	case effect.Kind == lens.Put:
 		s.reset(n, effect.Whole, step.Stamp.Position)
 		return
+	case effect.Kind == lens.Erase && s.tx.Record(step.Key.Table, step.Key.ID).Exists(): // another record has the erased one's id
+		return
 	case effect.Kind == lens.Drop || effect.Kind == lens.Erase:
 		s.reset(n, &lens.Record{}, 0)
 		return

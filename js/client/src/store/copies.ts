@@ -1,6 +1,7 @@
 // The device's copies of spaces: starting one, giving one up, and starting again after a restore.
 
-import { START, type Cursor, type Key, type Op, type Version } from "../lens/index.js";
+import { keyOfOp, nameOfOp, START } from "../lens/index.js";
+import type { Cursor, Key, Op, Version } from "../lens/index.js";
 import { dropConflicts } from "./conflicts.js";
 import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
 import {
@@ -122,12 +123,18 @@ function requeue(tx: Transaction, ended: number, adopts: boolean): void {
     else if (!quiet) decided.delete(key);
   }
   const { author } = device(tx);
-  const queued = (edit: DecidedEdit) => ({
+  // An edit that has been retried may have been applied as well. Only its last retry speaks for it.
+  const firstOpOf = (edit: WrittenEdit) =>
+    `${edit.space} ${nameOfOp(keyOfOp(edit, edit.ops[0], 0))}`;
+  const lastKeys = new Map<string, string>();
+  for (const [key, edit] of [...decided, ...tx.all(QUEUE)])
+    if (key > (lastKeys.get(firstOpOf(edit)) ?? "")) lastKeys.set(firstOpOf(edit), key);
+  const queued = (key: string, edit: DecidedEdit) => ({
     ...afterRestore(edit, ended),
     author,
-    ...(edit.code && { quiet: true }),
+    ...((edit.code || lastKeys.get(firstOpOf(edit)) !== key) && { quiet: true }),
   });
-  for (const [key, edit] of decided) tx.put(QUEUE, key, queued(edit));
+  for (const [key, edit] of decided) tx.put(QUEUE, key, queued(key, edit));
 }
 
 /** Returns an edit that names no position of an epoch. The bases of its writes then say what its author had seen. */
