@@ -213,6 +213,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |
 | [The known issues of release 0.1](known-issues-of-0.1.md) | Which are gone on the second core, and did any older bug come back? |
 | [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |
+| [Where an id was still taken for an address](ids-taken-for-addresses.md) | What did the game of a record's life find, and why does an empty space meet its readers? |
 | [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
 | [The fault suite's expectations that changed](changed-fault-suite.md) | Which checks of the fault suite, the simulator and the node differ from release 0.1, and why? |
 | [The laws of restores that changed](changed-restore-laws.md) | Which expectations about returning edits changed, and why? |

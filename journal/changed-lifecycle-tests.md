@@ -48,11 +48,12 @@ No row loses work in silence: each edit that no longer applies is a kept rejecti
 
 A conflict now leaves with its record, so a loser who does not follow the new space is not told. [The SDK's list](changed-sdk-tests.md) has that.
 
-## Two tests that failed now and then
+## Tests that failed now and then
 
-Neither change has had a second reader.
+For a while the short game of `lab/checks/lifecycle` let one contractor's lost ops pass, and two tests let an erasure's answer leave out spaces. [The bugs are mended](ids-taken-for-addresses.md), and all three are strict again.
+These two changes came with that, and have had no second reader.
 
-**The short game of `lab/checks/lifecycle` is weaker.** It failed three of eight runs on a busy machine, always on the ops of one contractor, by two bugs that are now among [the known issues](../docs/known-issues.md).
-Her lost ops and groundless rejections are now asserted in a part that is expected to fail, so another loss of hers would pass too. `make lifecycle` is as strict as it was. The allowance must go with the fixes.
-
-**The erasure of an upgraded child** required the answer to name four spaces, which it does not if the background work is first. The test now requires the erasure in each of their logs.
+| Test | Before | Now | Why |
+|---|---|---|---|
+| The game's dispatcher | Any refusal of a move but `id_taken` was a finding | Nor is a 404, if the game's own move of that job was answered after the read began that showed it | A contractor's sync could show a job just before the dispatcher moved it. The refusal was then right. It failed 3 of 20 short games on a busy machine, and the story of seed 25303 showed the race |
+| `OnlyASubjectsFirstReadOfASpaceChangesIt` | A read of an empty space wrote nothing | It has the space meet the subject. A second read writes nothing, and the space is not listed | She would otherwise be cut off |
