@@ -2,16 +2,7 @@
 
 import fs from "node:fs";
 import { isDeepStrictEqual as equal } from "node:util";
-import {
-  difference,
-  isAsTyped,
-  isBetween,
-  nearest,
-  outcome,
-  show,
-  sorted,
-  WRITES,
-} from "./outcome.js";
+import { difference, isAsTyped, nearest, outcome, show, sorted } from "./outcome.js";
 import { range, readEvents } from "./util.js";
 import { DEVICES, isRough, SPACES, TICKETS, WRITERS } from "./workload.js";
 
@@ -61,8 +52,6 @@ export function lacksForgotten(edit, time, restores, syncedReads) {
 class Check {
   violations = [];
   fallen = new Set();
-  /** By device, ticket and field, the last read in which that field was just what the stamps called for. */
-  lastExact = new Map();
 
   constructor(events) {
     this.events = events.toSorted((a, b) => a.at - b.at);
@@ -236,7 +225,6 @@ class Check {
     );
     for (const field of [...UNMERGED, ...MERGED]) {
       const wrong = difference(field, view, nearest(field, view, wanted, open));
-      if (!wrong) this.lastExact.set(`${device} ${id} ${field}`, read);
       this.expect(
         !wrong || isWaiting(field),
         `${promise} ${field}`,
@@ -264,19 +252,6 @@ class Check {
         hasResult: (position > 0 && position < reached) || (edit.decidedAt < since && !isPutBack),
       };
     });
-  }
-
-  /** Whether a field of a device's read lacks only colleagues' changes, because it waits for the result of the device's own. */
-  awaitsResult(read, field, since) {
-    const { id, view, w } = read;
-    const own = this.ownEdits(read, since);
-    if (!WRITES[field]) return isAsTyped(field, view, own);
-    if (!own.some(({ edit, hasResult }) => WRITES[field](edit) && !hasResult)) return false;
-    const last = this.lastExact.get(`${w} ${id} ${field}`);
-    const isPutBack = this.of("restored").some(
-      (r) => r.w === w && last?.at < r.at && r.at < read.at,
-    );
-    return isBetween(field, this.editsTo(id), w, isPutBack ? undefined : last?.view, view);
   }
 
   finalState() {
@@ -330,7 +305,7 @@ class Check {
         where,
         w,
         mayLack,
-        (field) => w !== undefined && this.awaitsResult(read, field, since),
+        (field) => w !== undefined && isAsTyped(field, view, this.ownEdits(read, since)),
       );
       if (began === undefined) continue;
       const pending = (writer) => writer === w;

@@ -92,37 +92,3 @@ export function isAsTyped(field, view, own) {
   }
   return false;
 }
-
-/** For the sum and the set, whether an edit changes it. */
-export const WRITES = {
-  used: (edit) => edit.delta,
-  crew: (edit) => edit.member ?? edit.dropMember,
-};
-
-/**
- * Whether a sum or a set has all of a device's edits once, and each colleague's up to some moment from an `earlier` view to this one.
- * A device keeps the figure that it showed while it cannot tell whether a copy of the record holds its edit.
- */
-export function isBetween(field, edits, device, earlier, view) {
-  const choices = view.stamps.map((stamp, w) => {
-    const least = w === device ? Infinity : (earlier?.stamps[w] ?? 0);
-    let [going, stopped] = [[[]], []];
-    for (const edit of edits.filter((e) => e.w === w && e.n <= stamp && WRITES[field](e))) {
-      const isOpen =
-        edit.unsure || (w === device && !edit.refused && (!edit.applied || edit.forgotten));
-      if (!isOpen && !edit.applied) continue;
-      if (edit.n > least) stopped.push(...going);
-      going = [...going.map((list) => [...list, edit]), ...(isOpen ? going : [])];
-    }
-    return [...stopped, ...going].map((list) => outcome(list)[field]);
-  });
-  if (field === "used") {
-    const add = (sums, shares) => new Set([...sums].flatMap((sum) => shares.map((n) => sum + n)));
-    return choices.reduce(add, new Set([0])).has(view.used);
-  }
-  const shares = choices.map((_, w) =>
-    sorted(view.crew.filter((member) => member.startsWith(`w${w}n`))),
-  );
-  const isPossible = (share, w) => choices[w].some((members) => equal(sorted(members), share));
-  return shares.flat().length === view.crew.length && shares.every(isPossible);
-}
