@@ -7,11 +7,15 @@
 # The scenario is a file, or the name of one in lab/scenarios. NODES (3) listen on loopback, from PORT (22000) and PORT+100.
 # NODE_CORES and FLEET_CORES pin the nodes and the generator, as in 0-5. SERVE_FLAGS go to the nodes. KEEP names a directory for the
 # report and the logs. With PROFILE=SECONDS, that also gets each node's CPU profile from the start of the timed phase.
+# CORES gives each node that many of NODE_CORES to itself. FLEET is another binary to generate the load. TLS=1 encrypts every connection.
+# ZONES puts the nodes in so many zones. FAULT=kill or FAULT=freeze takes the first zone away for 6 s, from 3 s into the timed phase,
+# and FAULT=roll restarts every node in turn. LIMIT is the most seconds that the run may take.
 set -euo pipefail
-[ $# -ge 2 ] || { sed -n '2,9s/^# \?//p' "$0" >&2; exit 2; }
+[ $# -ge 2 ] || { sed -n '2,12s/^# \?//p' "$0" >&2; exit 2; }
 bin=$(realpath "$1") scenario=$2 nodes=${NODES:-3} port=${PORT:-22000}
 shift 2
 [ -f "$scenario" ] || scenario=$(dirname "$0")/../scenarios/$scenario.yaml
+fleet=$(realpath "${FLEET:-$bin}") scheme=http${TLS:+s}
 all=$(taskset -cp $$ | sed 's/.*: //')
 
 dir=$(mktemp -d) pids=() seeds= urls=
@@ -25,41 +29,68 @@ trap finish EXIT
 trap 'exit 1' INT TERM
 
 for ((i = 0; i < nodes; i++)); do
-	seeds+=${seeds:+,}127.0.0.1:$((port + 100 + i)) urls+=${urls:+,}http://127.0.0.1:$((port + i))
+	seeds+=${seeds:+,}127.0.0.1:$((port + 100 + i)) urls+=${urls:+,}$scheme://127.0.0.1:$((port + i))
 done
 # A seed that is somebody else's node would make these nodes join its cluster.
 [ -z "$(ss -ltnH "( sport >= :$port and sport < :$((port + 100 + nodes)) )")" ] || { echo "ports from $port are in use: set PORT" >&2; exit 1; }
 (cd "$dir" && "$bin" token keygen >/dev/null 2>&1)
-for ((i = 0; i < nodes; i++)); do
-	taskset -c "${NODE_CORES:-$all}" "$bin" serve --data "$dir/n$i" --listen 127.0.0.1:$((port + i)) \
-		--public-url http://127.0.0.1:$((port + i)) --peer-listen 127.0.0.1:$((port + 100 + i)) --seeds "$seeds" \
-		--auth-key "$dir/shapeshift.key.pub" ${SERVE_FLAGS:-} >"$dir/n$i.log" 2>&1 &
-	pids+=($!)
-done
-for url in ${urls//,/ }; do
-	until curl -sf -m 1 "$url/readyz" >/dev/null; do
-		((SECONDS < 60)) || { tail "$dir"/n*.log >&2; echo "$url is not ready" >&2; exit 1; }
+tls=()
+if [ -n "${TLS:-}" ]; then
+	"$bin" cluster certs 127.0.0.1 --dir "$dir/certs" >/dev/null 2>&1
+	export SHAPESHIFT_CA=$dir/certs/ca.crt CURL_CA_BUNDLE=$dir/certs/ca.crt
+	tls=(--peer-ca "$SHAPESHIFT_CA" --{peer,tls}-cert="$dir/certs/127.0.0.1.crt" --{peer,tls}-key="$dir/certs/127.0.0.1.key")
+fi
+start() { # node $1
+	local cores=${NODE_CORES:-$all}
+	[ -z "${CORES:-}" ] || cores=$((${cores%%[-,]*} + $1 * CORES))-$((${cores%%[-,]*} + ($1 + 1) * CORES - 1))
+	taskset -c "$cores" "$bin" serve --data "$dir/n$1" --listen 127.0.0.1:$((port + $1)) \
+		--public-url $scheme://127.0.0.1:$((port + $1)) --peer-listen 127.0.0.1:$((port + 100 + $1)) --seeds "$seeds" \
+		--auth-key "$dir/shapeshift.key.pub" ${ZONES:+--zone $(($1 % ZONES))} "${tls[@]}" ${SERVE_FLAGS:-} >>"$dir/n$1.log" 2>&1 &
+	pids[$1]=$!
+}
+await() { # until node $1 is ready
+	local end=$((SECONDS + 60))
+	until curl -sf -m 1 $scheme://127.0.0.1:$((port + $1))/readyz >/dev/null; do
+		((SECONDS < end)) || { tail "$dir"/n*.log >&2; echo "node $1 is not ready" >&2; exit 1; }
 		sleep 0.05
 	done
-done
+}
+for ((i = 0; i < nodes; i++)); do start $i; done
+for ((i = 0; i < nodes; i++)); do await $i; done
 
 : >"$dir/fleet.log"
-taskset -c "${FLEET_CORES:-$all}" "$bin" fleet run "$scenario" --url "$urls" --auth-key "$dir/shapeshift.key" \
+taskset -c "${FLEET_CORES:-$all}" "$fleet" fleet run "$scenario" --url "$urls" --auth-key "$dir/shapeshift.key" \
 	--report "$dir/report.json" "$@" >"$dir/fleet.log" 2>&1 &
 generator=$! status=0 profilers=()
 pids+=($generator)
-if [ -n "${PROFILE:-}" ]; then
+running() { kill -0 $generator 2>/dev/null && ((SECONDS < ${LIMIT:-SECONDS + 1})); }
+if [ -n "${PROFILE:-}${FAULT:-}" ]; then
 	token=$("$bin" token --key "$dir/shapeshift.key" --subject profiler --admin)
 	until origin=$(sed -n 's/.*timed phase starts.* at \([0-9]*\).*/\1/p' "$dir/fleet.log") && ((${origin:-0} && EPOCHSECONDS >= ${origin:-0})); do
-		kill -0 $generator 2>/dev/null || break
+		running || break
 		sleep 0.05
 	done
+fi
+if [ -n "${PROFILE:-}" ]; then
 	for ((i = 0; i < nodes; i++)); do
-		curl -sf -H "Authorization: Bearer $token" -o "$dir/n$i.pprof" "http://127.0.0.1:$((port + i))/debug/pprof/profile?seconds=$PROFILE" &
+		curl -sf -H "Authorization: Bearer $token" -o "$dir/n$i.pprof" "$scheme://127.0.0.1:$((port + i))/debug/pprof/profile?seconds=$PROFILE" &
 		profilers+=($!)
 	done
 fi
+zone=$(seq 0 "${ZONES:-$nodes}" $((nodes - 1)))
+[ -z "${FAULT:-}" ] || sleep 3
+case ${FAULT:-} in
+kill) for i in $zone; do kill -KILL "${pids[i]}"; done; sleep 6; for i in $zone; do start "$i"; done ;;
+freeze) for i in $zone; do kill -STOP "${pids[i]}"; done; sleep 6; for i in $zone; do kill -CONT "${pids[i]}"; done ;;
+roll) for ((i = 0; i < nodes; i++)); do kill "${pids[i]}"; wait "${pids[i]}" || true; start $i; await $i; done ;;
+?*) echo "FAULT is kill, freeze or roll" >&2; exit 2 ;;
+esac
+if [ -n "${LIMIT:-}" ]; then
+	while running; do sleep 0.2; done
+	! kill -KILL $generator 2>/dev/null || echo "the run did not end in $LIMIT s" >>"$dir/fleet.log"
+fi
 wait $generator || status=$?
+(cd "$dir" && du -sm n*/*/ >disk.txt 2>/dev/null) || true
 ((${#profilers[@]} == 0)) || wait "${profilers[@]}" || true
 
 cat "$dir/fleet.log"
@@ -67,6 +98,16 @@ cat "$dir/fleet.log"
 python3 - "$dir/report.json" <<'PY'
 import json, sys
 report = json.load(open(sys.argv[1]))
-print(*(f"{key}={report[key]:.6g}" for key in ("violations", "synced_p99_ms", "server_cpu_seconds")))
+figures = {key: report[key] for key in ("violations", "synced_p99_ms", "server_cpu_seconds")}
+for target in report.get("targets") or []:
+    figures |= {key: report[key] for key in ("generator_cpu_seconds", "generator_lag_p99_ms")}
+    name = target["name"]
+    if target["limit_transfer_times"]:
+        figures[f"{name}_percent_of_limit"] = target["p99_percent_of_limit"]
+    else:
+        figures[f"{name}_p99_ms"] = target["synced_p99_ms"]
+    if target["limit_max_ms"]:
+        figures[f"{name}_max_ms"] = target["synced_max_ms"]
+print(*(f"{key}={figure:.6g}" for key, figure in figures.items()))
 PY
 exit $status

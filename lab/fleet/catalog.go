@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +38,7 @@ type event struct {
 	revision uint64 // that it makes; 0 if the catalog has it already
 }
 
-// publish publishes the scenario's migrations, and plans its events.
+// publish publishes the scenario's migrations and rules, and plans its events.
 func (r *run) publish(ctx context.Context) (*catalogs, error) {
 	files, err := admin.LoadFiles(r.scenario.Migrations...)
 	if err == nil && len(files) > 0 {
@@ -44,6 +46,9 @@ func (r *run) publish(ctx context.Context) (*catalogs, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("publish the migrations: %w", err)
+	}
+	if err := r.publishRules(ctx); err != nil {
+		return nil, fmt.Errorf("publish the rules: %w", err)
 	}
 	published, err := r.api.Catalog(ctx)
 	if err != nil {
@@ -69,6 +74,17 @@ func (r *run) publish(ctx context.Context) (*catalogs, error) {
 		c.translator, err = lens.New(c.last)
 	}
 	return c, err
+}
+
+func (r *run) publishRules(ctx context.Context) error {
+	if r.scenario.Rules == "" {
+		return nil
+	}
+	source, err := os.ReadFile(r.scenario.Rules)
+	if err == nil {
+		_, err = r.api.PublishRules(ctx, model.File{Name: filepath.Base(r.scenario.Rules), Source: string(source)})
+	}
+	return err
 }
 
 func (c *catalogs) plan(e scenario.Event) (planned event, err error) {

@@ -58,6 +58,37 @@ func TestAVerySmallStormWithFieldsThatMerge(t *testing.T) {
 	}
 }
 
+func TestAVerySmallNationalFleet(t *testing.T) {
+	options := startCluster(t, 1)
+	s := must.Get(scenario.Load(scenarios+"national.yaml", 1, "fleet={devices: 60, depots: 2, lift_links: 1ms}",
+		"fleet.large_crews=[{name: hot, crews: 1, devices: 15, records: 50}, {name: vast, crews: 1, devices: 3, records: 400}]",
+		"data={crew_records: 100, depot_records: 20}", "live.rate=100", "warmup=500ms", "edits.daily=2", "checks.replicas=0.2",
+		"waves=[{name: outage, devices: 24, edits: 100}, {name: two weeks, devices: 8, edits: 200, absence: 336h}, {name: empty, devices: 4, empty: 1}]"))
+	r := pass(t, s, options)
+	covered := map[string]int64{}
+	for _, target := range r.Targets {
+		if covered[target.Name] = target.Devices; target.Devices == 0 || target.Unfinished > 0 {
+			t.Errorf("%s has no figure:\n%v", target.Name, r)
+		}
+	}
+	if covered["outage"]+covered["away_or_empty"]+covered["slow_links"]+covered["hot"] != r.Returning || covered["beside_hot"] >= covered["outage"] {
+		t.Errorf("the targets do not share out the %d devices: %v", r.Returning, covered)
+	}
+	if r.Records != 50+400+5*100+2*20 || r.HistoryEdits < r.EditsApplied {
+		t.Errorf("\n%v", r)
+	}
+}
+
+func TestRulesThatRefuseAnEditAreAViolation(t *testing.T) {
+	options, rules := startCluster(t, 1), filepath.Join(t.TempDir(), "rules.yaml")
+	options.Progress = io.Discard
+	must.Do(t, os.WriteFile(rules, []byte("{version: 3, rules: [{name: frozen, collection: owners, on: update, allow: 'false'}]}"), 0o600))
+	s := must.Get(scenario.Load(clinic, 1, "rules="+rules, "live.rate=0", "waves=[{devices: 3, edits: 50}]"))
+	if r := must.Get(fleet.Run(t.Context(), s, options)); r.Violations == 0 || !strings.Contains(r.Examples[0], "rule frozen refuses") {
+		t.Errorf("\n%v", r)
+	}
+}
+
 func TestARunCanLeaveItsHistoryToBeCheckedLater(t *testing.T) {
 	options := startCluster(t, 1)
 	options.History, options.CheckLater = filepath.Join(t.TempDir(), "part.jsonl"), true

@@ -28,6 +28,7 @@ const (
 	streamMishap
 	streamWork
 	streamBack
+	streamLink
 )
 
 // A group is one depot, with its crews.
@@ -35,6 +36,7 @@ type group struct {
 	name  string
 	depot *space // nil if the scenario has none
 	crews []*space
+	large []scenario.CrewKind // of its first few crews
 	// waitingSince is when a push began to wait, in Unix nanoseconds, or 0 if the group has
 	// answered since.
 	waitingSince atomic.Int64
@@ -101,15 +103,13 @@ func (r *run) seats() (seats []seat) {
 	f := r.scenario.Fleet
 	var units [][]int // that go offline together
 	for depot := range f.Depots {
-		rng, devices := r.random(streamCrews, depot), (f.Devices+depot)/f.Depots
-		weights := crewWeights(&f, devices, rng)
-		sizes, choice := slices.Repeat([]int{1}, len(weights)), scenario.NewChoice(weights)
-		for i := len(sizes); i < devices; i++ {
-			if f.CrewSpread > 0 || len(f.CrewSizes) > 0 {
-				sizes[choice.Pick(rng)]++
-			} else {
-				sizes[i%len(sizes)]++
-			}
+		var sizes []int
+		left := f.DevicesOf(depot)
+		for _, kind := range f.LargeCrewsOf(depot) {
+			sizes, left = append(sizes, kind.Devices), left-kind.Devices
+		}
+		if left > 0 {
+			sizes = append(sizes, crewSizes(&f, left, r.random(streamCrews, depot))...)
 		}
 		for crew, size := range sizes {
 			for i := range size {
@@ -130,6 +130,20 @@ func (r *run) seats() (seats []seat) {
 		order = order[wave.Devices:]
 	}
 	return seats
+}
+
+// crewSizes shares some devices among ordinary crews.
+func crewSizes(f *scenario.Fleet, devices int, rng *rand.Rand) []int {
+	weights := crewWeights(f, devices, rng)
+	sizes, choice := slices.Repeat([]int{1}, len(weights)), scenario.NewChoice(weights)
+	for i := len(sizes); i < devices; i++ {
+		if f.CrewSpread > 0 || len(f.CrewSizes) > 0 {
+			sizes[choice.Pick(rng)]++
+		} else {
+			sizes[i%len(sizes)]++
+		}
+	}
+	return sizes
 }
 
 // crewWeights returns the expected size of each crew of a depot, but for a common factor.
@@ -167,12 +181,15 @@ func (r *run) groups(crews []int) (groups []*group, err error) {
 	}
 	hash := xxh3.HashString(fmt.Sprint(data, r.first.Version(data.Version).Fingerprint)) >> 40
 	for depot := r.Worker; depot < len(crews); depot += r.Workers {
-		g := &group{name: fmt.Sprintf("%s-%06x-%d", data.Name, hash, depot)}
+		g := &group{name: fmt.Sprintf("%s-%06x-%d", data.Name, hash, depot), large: r.scenario.Fleet.LargeCrewsOf(depot)}
 		if data.DepotRecords > 0 {
 			g.depot = add(g, "depot", data.DepotRecords)
 		}
 		sizes := rand.New(rand.NewPCG(hash, uint64(depot))) // not the run's seed, or runs could not share records
-		for crew := range crews[depot] {
+		for crew, kind := range g.large {
+			g.crews = append(g.crews, add(g, fmt.Sprintf("large-%d-of-%d", crew, kind.Records), kind.Records))
+		}
+		for crew := range crews[depot] - len(g.large) {
 			g.crews = append(g.crews, add(g, fmt.Sprintf("crew-%d", crew), crewRecords(data, sizes)))
 		}
 		groups = append(groups, g)
@@ -195,12 +212,15 @@ func (r *run) addSpace(g *group, name string, model *workload.Model) *space {
 }
 
 func (r *run) newDevice(index int, seat seat, groups []*group) (*device, error) {
-	f, rng := r.scenario.Fleet, r.random(streamDevice, index)
-	d := &device{run: r, index: index, author: fmt.Sprintf("%016x", rng.Uint64()), link: f.Link}
+	f, rng := &r.scenario.Fleet, r.random(streamDevice, index)
+	d := &device{run: r, index: index, author: fmt.Sprintf("%016x", rng.Uint64()), link: &f.Link}
 	versions, upgrade := f.Versions, uint32(0)
+	if len(f.Links) > 0 && (seat.wave == nil || seat.wave.Link == nil) {
+		d.route = newRoute(f, r.random(streamLink, index))
+	}
 	if w := seat.wave; w != nil {
 		d.absence = newAbsence(w, seat.waveIndex, rng)
-		d.link, upgrade = *cmp.Or(w.Link, &f.Link), w.Upgrade
+		d.link, upgrade = cmp.Or(w.Link, &f.Link), w.Upgrade
 		if len(w.Versions) > 0 {
 			versions = w.Versions
 		}

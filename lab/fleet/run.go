@@ -112,6 +112,10 @@ func newRun(ctx context.Context, s *scenario.Scenario, options Options) (*run, e
 	for i, w := range s.Waves {
 		r.report.Waves = append(r.report.Waves, report.Wave{Name: cmp.Or(w.Name, fmt.Sprint("wave ", i))})
 	}
+	for _, t := range s.Targets {
+		r.report.Targets = append(r.report.Targets,
+			report.Target{Goal: report.Goal{Name: t.Name, P99: millis(t.P99), Transfer: t.Transfer, Slowest: millis(t.Slowest)}})
+	}
 	r.meter = &meter{report: r.report, progress: r.Progress}
 	if r.AuthorityFile != "" {
 		pool, err := auth.LoadAuthorities(r.AuthorityFile)
@@ -204,7 +208,7 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	r.say("connecting %d devices", r.staying)
 	err := each(ctx, r.devices[:r.staying], connectingDevices, func(step context.Context, d *device) error {
-		return d.connect(ctx, step)
+		return d.stay(ctx, step)
 	})
 	if err != nil {
 		return err
@@ -271,7 +275,13 @@ func (r *run) play(ctx context.Context, riders riders) error {
 	r.sleepUntil(ctx, s.Duration)
 	limit, cancel := context.WithDeadline(ctx, r.origin.Add(s.Duration+s.Timeout))
 	defer cancel()
-	await(limit, func() bool { return r.meter.catchingUp.Load() == 0 })
+	synced := func() bool { return r.meter.catchingUp.Load() == 0 }
+	if s.Fleet.LiftLinks > 0 {
+		await(limit, func() bool { return synced() || r.now() > s.Duration+s.Fleet.LiftLinks })
+		r.liftLinks(ctx, r.isPaced)
+	}
+	await(limit, synced)
+	r.liftLinks(ctx, func(*scenario.LinkKind) bool { return true })
 	stopEditing()
 	editors.Wait()
 	// Live edits that were made just before the timeout get their own time.

@@ -24,11 +24,14 @@ func (r *record) judgeField(writes []change) {
 
 // judgeRaces reports whether any rule covers the field.
 func (r *record) judgeRaces(field []*lens.Slot, writes []change) bool {
+	if slices.ContainsFunc(field, (*lens.Slot).HasItems) {
+		return r.judgeItems(field, writes)
+	}
 	var rule schema.MergeRule
 	var hops []*lens.Hop // one direction of each lens that does more than give a value another form
 	for _, s := range field {
 		was := r.First.Slot(s.ID)
-		if was == nil || s.HasItems() || r.First.MergeRule(was, s.ID.Version()) != r.Last.MergeRule(s, s.ID.Version()) {
+		if was == nil || r.First.MergeRule(was, s.ID.Version()) != r.Last.MergeRule(s, s.ID.Version()) {
 			return false
 		} else if own := r.Last.MergeRule(s, s.ID.Version()); own != "" {
 			rule = own

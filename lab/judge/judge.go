@@ -9,6 +9,7 @@
 //   - A sum counts each difference once.
 //   - A merged text has each word that one author added and nobody removed, and none that was never written.
 //     It has no word twice, and none that was removed, unless a conflict says so.
+//   - An array that merges has each item that was added and not removed, and each field of an item is judged as a value.
 //   - A delete hides its record, and work that it had not seen is in a conflict.
 //   - A rejected edit has no effect.
 //
@@ -75,7 +76,7 @@ type Tally struct {
 	// Values stood last. Replaced had to be in a conflict, and so had Hidden work.
 	Values, Replaced, Hidden int
 	// Parts are values whose parts different authors changed without seeing each other.
-	Parts, Sums, Words int
+	Parts, Sums, Words, Items int
 	// Reported are words that a merge has kept too often, and that a conflict tells of.
 	Reported int
 	// Unjudged are fields that ended in a race, and whose lenses or merge settings no rule covers.
@@ -86,14 +87,14 @@ type Tally struct {
 func (t *Tally) Add(u Tally) {
 	*t = Tally{
 		t.Edits + u.Edits, t.Conflicts + u.Conflicts, t.Values + u.Values, t.Replaced + u.Replaced, t.Hidden + u.Hidden,
-		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Reported + u.Reported, t.Unjudged + u.Unjudged,
+		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Items + u.Items, t.Reported + u.Reported, t.Unjudged + u.Unjudged,
 	}
 }
 
 func (t Tally) String() string {
 	return fmt.Sprintf("%d edits and %d conflicts: %d last values, %d replaced unseen, %d hidden by deletes, "+
-		"%d merges of parts, %d sums, %d merged words (%d left to conflicts); no rule covers %d raced fields",
-		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Words, t.Reported, t.Unjudged)
+		"%d merges of parts, %d sums, %d items, %d merged words (%d left to conflicts); no rule covers %d raced fields",
+		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Items, t.Words, t.Reported, t.Unjudged)
 }
 
 // New returns the judge of a space that has no records yet.

@@ -113,6 +113,7 @@ func (r *record) judgeConflict(c *conflict) {
 		r.fail("P3", "a conflict at %d names an edit that was not applied", c.Position())
 	case !c.lostKnows || !c.wonKnows:
 		r.fail("P12", "only one author is told of the conflict between %v and %v", lost, won)
+	case (c.Kind == lens.Guess || c.Kind == lens.Hidden) && won.guessed(c.Item): // the item may have values that its author could not see
 	case lost == won:
 		if !lost.isDoubtful {
 			r.fail("P12", "%v is in doubt, although its bases were what its author saw", lost)
@@ -145,7 +146,8 @@ func (r *record) mayClash(a, b *op) bool {
 
 // judgeDeletes requires a conflict for all work after a delete that stands, and for the last before it if the delete had not seen that.
 func (r *record) judgeDeletes() {
-	var deleter, worker *op
+	var deleter *op
+	var work []*op
 	life := r.life
 	for i, o := range r.life {
 		if w := o.Find(lens.DeletedSlot); w != nil && w.Value != lens.True {
@@ -155,14 +157,15 @@ func (r *record) judgeDeletes() {
 	for _, o := range life {
 		switch {
 		case o.Kind() == lens.Delete && deleter == nil:
-			if deleter = o; worker != nil && !o.saw(worker, r.slotsOf(worker)...) {
+			deleter = o
+			if worker := r.lastThatStands(work); worker != nil && !o.saw(worker, r.slotsOf(worker)...) {
 				r.needHidden(worker, deleter)
 			}
 		case !r.isWork(o):
 		case deleter != nil:
 			r.needHidden(o, deleter)
 		default:
-			worker = o
+			work = append(work, o)
 		}
 	}
 	if deleter != nil && !r.final.Deleted() {

@@ -99,9 +99,7 @@ func (l *Line) schedule(d *direction, size int) time.Time {
 	if l.SlowStart {
 		start = d.slowStart(start, size, l.RoundTrip)
 	}
-	if *d.free = l.afterStall(start); d.kbit > 0 {
-		*d.free = d.free.Add(time.Duration(float64(8*size) / d.kbit * float64(time.Millisecond)))
-	}
+	*d.free = l.afterStall(start).Add(transmission(size, d.kbit))
 	return *d.free
 }
 

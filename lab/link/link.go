@@ -8,6 +8,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -68,7 +69,8 @@ type Line struct {
 
 	mu       sync.Mutex
 	dice     *rand.Rand
-	spell    *spell // the present or the last
+	spell    *spell        // the present or the last
+	outages  time.Duration // after the spells before that
 	upFree   time.Time
 	downFree time.Time // when each direction has sent all that it has been given
 }
@@ -97,6 +99,25 @@ func (l *Line) Traffic() Traffic {
 	return Traffic{l.sent.Load(), l.received.Load(), l.connections.Load()}
 }
 
+// TransferTime returns the least time in which the line could have carried so many bytes, both ways at once.
+// That includes all the time for which it has been down so far.
+func (l *Line) TransferTime(up, down int) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	outages := l.outages
+	if s := l.spell; s != nil && l.Up > 0 {
+		outages += min(max(time.Since(s.ends), 0), s.recovers.Sub(s.ends))
+	}
+	return outages + max(transmission(up, cmp.Or(l.KbitUp, l.Kbit)), transmission(down, cmp.Or(l.KbitDown, l.Kbit)))
+}
+
+func transmission(bytes int, kbit float64) time.Duration {
+	if kbit <= 0 {
+		return 0
+	}
+	return time.Duration(float64(8*bytes) / kbit * float64(time.Millisecond))
+}
+
 // Dial connects through the line.
 func (l *Line) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	s := l.present()
@@ -122,6 +143,8 @@ func (l *Line) present() *spell {
 	now := time.Now()
 	if l.spell != nil && (l.Up == 0 || now.Before(l.spell.recovers)) {
 		return l.spell
+	} else if l.spell != nil {
+		l.outages += l.spell.recovers.Sub(l.spell.ends)
 	}
 	l.spell, l.upFree, l.downFree = &spell{over: context.Background()}, now, now
 	if s := l.spell; l.Up > 0 {

@@ -63,6 +63,12 @@ func (r *Report) add(part *Report) {
 		r.Waves[i].Unfinished += w.Unfinished
 		r.Waves[i].Synced.Add(w.Synced)
 	}
+	for i, t := range part.Targets {
+		if i == len(r.Targets) {
+			r.Targets = append(r.Targets, Target{Goal: t.Goal})
+		}
+		r.Targets[i].add(t)
+	}
 	for i, e := range part.Events {
 		if i == len(r.Events) {
 			r.Events = append(r.Events, e)

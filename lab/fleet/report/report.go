@@ -48,6 +48,7 @@ type Report struct {
 	Servers             []Server `json:"servers"`
 
 	Waves    []Wave   `json:"waves"`
+	Targets  []Target `json:"targets"`
 	Events   []Event  `json:"events"`
 	Examples []string `json:"violation_examples"`
 	Series   []Second `json:"series"`
@@ -222,6 +223,9 @@ func (r *Report) Summarize() {
 		w := &r.Waves[i]
 		w.SyncedP50, w.SyncedP99 = w.Synced.Millis(0.5), w.Synced.Millis(0.99)
 	}
+	for i := range r.Targets {
+		r.Targets[i].summarize()
+	}
 	window := int64(0)
 	for i := range r.Series {
 		s := &r.Series[i]
@@ -247,14 +251,7 @@ func (r *Report) Problems() []string {
 
 // synced returns a quantile by nearest rank, over every returning device.
 func (r *Report) synced(quantile float64) float64 {
-	rank := int(math.Ceil(quantile * float64(int64(len(r.Raw.Synced))+r.Unfinished)))
-	switch {
-	case rank == 0:
-		return 0
-	case rank > len(r.Raw.Synced):
-		return Never
-	}
-	return math.Round(float64(r.Raw.Synced[rank-1])*10) / 10
+	return nearestRank(r.Raw.Synced, r.Unfinished, quantile)
 }
 
 func ratio(a, b float64) float64 {

@@ -60,3 +60,32 @@ func TestRejectingTooMuchIsAViolation(t *testing.T) {
 		t.Errorf("%d violations: %v", r.Violations, r.Problems())
 	}
 }
+
+func TestATargetHoldsEachDeviceToItsOwnLimit(t *testing.T) {
+	paced, fixed := Goal{P99: 2000, Transfer: 1.5}, Goal{P99: 3000, Slowest: 10_000}
+	for name, c := range map[string]struct {
+		goal           Goal
+		others         int // that are quick
+		took, transfer float64
+		cutShort, met  bool
+	}{
+		"at its limit":                 {paced, 1, 17_000, 10_000, false, true},
+		"past its limit":               {paced, 1, 17_100, 10_000, false, false},
+		"cut short while keeping pace": {paced, 1, 17_000, 10_000, true, true},
+		"cut short while stuck":        {paced, 1, 17_000, 0, true, false},
+		"cut short, with no pace":      {fixed, 1, 100, 0, true, false},
+		"never synced":                 {paced, 1, Never, 10_000, false, false},
+		"one of many is late":          {fixed, 200, 9000, 0, false, true},
+		"one of many is too slow":      {fixed, 200, 11_000, 0, false, false},
+	} {
+		parts := []*Report{part(t, 0, 1, 1, 0), part(t, 1, 1, 1, 0)}
+		parts[0].Targets, parts[1].Targets = []Target{{Goal: c.goal}}, []Target{{Goal: c.goal}}
+		for range c.others {
+			parts[0].Targets[0].Record(10, 0, false)
+		}
+		parts[1].Targets[0].Record(c.took, c.transfer, c.cutShort)
+		if all, err := Merge(parts); err != nil || all.Targets[0].Met != c.met || all.Targets[0].Devices != int64(c.others+1) {
+			t.Errorf("%s: %v, %v", name, all, err)
+		}
+	}
+}

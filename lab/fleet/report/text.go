@@ -24,6 +24,9 @@ func (r *Report) rows() (rows []row) {
 				add("", "%s: p50 %s, p99 %s; %s unfinished", w.Name, millis(w.SyncedP50), millis(w.SyncedP99), count(w.Unfinished))
 			}
 		}
+		for i := range r.Targets {
+			add("Target", "%s", r.Targets[i].describe())
+		}
 		add("Catching up", "%s bytes down and %s up for each device; %s edits were made during absences; %s apps were killed",
 			count(r.CatchUpBytesDown/r.Returning), count(r.CatchUpBytesUp/r.Returning), count(r.EditsMissed), count(r.Relaunches))
 	}

@@ -43,7 +43,9 @@ func Load(path string, scale float64, settings ...string) (*Scenario, error) {
 	if err := s.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	s.scale(scale)
+	if s.scale(scale); !s.Fleet.holdsLargeCrews() {
+		return nil, fmt.Errorf("%s: a depot has too few devices for its fleet.large_crews", path)
+	}
 	return s, nil
 }
 
@@ -68,7 +70,7 @@ func (s *Scenario) read(path string, depth int) error {
 		}
 	}
 	err = decode(string(text), s)
-	s.Checks.SDK = within(dir, s.Checks.SDK)
+	s.Checks.SDK, s.Rules = within(dir, s.Checks.SDK), within(dir, s.Rules)
 	for i := range s.Migrations {
 		s.Migrations[i] = within(dir, s.Migrations[i])
 	}
@@ -131,6 +133,9 @@ func (s *Scenario) scale(by float64) {
 	for i := range s.Waves {
 		s.Waves[i].Devices = scaled(s.Waves[i].Devices)
 	}
+	for i := range s.Fleet.LargeCrews {
+		s.Fleet.LargeCrews[i].Crews = scaled(s.Fleet.LargeCrews[i].Crews)
+	}
 	least := s.Returning()
 	if s.Live.Rate > 0 {
 		least++
@@ -175,7 +180,7 @@ func (s *Scenario) check() error {
 	p.need(min(s.Photos.Every, s.Photos.Bytes) >= 0 && s.Photos.Spread >= 0, "photos has a negative number")
 	p.need(s.Returning() <= f.Devices, "the waves have more devices than the fleet")
 	p.need(s.Returning() < f.Devices || s.Live.Rate == 0, "live.rate needs a device that is in no wave")
-	shares := []float64{f.Roamers, f.RoamingVisits, e.Depot, e.Lensed, e.Create, e.Delete, e.Create + e.Delete,
+	shares := []float64{f.Roamers, f.RoamingVisits, e.Depot, e.Lensed, e.Create, e.Delete, e.Items, e.Create + e.Delete + e.Items,
 		e.Invalid, e.Corrections, s.Checks.Applied, s.Checks.Replicas}
 	for i, w := range s.Waves {
 		p.need(w.Devices > 0 && w.Edits >= 0 && min(w.At, w.Over, w.Absence) >= 0,
@@ -193,6 +198,7 @@ func (s *Scenario) check() error {
 		p.need(event.At >= -s.Warmup, "the event at %v is before the warm-up", event.At)
 		s.Duration = max(s.Duration, event.At)
 	}
+	s.checkKinds(&p)
 	return errors.Join(p...)
 }
 

@@ -17,6 +17,8 @@ type Scenario struct {
 	Nodes   int     `yaml:"nodes"` // of the cluster to start, if none is given
 	// Migrations are files and directories to publish first.
 	Migrations []string `yaml:"migrations"`
+	// Rules is a file of rules to publish after them. They must allow every edit.
+	Rules string `yaml:"rules"`
 
 	Fleet  Fleet   `yaml:"fleet"`
 	Data   Data    `yaml:"data"`
@@ -26,6 +28,8 @@ type Scenario struct {
 	Waves  []Wave  `yaml:"waves"`
 	Events []Event `yaml:"events"`
 	Checks Checks  `yaml:"checks"`
+
+	Targets []Target `yaml:"targets"`
 
 	// Warmup comes before the timed phase. Live edits run, and the devices of the waves miss them.
 	Warmup time.Duration `yaml:"warmup"`
@@ -56,6 +60,47 @@ type Fleet struct {
 	Move      bool          `yaml:"move"` // offer to move to a node that holds the crew's space
 	TokenLife time.Duration `yaml:"token_life"`
 	Link      link.Link     `yaml:"link"`
+	// Links, if set, replaces Link by a mix.
+	Links []LinkKind `yaml:"links"`
+	// LiftLinks is how long after the scenario's Duration the links of a [Target] with a Transfer stop applying.
+	// The default is once all devices have synced.
+	LiftLinks time.Duration `yaml:"lift_links"`
+	// LargeCrews take their devices before the ordinary crews of their depots do.
+	LargeCrews []CrewKind `yaml:"large_crews"`
+}
+
+// A LinkKind is the link that a share of the devices have.
+type LinkKind struct {
+	Name      string  `yaml:"name"`
+	Share     float64 `yaml:"share"` // a weight
+	link.Link `yaml:",inline"`
+}
+
+// OrdinaryCrews is what a [Target] calls the crews that are of no [CrewKind].
+const OrdinaryCrews = "ordinary"
+
+// A CrewKind is some crews of an exact size. At any scale there is at least one.
+type CrewKind struct {
+	Name    string `yaml:"name"`
+	Crews   int    `yaml:"crews"`
+	Devices int    `yaml:"devices"` // of each
+	Records int    `yaml:"records"`
+}
+
+// A Target is the time to synced that some of the returning devices should keep to.
+type Target struct {
+	Name string `yaml:"name"`
+	// These choose the devices, by name. One that is empty leaves nobody out.
+	Waves []string `yaml:"waves"`
+	Links []string `yaml:"links"`
+	Crews []string `yaml:"crews"`
+	// Beside chooses the other crews of the depots that have a crew of this kind.
+	Beside string `yaml:"beside"`
+
+	// A device's limit is P99, plus Transfer times the time that its link needs for its edits and records.
+	P99      time.Duration `yaml:"p99"`
+	Transfer float64       `yaml:"transfer"`
+	Slowest  time.Duration `yaml:"slowest"` // 0 for no limit
 }
 
 // Data is the records that are loaded beforehand. Runs that agree on it share them.
@@ -87,6 +132,8 @@ type Edits struct {
 	Lensed float64 `yaml:"lensed"`
 	Create float64 `yaml:"create"`
 	Delete float64 `yaml:"delete"`
+	// Items change, add, remove or reorder one item of an array. If there are none, updates replace whole arrays.
+	Items float64 `yaml:"items"`
 	// Corrections are the updates of a text that change one word of it. The others replace it.
 	Corrections float64 `yaml:"corrections"`
 	// Invalid edits set a field to a value of the wrong type, and must be rejected.

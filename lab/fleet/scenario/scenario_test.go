@@ -15,6 +15,7 @@ func TestScenariosHaveTheirSizes(t *testing.T) {
 		"storm-doubled": "180000 devices, 120000 return with 114000000 edits, 80000 live, 2m0s",
 		"long-offline":  "180000 devices, 45000 return with 90000000 edits, 40000 live, 30s",
 		"rollback":      "180000 devices, 19000 return with 14600000 edits, 40000 live, 2m0s",
+		"national":      "600000 devices, 200000 return with 180000000 edits, 130000 live, 2m0s",
 		"backlog":       "1000 devices, 1000 return with 500000 edits, 0 live, 0s",
 		"hot-crew":      "150 devices, 150 return with 225000 edits, 0 live, 1s",
 	} {
@@ -52,6 +53,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"events.0.at=1s":    "there are 0 events",
 		"waves.2.edits=1":   "there are 2 waves",
 		"fleet.devices=600": "more devices than the fleet",
+		"targets=[{name: t, p99: 1s, links: [good]}]":                         `names the link "good"`,
+		"fleet.large_crews=[{name: hot, crews: 1, devices: 301, records: 1}]": "too few devices",
 		"edits.create=2":    "a share",
 		"events=[{at: 1s}]": "must do one thing",
 	} {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -61,9 +60,8 @@ func appendWrites(cells []lens.Cell, writes []lens.Write) []lens.Cell {
 // base gives a write the value on show as its base. A device writes only what differs from that, so the write
 // takes another value if it must. If none differs, it is left with no base.
 func (e *Editor) base(h *Hand, op *lens.Op, w *lens.Write, corrections float64) {
-	t := h.Model.translator
-	s := t.Slot(w.Slot)
-	shown := t.FoldField(s, t.Started(s, op.ID, &e.record, nil))[s.Index].Value
+	s := h.Model.translator.Slot(w.Slot)
+	shown := e.shown(h, op.ID, s)
 	base, bare := encode(shown), encode(s.Bare(shown))
 	if s.Def.Type.Kind == schema.String && corrections > 0 && e.Rand.Float64() < corrections {
 		w.Value = e.correct(base, w.Value)
@@ -75,12 +73,15 @@ func (e *Editor) base(h *Hand, op *lens.Op, w *lens.Write, corrections float64) 
 		w.Value = value.Raw(h.Model.shapes[h.version].tables[op.Table].field(w.Slot).value(nil, e.spare))
 	}
 	if s.HasItems() {
-		given, notes := items.Give(s.Def.Type, shown, w.Value.Decode(), items.Save{Keys: s.Keys(), Seed: e.spare.Uint64()})
-		if w.Value = encode(given); len(notes.Guessed) > 0 {
-			w.Items = &lens.ItemNotes{Guessed: notes.Guessed}
-		}
+		e.save(w, s, shown, w.Value.Decode(), false)
 	}
 	w.Base = value.MakeDiff(base, w.Value)
+}
+
+// shown returns a value of the record that is on show.
+func (e *Editor) shown(h *Hand, id string, s *lens.Slot) any {
+	t := h.Model.translator
+	return t.FoldField(s, t.Started(s, id, &e.record, nil))[s.Index].Value
 }
 
 // firstWrites makes one of a space's first records again.

@@ -72,6 +72,8 @@ func (e *Editor) Next(h *Hand) *wire.Edit {
 		e.writes = append(e.writes, deletion)
 		e.add(t, id, 0)
 		e.ground(h, nil, 0)
+	case roll < mix.Create+mix.Delete+mix.Items && len(s.arrays) > 0 && h.Memory != nil:
+		e.editItem(h, s.arrays[e.Rand.IntN(len(s.arrays))])
 	case h.created != nil && e.Rand.Float64() < revisit:
 		e.update(h, h.created.table, h.created.id)
 		e.ground(h, h.created, mix.Corrections)
@@ -228,7 +230,7 @@ func (e *Editor) update(h *Hand, t *table, id string) {
 	mix := h.Model.mix
 	from := t.plain
 	// Every create touches lenses too, so updates make up only the rest of the share.
-	if len(from) == 0 || len(t.lensed) > 0 && e.Rand.Float64()*(1-mix.Create-mix.Delete) < mix.Lensed-mix.Create {
+	if len(from) == 0 || len(t.lensed) > 0 && e.Rand.Float64()*(1-mix.Create-mix.Delete-mix.Items) < mix.Lensed-mix.Create {
 		from = t.lensed
 	}
 	first := e.Rand.IntN(len(from))
@@ -247,7 +249,7 @@ func (e *Editor) createFresh(h *Hand, t *table) {
 	})
 	// Only a record with no parent is revisited.
 	updatable := len(t.lensed) + len(t.plain)
-	if h.created = nil; updatable > 0 && updatable == len(t.fields) {
+	if h.created = nil; updatable > 0 && updatable+len(t.arrays) == len(t.fields) {
 		key := lens.OpKey{Writer: h.last.Writer, Seq: h.last.Seq}
 		h.created = &creation{table: t, id: id, key: key, index: h.made - 1, cursor: h.cursor}
 		for _, w := range e.writes {
@@ -261,6 +263,8 @@ func (e *Editor) create(m *Model, t *table, id string, parentIn func(schema.Slot
 	for _, f := range t.fields {
 		set := lens.Set{Slot: f.slot}
 		switch {
+		case f.asRows:
+			continue
 		case f.parent != 0:
 			parent := parentIn(f.parent)
 			set.Value = e.value(func(b []byte, _ *rand.Rand) []byte { return frameText(append(b, parent...), len(b)) })

@@ -14,6 +14,7 @@ import (
 	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -48,6 +49,7 @@ type shape struct {
 	creatable []*table
 	stocked   []*table // those with records, and a field to update
 	bySize    scenario.Choice
+	arrays    []array // in the stocked tables, if the mix edits items
 }
 
 type table struct {
@@ -55,6 +57,7 @@ type table struct {
 	stock         *stock   // nil if it starts empty
 	fields        []*field // what a create sets, by slot
 	lensed, plain []*field // what an update may set
+	arrays        []*field // whose items are edited one by one instead
 	filler        *field
 }
 
@@ -65,6 +68,7 @@ func (t *table) field(slot schema.Slot) *field {
 type field struct {
 	slot   schema.Slot
 	value  maker
+	asRows bool        // the version shows its items as a collection, so a create does not set it
 	parent schema.Slot // for a link, in place of value: the parent's table
 }
 
@@ -181,23 +185,31 @@ func (m *Model) shapeOf(v *schema.Version) *shape {
 	s := &shape{tables: map[schema.Slot]*table{}}
 	var sizes []float64
 	for i := range v.Tables {
-		t := m.tableOf(&v.Tables[i])
+		t := m.tableOf(v, &v.Tables[i])
 		if t == nil {
 			continue
 		}
 		s.tables[t.slot], s.creatable = t, append(s.creatable, t)
 		if t.stock != nil && len(t.lensed)+len(t.plain) > 0 {
 			s.stocked, sizes = append(s.stocked, t), append(sizes, float64(t.stock.count))
+			for _, f := range t.arrays {
+				s.arrays = append(s.arrays, array{t, f.slot, itemMaker(m.catalog.Slot(f.slot).Type)})
+			}
 		}
 	}
 	s.bySize = scenario.NewChoice(sizes)
 	return s
 }
 
-// tableOf returns nil for a table whose records would have no parent to belong to.
-func (m *Model) tableOf(def *schema.Table) *table {
+// tableOf returns nil for a table whose records would have no parent to belong to. It does so too for the items of an
+// extracted array, since a write to one of those is a write to the array, in the record that has it.
+func (m *Model) tableOf(v *schema.Version, def *schema.Table) *table {
+	if holdsRows(def) {
+		return nil
+	}
 	t := &table{slot: def.Slot, stock: m.stocks[def.Slot]}
-	var slots []schema.Slot
+	extracted := extractedFrom(v, def.Slot)
+	slots := slices.Clone(extracted)
 	for _, f := range def.Fields {
 		slots = append(slots, f.Slot)
 	}
@@ -207,7 +219,7 @@ func (m *Model) tableOf(def *schema.Table) *table {
 	slices.Sort(slots)
 	fillers := m.named(m.data.Filler)
 	for _, slot := range slices.Compact(slots) {
-		f, kind := &field{slot: slot, parent: m.links[slot]}, m.catalog.Slot(slot).Type
+		f, kind := &field{slot: slot, parent: m.links[slot], asRows: slices.Contains(extracted, slot)}, m.catalog.Slot(slot).Type
 		if f.parent != 0 && m.stocks[f.parent] == nil {
 			if def.Link != nil && def.Link.Slot == slot {
 				return nil
@@ -217,7 +229,9 @@ func (m *Model) tableOf(def *schema.Table) *table {
 		if t.fields = append(t.fields, f); f.parent != 0 {
 			continue
 		}
-		if f.value = makerOf(kind, m.texts[slot]); m.lensed[slot] {
+		if f.value = makerOf(kind, m.texts[slot]); m.mix.Items > 0 && items.IsList(kind) {
+			t.arrays = append(t.arrays, f)
+		} else if m.lensed[slot] {
 			t.lensed = append(t.lensed, f)
 		} else {
 			t.plain = append(t.plain, f)

@@ -1,0 +1,128 @@
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
+	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/lab/link"
+)
+
+// A route is a device's link, out of the fleet's mix. It applies only to connections that are timed, so that
+// preparing and checking do not go at the pace of the worst link.
+type route struct {
+	kind    *scenario.LinkKind
+	line    *link.Line
+	applies atomic.Bool
+	// up and down are the packed bytes of edits and records that the device has needed to get synced. They leave out
+	// handshakes, framing and whatever was sent twice. They are guarded by device.mu.
+	up, down int
+}
+
+func newRoute(f *scenario.Fleet, rng *rand.Rand) *route {
+	kind := f.PickLink(rng)
+	return &route{kind: kind, line: kind.Line(rng.Uint64(), dialDirectly)}
+}
+
+var dialDirectly = new(net.Dialer).DialContext
+
+// dialer returns nil if the ordinary way will do.
+func (d *device) dialer() dialer {
+	if d.route == nil {
+		return d.link.Dialer()
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if d.route.applies.Load() {
+			return d.route.line.Dial(ctx, network, address)
+		}
+		return dialDirectly(ctx, network, address)
+	}
+}
+
+// applyRoute puts the device's next connections on its link.
+func (d *device) applyRoute() {
+	if d.route != nil {
+		d.route.applies.Store(true)
+	}
+}
+
+// stay connects a device that is in no wave. Its session lives as long as ctx.
+func (d *device) stay(ctx, step context.Context) error {
+	if d.route != nil && d.keepsReplica {
+		err := d.connect(ctx, step)
+		if d.disconnect(); err != nil {
+			return err
+		}
+	}
+	d.applyRoute()
+	return d.connect(ctx, step)
+}
+
+// isPaced reports whether a link's devices are held to their transfer time, and so can be judged before they have finished.
+func (r *run) isPaced(kind *scenario.LinkKind) bool {
+	return slices.ContainsFunc(r.scenario.Targets, func(t scenario.Target) bool { return t.Transfer > 0 && slices.Contains(t.Links, kind.Name) })
+}
+
+// liftLinks stops applying some kinds of link, and connects afresh each device that is still behind on one. The sessions live as long as ctx.
+func (r *run) liftLinks(ctx context.Context, chosen func(*scenario.LinkKind) bool) {
+	_ = each(ctx, r.devices, connectingDevices, func(_ context.Context, d *device) error {
+		if d.route == nil || !chosen(d.route.kind) || !d.route.applies.Swap(false) || !d.cutShort() {
+			return nil
+		}
+		d.switching.Lock()
+		defer d.switching.Unlock()
+		if d.stop != nil {
+			d.stop()
+			d.stop = d.session.Start(ctx)
+		}
+		return nil
+	})
+}
+
+// cutShort reports whether the device is behind. If it has yet to be synced, its targets judge how far it has got.
+func (d *device) cutShort() bool {
+	// A device that follows the live edits has only the last few still to come.
+	const liveLag = 100
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.catchingUp {
+		for _, l := range d.lanes {
+			d.route.down += l.downloaded
+		}
+		d.score(millis(d.run.now()-d.returnsAt), true)
+	}
+	return d.catchingUp || slices.ContainsFunc(d.lanes, func(l *lane) bool { return l.cursor+liveLag < l.space.ledger.Acked() })
+}
+
+// needed counts bytes toward the device's transfer time. The caller holds d.mu.
+func (d *device) needed(up, down int) {
+	if d.route != nil && d.catchingUp {
+		d.route.up, d.route.down = d.route.up+up, d.route.down+down
+	}
+}
+
+// score gives a returning device's time to the targets that cover it, unless they have had it. The caller holds d.mu.
+func (d *device) score(took float64, cutShort bool) {
+	if d.scored {
+		return
+	}
+	d.scored = true
+	g := d.crew.space.group
+	crew, linkName, transfer := scenario.OrdinaryCrews, "", time.Duration(0)
+	if i := slices.Index(g.crews, d.crew.space); i < len(g.large) {
+		crew = g.large[i].Name
+	}
+	if d.route != nil {
+		linkName, transfer = d.route.kind.Name, d.route.line.TransferTime(d.route.up, d.route.down)
+	}
+	for i, t := range d.run.scenario.Targets {
+		if t.Covers(d.wave.Name, linkName, crew, g.large) {
+			d.run.meter.update(func(p *report.Report) { p.Targets[i].Record(took, millis(transfer), cutShort) })
+		}
+	}
+}
