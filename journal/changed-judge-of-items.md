@@ -1,6 +1,6 @@
 # What changed in the judge when the fleet began to edit items
 
-The national fleet edits single items of an array, on both sides of an extraction. Its first small run had 503 violations. Those that we read came from two rules that had never met such edits.
+The national fleet edits single items of an array, on both sides of an extraction. Its first small run had 503 violations. Two rules had never met such edits. With the first put right, the next run had one, which we traced to the second.
 
 | Old | New | Why |
 |---|---|---|

@@ -82,7 +82,7 @@ func TestAVerySmallNationalFleet(t *testing.T) {
 func TestRulesThatRefuseAnEditAreAViolation(t *testing.T) {
 	options, rules := startCluster(t, 1), filepath.Join(t.TempDir(), "rules.yaml")
 	options.Progress = io.Discard
-	must.Do(t, os.WriteFile(rules, []byte("{version: 3, rules: [{name: frozen, collection: owners, on: update, allow: 'false'}]}"), 0o600))
+	must.Do(t, os.WriteFile(rules, []byte("{version: 3, rules: [{name: frozen, collection: owners, on: update, fields: [name], allow: 'false'}]}"), 0o600))
 	s := must.Get(scenario.Load(clinic, 1, "rules="+rules, "live.rate=0", "waves=[{devices: 3, edits: 50}]"))
 	if r := must.Get(fleet.Run(t.Context(), s, options)); r.Violations == 0 || !strings.Contains(r.Examples[0], "rule frozen refuses") {
 		t.Errorf("\n%v", r)
