@@ -1,10 +1,27 @@
 package lens
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import (
+	"cmp"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
 
 // A Cursor is a place in a space's log, in one epoch of the cluster's history. The zero Cursor is before everything.
 type Cursor struct {
 	Epoch, Position uint64
+}
+
+// CompareEpochs orders two epochs by when they began.
+func CompareEpochs(a, b uint64) int { return cmp.Compare(dateOf(a), dateOf(b)) }
+
+// dateOf returns when an epoch began, in Unix milliseconds. The first epoch of a cluster that release 0.1 founded is a random number
+// of 53 bits instead, and is before all others.
+func dateOf(epoch uint64) uint64 {
+	const year2109 = 1 << 42
+	if epoch >= year2109 {
+		return 0
+	}
+	return epoch
 }
 
 // A Sight is what an op's author had seen. It had seen an earlier op that its own writer made, one that Mine

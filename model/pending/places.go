@@ -83,7 +83,7 @@ func (s *Space) hasLeft(a lens.Address, r *lens.Record) bool {
 	if !ok || p.Space == s.name {
 		return false
 	} else if p.Epoch != s.copy.Cursor.Epoch {
-		return p.Epoch == s.device.epoch
+		return s.isBefore(p.Epoch)
 	}
 	return r.Arrived < p.Position
 }

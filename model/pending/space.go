@@ -75,6 +75,11 @@ func (s *Space) cursorOf(r *lens.Record) lens.Cursor {
 
 func (s *Space) isCurrent() bool { return s.copy.Cursor.Epoch == s.device.epoch }
 
+// isBefore reports whether the copy is from before another epoch. The present one is the latest, whatever its date.
+func (s *Space) isBefore(epoch uint64) bool {
+	return !s.isCurrent() && (epoch == s.device.epoch || lens.CompareEpochs(s.copy.Cursor.Epoch, epoch) < 0)
+}
+
 // newest returns the newest copy of the record that has an address, and its space, or nils.
 func (d *Device) newest(a lens.Address) (in *Space, newest *lens.Record) {
 	holds := func(s *Space) bool {
@@ -96,8 +101,8 @@ func (d *Device) newest(a lens.Address) (in *Space, newest *lens.Record) {
 
 // outranks reports whether a copy of a record is newer than that in another space. Positions rise along a record's life.
 func (s *Space) outranks(r *lens.Record, other *Space, theirs *lens.Record) bool {
-	if s.isCurrent() != other.isCurrent() {
-		return s.isCurrent()
+	if s.copy.Cursor.Epoch != other.copy.Cursor.Epoch {
+		return other.isBefore(s.copy.Cursor.Epoch)
 	}
 	return cmp.Or(cmp.Compare(r.Arrived, theirs.Arrived), cmp.Compare(s.name, other.name)) > 0
 }

@@ -152,8 +152,12 @@ export function check(record) {
       .filter((key) => doomed.has(key) || edits.get(key).side)
       .map((key) => edits.get(key));
     // A device's own update can also be ahead of its record, which a colleague has sent again and the device has yet to receive.
+    // After a restore, verdicts come before the downloads, so an edit that no sync has taken in still shows as it did while pending.
+    const awaitsDownload = (key) =>
+      isRecovering && !syncs.some((y) => y.a === x.a && y.since > savedAt.get(key) && y.t < x.t);
     const ahead = (key) =>
-      x.pending.includes(key) || (edits.get(key)?.a === x.a && repeated.has(key));
+      x.pending.includes(key) ||
+      (edits.get(key)?.a === x.a && (repeated.has(key) || awaitsDownload(key)));
     const early = (promise, detail) =>
       promise === "D1" && detail.split(": ")[1].split(",").every(ahead);
     for (const [promise, kind, detail, fields, space] of x.wrongs)

@@ -31,7 +31,7 @@ func (r Rank) Compare(other Rank) int {
 }
 
 func compareCursors(a, b lens.Cursor) int {
-	return cmp.Or(cmp.Compare(dateOf(a.Epoch), dateOf(b.Epoch)), cmp.Compare(a.Position, b.Position))
+	return cmp.Or(lens.CompareEpochs(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position))
 }
 
 // GivesWayTo reports whether an op must leave the changes of another standing. Ops return from a restore in any order, so the
@@ -55,7 +55,7 @@ func (a *Actor) mayGiveWay() bool { return a.IsLate() || a.crossesRestore() }
 // An op does so if its device never heard its verdict there, or has had to retry it since.
 func (a *Actor) mayRestOn(other *Actor) bool {
 	read := a.Seen.Cursor
-	if !a.crossesRestore() || a.Create || a.Kept.Position != 0 || dateOf(read.Epoch) >= dateOf(other.Made().Epoch) {
+	if !a.crossesRestore() || a.Create || a.Kept.Position != 0 || lens.CompareEpochs(read.Epoch, other.Made().Epoch) >= 0 {
 		return false
 	}
 	for _, at := range other.Former {
@@ -69,16 +69,6 @@ func (a *Actor) mayRestOn(other *Actor) bool {
 // crossesRestore reports whether the op was made in another epoch than that in which it is applied.
 func (a *Actor) crossesRestore() bool {
 	return a.Seen.Cursor.Epoch != 0 && a.Seen.Cursor.Epoch != a.Epoch
-}
-
-// dateOf returns when an epoch began, in Unix milliseconds. The first epoch of a cluster that release 0.1 founded is a random number
-// of 53 bits instead, and is before all others.
-func dateOf(epoch uint64) uint64 {
-	const year2109 = 1 << 42
-	if epoch >= year2109 {
-		return 0
-	}
-	return epoch
 }
 
 // Later returns the later of two ranks.
