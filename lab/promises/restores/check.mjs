@@ -85,9 +85,14 @@ export function check(record) {
     if (isNamesake(x.key) && x.code !== "id_taken" && x.t < firstLoss)
       wrong("D92", "the id of a job that had moved was used again", x.key);
   // A customer cannot be deleted for an order that its deleter had not seen.
-  const isInUse = (key, code) => {
-    const { op, c, space, id } = edits.get(key),
-      refers = (e) => e.space === space && e.set?.customer === id;
+  // A retry has seen all that was on show, unless that was in a history which is lost by the time of the verdict.
+  const isInUse = ({ key, code, t }) => {
+    const { a, op, c, space, id } = edits.get(key),
+      retry = of("retry").findLast((x) => x.saw && x.keys.includes(key) && x.t < t),
+      since = retry && of("synced").findLast((x) => x.a === a && x.t < retry.t)?.since,
+      saw = since && !losses.some((x) => x.emptied > since && x.wipe < t) ? retry.saw : [],
+      refers = (e) =>
+        e.space === space && e.set?.customer === id && e.t < t && !saw.includes(e.key);
     return (
       code === "record_in_use" && op === "delete" && c === "customers" && of("edit").some(refers)
     );
@@ -106,7 +111,7 @@ export function check(record) {
         : x.code === "record_deleted"
           ? !sendsAgain(x.key) && deletes(x.key).some((e) => e.t < x.t)
           : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
-    if (!fair && !isInUse(x.key, x.code))
+    if (!fair && !isInUse(x))
       wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
   }
 

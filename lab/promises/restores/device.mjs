@@ -110,10 +110,18 @@ async function write() {
   }
 }
 
-// Retries what was rejected because a restore had lost its record.
+// Retries what was rejected because a restore had lost its record, and each delete of a customer that had come into use.
 async function repeat() {
-  for (const edit of db.rejected.filter((x) => x.code === "record_missing")) {
-    log("retry", { keys: [keyOf(edit)] });
+  for (const edit of db.rejected.filter((x) =>
+    ["record_missing", "record_in_use"].includes(x.code),
+  )) {
+    const saw =
+      edit.code === "record_in_use" &&
+      db
+        .space(edit.space)
+        .marks.list()
+        .map((x) => x.id);
+    log("retry", { keys: [keyOf(edit)], saw });
     await edit.retry().catch((e) => log("unretried", { key: keyOf(edit), code: e.code }));
   }
 }
