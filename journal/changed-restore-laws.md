@@ -6,5 +6,6 @@
 | The same | An op with no first position is later than every returning one | It gives way to one whose author may have read it in the lost history | [It undid their work](returning-edits.md#one-order-for-each-pair) |
 | `lab/promises/restores` | No device retried a delete that was rejected as `record_in_use`, and any order of that customer was ground for one | Devices retry it, and it must succeed in the end. The ground must be an earlier order that the retry had not seen | The check accepted the rejection too freely |
 | The same | A device's own edit may show without its record only while it has no verdict, or after a retry | Also between a restore and the next sync, if no sync has finished since it was saved | Verdicts come before the downloads. The view is the one that the check accepted while the edit was pending. This accepts more than the old rule |
+| The same | An edit is on a namesake unless its job has the `initial` that its author saw | If its author saw a job that two creates had made, the `initial` of either | They are one record, and a second restore can lose the second create until its device returns (seed 22103) |
 
 The judge still requires one exact value for each field, and a conflict for each loser whom the winner had not seen.

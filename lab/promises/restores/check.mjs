@@ -97,6 +97,13 @@ export function check(record) {
       code === "record_in_use" && op === "delete" && c === "customers" && of("edit").some(refers)
     );
   };
+  // The verdict of a retry is recorded only by the next one.
+  for (const {
+    keys: [key],
+    t,
+  } of of("retry").filter((x) => x.saw))
+    if (!isInUse({ key, code: "record_in_use", t }))
+      wrong("P3", "a rejection as record_in_use has no ground", key);
   for (const x of of("gap"))
     if (x.next > x.sent || x.t < firstLoss) wrong("D3", "a gap has no ground", JSON.stringify(x));
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);

@@ -81,8 +81,22 @@ export function choose({ a, key, v, s, r, tick }) {
       (r() < 0.3 && r.pick(ownJobs)) ||
       r.pick(jobs),
     add = r.int(1, 9),
+    // A job that two creates have made is the job of either, since the next restore may lose the other.
+    merged = (id) => {
+      const marks = s.marks.list().filter((x) => x.job === id),
+        creates = marks.map((x) => JSON.parse(x.what)).filter((e) => e.op === "create");
+      return creates.length > 1 ? creates.map((e) => e.initial) : undefined;
+    },
     update = (c, rec, values, what) =>
-      rec && { op: "update", c, id: rec.id, initial: rec.initial, values, ...what },
+      rec && {
+        op: "update",
+        c,
+        id: rec.id,
+        initial: rec.initial,
+        merged: merged(rec.id),
+        values,
+        ...what,
+      },
     overwrite = (c, rec, field, to = key) =>
       update(c, rec, { [field]: to }, { set: { [field]: to }, saw: { [field]: rec?.[field] } });
   const contested = (c, id, values, side) => ({
@@ -280,7 +294,9 @@ export function judge(v, view) {
             rec.initial,
             ...(creates.length > 1 ? creates.map((e) => e.initial) : []),
           ],
-          strays = edits.filter((e) => e.initial && !initials.includes(e.initial));
+          strays = edits.filter(
+            (e) => e.initial && !(e.merged ?? [e.initial]).some((x) => initials.includes(x)),
+          );
         if (strays.length)
           wrong(
             "D49",
