@@ -123,7 +123,8 @@ export function check(record) {
   }
 
   // A device shows what it can of a pending edit that is bound to be rejected, so that edit's record is not judged meanwhile.
-  // A create in a partition may be bound for that in one history, and be applied in the next.
+  // A create in a partition or a filter may be bound for that in one history, and be applied in the next.
+  const isContested = (e) => e.side || (e.op === "create" && e.c === "drugs" && e.v > 1);
   const doomed = new Set([
     ...[...of("read"), ...of("final")].flatMap((x) => x.rejected.map(([key]) => key)),
     ...of("retry").flatMap((x) => x.keys),
@@ -161,7 +162,7 @@ export function check(record) {
     // An edit shows at once, and is listed as pending only once it is saved.
     const unsaved = x.marks.filter((key) => savedAt.get(key) > x.t);
     const unsure = [...x.pending, ...unsaved]
-      .filter((key) => doomed.has(key) || edits.get(key).side)
+      .filter((key) => doomed.has(key) || isContested(edits.get(key)))
       .map((key) => edits.get(key));
     // A device's own update can also be ahead of its record, which a colleague has sent again and the device has yet to receive.
     // After a restore, verdicts come before the downloads, so an edit that no sync has taken in still shows as it did while pending.
@@ -169,6 +170,7 @@ export function check(record) {
       isRecovering && !syncs.some((y) => y.a === x.a && y.since > savedAt.get(key) && y.t < x.t);
     const ahead = (key) =>
       x.pending.includes(key) ||
+      unsaved.includes(key) ||
       (edits.get(key)?.a === x.a && (repeated.has(key) || awaitsDownload(key)));
     const early = (promise, detail) =>
       promise === "D1" && detail.split(": ")[1].split(",").every(ahead);

@@ -316,7 +316,9 @@ export function judge(v, view) {
         for (const list of ["visits", "tools"]) {
           const changes = edits.filter((e) => e.list === list),
             names = rec[list].map((x) => x.name);
-          members(list, names, [...new Set(changes.map((e) => e.item))]);
+          // A change to an item whose addition has yet to return is a stray, and does not add it.
+          const due = changes.filter((e) => e.item === e.key || names.includes(e.item));
+          members(list, names, [...new Set(due.map((e) => e.item))]);
           for (const x of rec[list])
             if (!changes.some((e) => wrote(e, x)))
               wrong("D44", `an item of ${list} has none of its writes`, JSON.stringify(x));
