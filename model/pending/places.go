@@ -2,6 +2,7 @@ package pending
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -54,6 +55,10 @@ func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 // noteWhereApplied comes as an applied edit leaves the show. It is only needed for the records of which the device has no copy.
 func (d *Device) noteWhereApplied(e *Edit) {
 	if own := d.spaces[e.Space]; e.Verdict.Inexact || e.Verdict.Space == "" && (own == nil || own.copy.Records == nil) {
+		return
+	}
+	// A recovery may have torn an edit from before it, whose verdict is then that of one part.
+	if len(e.Ops) > 1 && slices.ContainsFunc(e.Ops, func(op lens.Op) bool { return cmp.Or(op.Seen.Cursor.Epoch, d.epoch) != d.epoch }) {
 		return
 	}
 	for i := range e.Ops {

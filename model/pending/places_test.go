@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A restore has undone the job's move to "b", and the device has downloaded only "a" when the next restore comes.
@@ -20,4 +21,22 @@ func TestASecondRestoreDoesNotBringBackACopyFromBeforeTheFirst(t *testing.T) {
 
 	w.SetPlace(lens.Address{Key: key, Home: "a"}, pending.Place{Space: "c", Cursor: at(5)})
 	w.expect(len(b.List(1, "jobs")), 0)
+}
+
+// A recovery has torn the edit, and its verdict is that of the part which was applied again in "b". The job is in "c".
+func TestTheVerdictOfATornEditHidesNoneOfItsRecords(t *testing.T) {
+	w := newWorld(t)
+	e := w.saveIn(w.a, parse[lens.NamedOp](update(`{"note": "x"}`)), lens.NamedOp{Op: "create", Collection: "jobs", ID: "k"})
+	key, records, head := w.key("j"), lens.NewState(w.t), lens.Cursor{Epoch: epoch + 1, Position: 30}
+	moved := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
+	moved.Home, moved.Arrived = "a", 20
+	records.Put(key, moved)
+	w.SetEpoch(head.Epoch)
+	w.Decide(e, wire.Verdict{At: head, Space: "b"})
+	for _, name := range []string{"a", "b"} {
+		w.Space(name).SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: head})
+	}
+	w.expect(len(w.Absorbed()), 1)
+	w.Space("c").SetCopy(pending.Copy{Records: records, Cursor: head})
+	w.expect(len(w.Space("c").List(1, "jobs")), 1)
 }

@@ -167,3 +167,37 @@ func TestALateWordStaysAlthoughAnotherCopyOfItWasRemoved(t *testing.T) {
 		saveKnowingly(h.bo, "j", values{"notes": "seal tight and hose is not safe"})
 	}, func(*testing.T, []string, []string) {})
 }
+
+// Ana hears only the second verdict, from the log, since the answer to her push was lost and a download had the first edit.
+func TestAReturningChangeNeverGivesWayToItsAuthorsEarlierOne(t *testing.T) {
+	s := story.NewSpace(translator(`{create: jobs, fields: {status: string, tools: {type: array, of: {name: string, state: string}}}}`,
+		`{alter: jobs.tools, type: list, key: name}`))
+	saveJob(s.NewDevice("office"), 1, "create", values{"tools": []any{}})
+	h := &lostHistory{server: s, backup: s.BackUp(), ana: s.NewDevice("ana")}
+	in := func(state string) values {
+		return values{"status": state, "tools": []any{values{"name": "saw", "state": state}}}
+	}
+	saveJob(h.ana, 1, "update", in("blunt"))
+	saveJob(h.ana, 1, "update", in("sharp"))
+	want := fmt.Sprint(s.Public.List(1, "jobs"), h.conflicts())
+	h.ana.Edits[0].Verdict = nil
+	h.restore("a")
+	if got := fmt.Sprint(s.Public.List(1, "jobs"), h.conflicts()); got != want {
+		t.Errorf("the jobs are\n%s, and were\n%s", got, want)
+	}
+}
+
+func TestAnItemWhoseVerdictWasNeverHeardDoesNotComeBackInSilence(t *testing.T) {
+	for _, second := range []string{`{alter: jobs.tools, type: list, key: name}`, `{add: jobs.status, type: string}`} {
+		for _, order := range []string{"ab", "ba"} {
+			s := story.NewSpace(translator(`{create: jobs, fields: {tools: {type: array, of: {name: string}}}}`, second))
+			saveJob(s.NewDevice("office"), 1, "create", values{"tools": []any{}})
+			h := &lostHistory{server: s, backup: s.BackUp(), ana: s.NewDevice("ana"), bo: s.NewDevice("bo")}
+			h.saveUnheard(h.ana, "update", "j", values{"tools": []any{values{"name": "saw"}}})
+			saveKnowingly(h.bo, "j", values{"tools": []any{}})
+			if h.restore(order); strings.Contains(fmt.Sprint(s.Public.List(1, "jobs")), "saw") && len(h.conflicts()) == 0 {
+				t.Errorf("the item is back with %s, in the order %s", second, order)
+			}
+		}
+	}
+}

@@ -161,17 +161,17 @@ export function check(record) {
       held = new Set([...queued, ...x.marks]);
     // An edit shows at once, and is listed as pending only once it is saved.
     const unsaved = x.marks.filter((key) => savedAt.get(key) > x.t);
-    const unsure = [...x.pending, ...unsaved]
+    // After a restore, verdicts come before the downloads, so an edit that no sync has taken in still shows as it did while pending.
+    const taken = syncs.findLast((y) => y.a === x.a && y.t < x.t)?.since ?? 0,
+      awaited = isRecovering
+        ? x.marks.filter((key) => edits.get(key).t > taken || savedAt.get(key) > taken)
+        : [],
+      laid = [...x.pending, ...unsaved, ...awaited];
+    const unsure = laid
       .filter((key) => doomed.has(key) || isContested(edits.get(key)))
       .map((key) => edits.get(key));
     // A device's own update can also be ahead of its record, which a colleague has sent again and the device has yet to receive.
-    // After a restore, verdicts come before the downloads, so an edit that no sync has taken in still shows as it did while pending.
-    const awaitsDownload = (key) =>
-      isRecovering && !syncs.some((y) => y.a === x.a && y.since > savedAt.get(key) && y.t < x.t);
-    const ahead = (key) =>
-      x.pending.includes(key) ||
-      unsaved.includes(key) ||
-      (edits.get(key)?.a === x.a && (repeated.has(key) || awaitsDownload(key)));
+    const ahead = (key) => laid.includes(key) || (edits.get(key)?.a === x.a && repeated.has(key));
     const early = (promise, detail) =>
       promise === "D1" && detail.split(": ")[1].split(",").every(ahead);
     for (const [promise, kind, detail, fields, space] of x.wrongs)

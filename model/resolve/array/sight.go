@@ -141,7 +141,9 @@ func (r *resolution) isStale(c *claim) bool {
 
 // isLater reports whether a claim must not be ended, since the author's op is the earlier: it was held, a restore lost it, or it
 // settles an earlier conflict.
-func (r *resolution) isLater(c *claim) bool { return !r.isDecided && r.by.First.Before(c.by.First) }
+func (r *resolution) isLater(c *claim) bool {
+	return !r.isDecided && r.by.First.Before(c.by.First) && !r.by.Follows(c.by)
+}
 
 // wasOvertaken reports whether a claim was made elsewhere while the author's change waited for its item to arrive.
 func (r *resolution) wasOvertaken(st *site, paths []path, c *claim) bool {

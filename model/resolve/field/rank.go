@@ -38,7 +38,7 @@ func compareCursors(a, b lens.Cursor) int {
 // answer does not depend on which of two has arrived first.
 func (a *Actor) GivesWayTo(other *Actor) bool {
 	switch {
-	case a.Op == other.Op || a.mayRestOn(other):
+	case a.Op == other.Op || a.Follows(other) || a.mayRestOn(other):
 		return false
 	case other.mayRestOn(a):
 		return true
@@ -46,6 +46,11 @@ func (a *Actor) GivesWayTo(other *Actor) bool {
 		return !other.First.Before(a.Made())
 	}
 	return a.First.Before(other.Made())
+}
+
+// Follows reports whether a returning op came after another of its own writer. That may rank later, if its verdict was never heard.
+func (a *Actor) Follows(other *Actor) bool {
+	return len(a.Former) > 0 && a.Kept.Position == 0 && a.Op.Writer == other.Op.Writer && a.Op.Seq > other.Op.Seq
 }
 
 // mayGiveWay is false if the op gives way to none that has been applied.

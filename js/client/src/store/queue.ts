@@ -239,6 +239,9 @@ export function isHeld(tx: Transaction, { space, ops }: WrittenEdit, applied: Ap
 function noteWhereApplied(tx: Transaction, edit: WrittenEdit, applied: Applied): void {
   const { at, space = edit.space } = applied;
   if (applied.inexact || (space === edit.space && !tx.get(SPACES, space))) return;
+  // A recovery may have torn an edit from before it, whose verdict is then that of one part.
+  const isOlder = edit.ops.some(({ seen }) => ![0, device(tx).epoch].includes(seen.cursor.epoch));
+  if (isOlder && edit.ops.length > 1) return;
   for (const [i, { table, id, home = edit.space, erased, provisional }] of edit.ops.entries()) {
     const address = { table, id, home };
     if (
