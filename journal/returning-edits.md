@@ -56,6 +56,8 @@ The price is a conflict for an author whose edit had in truth been seen, and tha
 Reading the rule for removed words showed a fourth fault, which no checker could find, since their words are all different. "Seal not tight and hose is not safe" became "seal tight and hose is safe" if the removal of the first "not" returned before the second was added.
 A removal now remembers whether its author left a copy, and whether it found one to cut.
 
+A device can also hear a later verdict and not an earlier one, so a returning write never gives way to its own writer's earlier op. Items of arrays follow that rule too. Between colleagues, they still go by first positions alone.
+
 ## Setting edits aside
 
 The leader must know that the restore asked for it. A row in each space misses the spaces that the backup lacks, and a row in the shard is lost in a split. So it is an epoch in the directory's record of the restore, which a node reads when the first such edit arrives.
@@ -89,3 +91,6 @@ A held edit is released where its record is, and its own space then notes the ve
 Ordering those two steps in a backup would have added a second rule like that for moves. Instead, such a note counts only in its own epoch, and after that the seat is asked.
 
 My first guess for the first bug was the repair, since whole records seemed to vanish after a torn restore. Subtracting the amounts showed that exactly the ops before a second create were gone. My first fix covered only records that were born away from home, and failed again in 3 of 8 games.
+
+The game of seed 1 later failed once in about 130 runs. No op was lost, but one device never showed a job and its notes. A device notes where its applied edit's records were, so that a lagging feed shows no older copy.
+The verdict of a torn edit is that of one part, so it can name the wrong space for the other records, and hide them for good. A small test shows that, and a device now notes nothing for such an edit. The failed run was not traced, so that this was its cause is an inference.
