@@ -19,6 +19,7 @@ We first suspected the device's own erasure, and the search for orphans, of the 
 | Symptom | Cause | Fix |
 |---|---|---|
 | An erased note came back empty | The SDK retried a create that had lost its values, and so its parent | Such a retry rests on the create, and is not one |
+| An erased job showed empty just after a restore | The SDK sent such a create again before the cluster had repeated the erasure | It leaves erased ops out of the applied edits that it sends again |
 | A refused op was applied | A parted edit came again after a restore. The retry of its first part was taken for the trace of a tear, so the second was completed | Only an earlier epoch leaves such a trace |
 | A retried edit was listed as rejected again | It was held in a backup, applied after one restore and refused after the next | Only its last retry speaks for it |
 | An erasure's answer left out spaces | It named those that this request had told | It names all that hold the family, if this request marked that |

@@ -127,3 +127,17 @@ story(
     }
   },
 );
+
+story("a restore that has yet to repeat an erasure gets no empty job from its author", async () => {
+  const w = await World.start(APP);
+  const ana = await w.device(1);
+  w.backup();
+  await ana.transact(({ jobs }) => ["j", "k"].map((id) => jobs.create({ id, title: id })));
+  await ana.s.jobs.update("j", { title: "later" });
+  await ana.sync();
+  await w.http("records/jobs/j/erase?version=1", {});
+  await ana.sync();
+  await w.restore();
+  await ana.sync();
+  assert.deepEqual([await w.list(1, "jobs"), codesOf(ana)], [[{ id: "k", title: "k" }], []]);
+});

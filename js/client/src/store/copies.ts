@@ -134,7 +134,10 @@ function requeue(tx: Transaction, ended: number, adopts: boolean): void {
     author,
     ...((edit.code || lastKeys.get(firstOpOf(edit)) !== key) && { quiet: true }),
   });
-  for (const [key, edit] of decided) tx.put(QUEUE, key, queued(key, edit));
+  for (const [key, edit] of decided) {
+    const again = queued(key, edit);
+    tx.put(QUEUE, key, again.ops.length > 0 ? again : undefined);
+  }
 }
 
 /** Returns an edit that names no position of an epoch. The bases of its writes then say what its author had seen. */

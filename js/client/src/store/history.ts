@@ -84,7 +84,8 @@ export function afterRestore(
     again.rejected = code === "rule_undecided" ? undefined : code;
     return { ...op, again };
   });
-  return { ...edit, ops };
+  // The cluster may have yet to repeat an erasure. An op with no values would then make an empty record, or sink the rest of its edit.
+  return { ...edit, ops: ops.filter((op) => !applied || !op.erased || op.writes.length > 0) };
 }
 
 const encode = (edit: DecidedEdit) => encodeUtf8(JSON.stringify(edit));
