@@ -73,3 +73,13 @@ func TestACopyThatArrivesAfterANewerOneHasLeftStaysHidden(t *testing.T) {
 	lagging.Advance(at(20), key)
 	w.shows(lagging.List(1, "jobs"), `[]`)
 }
+
+func TestAnOpFromBeforeTheCreateOfItsRecordShowsWithThat(t *testing.T) {
+	w := newWorld(t)
+	b := w.follow("b")
+	w.moveJob(w.a, b, 20)
+	w.save(`{"op": "update", "collection": "jobs.visits", "id": "w", "set": {"who": "Cy"}}`)
+	w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
+	job, _, _ := b.Get(1, "jobs", "j")
+	w.shows(job["visits"], `[{"id": "w", "who": "Cy"}]`)
+}

@@ -123,8 +123,7 @@ func (d *Device) Add(e *Edit) {
 		for _, key := range keys {
 			d.ops[key] = append(d.ops[key], q)
 		}
-		mayTakeID := q.op().Create && slices.ContainsFunc(d.ops[q.op().Key], func(earlier queued) bool { return earlier.address() != q.address() })
-		if mayTakeID || slices.ContainsFunc(keys, func(key lens.Key) bool { return d.stale[key] }) {
+		if d.placesEarlierOps(q) || slices.ContainsFunc(keys, func(key lens.Key) bool { return d.stale[key] }) {
 			d.invalidate(keys...)
 		} else {
 			d.lay(q) // so that a long queue is not laid again for each edit
@@ -133,6 +132,16 @@ func (d *Device) Add(e *Edit) {
 	if e.Verdict != nil {
 		d.Decide(e, *e.Verdict)
 	}
+}
+
+// placesEarlierOps reports whether an op is the first create of its address, and so decides where earlier ops with its id show.
+func (d *Device) placesEarlierOps(q queued) bool {
+	if !q.op().Create {
+		return false
+	}
+	ops := d.ops[q.op().Key]
+	first := slices.IndexFunc(ops, func(other queued) bool { return other.op().Create && other.address() == q.address() })
+	return first > 0 && ops[first] == q
 }
 
 // Remove stops showing an edit, as when it is set aside. It does nothing to one that is not on show.
