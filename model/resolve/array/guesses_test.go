@@ -25,11 +25,9 @@ func (e *edit) guess(id string) {
 			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
 		}
 	}
-	for _, list := range e.now.lists {
-		for _, other := range e.beside(list, id) {
-			for _, o := range slices.Concat(other.owners["placed"], other.owners["added"]) {
-				e.allow(e.by, o)
-			}
+	for _, other := range e.neighboursOf(id) {
+		for _, o := range slices.Concat(other.owners["placed"], other.owners["added"]) {
+			e.allow(e.by, o)
 		}
 	}
 	if e.count(fmt.Sprint("guesses about hidden values: ", hides)); hides {
@@ -60,6 +58,20 @@ func (e *edit) crossGuesses(id string, x *truth) {
 			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
 		}
 	}
+}
+
+// neighboursOf returns the items that may be beside one. No list shows where it is if it has arrived in this very step.
+func (e *edit) neighboursOf(id string) (all []*truth) {
+	for _, list := range e.now.lists {
+		all = append(all, e.beside(list, id)...)
+	}
+	for other, x := range e.truths {
+		isSibling := topOf(id) == id && topOf(other) == other || topOf(id) != id && strings.HasPrefix(other, topOf(id)+"/")
+		if e.by.landed > 0 && x.job == e.job && isSibling {
+			all = append(all, x)
+		}
+	}
+	return all
 }
 
 // beside returns an item and its two neighbours in a list. To place any of them may cross a guess at the item.

@@ -297,7 +297,9 @@ func (t *trial) record(by *actor) {
 		}
 	}
 	for _, o := range work {
-		wasRead := by.known[o.change] || slices.ContainsFunc(by.former, func(known changes) bool { return known[o.change] })
+		wasRead := slices.ContainsFunc(append(slices.Clip(by.former), by.known), func(known changes) bool {
+			return t.couldSee(&actor{screen: screen{known: known}}, o)
+		})
 		if !o.isShared && o.author != by.author && !wasRead {
 			t.dues = append(t.dues, due{law: "a deleted record hides work in silence", lost: o.author, won: by.key})
 		}

@@ -87,9 +87,9 @@ func (c *comparison) miss(w *wish, p [2]string) {
 		if other.wish == nil || other.by == w.by {
 			continue
 		}
-		wanted := c.indexesIn(other.wish)
+		wanted, view := c.indexesIn(other.wish), c.recordView(other.by)
 		second, ok := wanted[p[1]]
-		if isChosen := ok && second < wanted[p[0]]; isChosen && !hasPlaced || (isChosen || !other.isBirth) && c.follows(other.by, w.by) {
+		if isChosen := ok && second < wanted[p[0]]; isChosen && (!hasPlaced || view.Saw(w.by)) || !other.isBirth && c.follows(other.by, w.by) {
 			return
 		} else if w.by == c.by {
 			won = other.by
