@@ -51,7 +51,10 @@ func (j *judge) isWanted(first, second string, list []string) bool {
 
 // isSettled reports whether one of two items was added on its side of the other, and neither has been placed since, or before it arrived.
 func (j *judge) isSettled(pair [2]string) bool {
-	return j.wanted[pair] && !j.wanted[[2]string{pair[1], pair[0]}] && !slices.ContainsFunc(pair[:], func(id string) bool {
+	isBeside := slices.ContainsFunc(slices.Concat(j.truths[pair[0]].owners["added"], j.truths[pair[1]].owners["added"]), func(o owner) bool {
+		return slices.ContainsFunc(j.saved[o.key], func(list []string) bool { return len(flips([]string{pair[1], pair[0]}, list)) > 0 })
+	})
+	return isBeside && !j.wanted[[2]string{pair[1], pair[0]}] && !slices.ContainsFunc(pair[:], func(id string) bool {
 		return len(j.truths[id].owners["placed"]) > 1 || len(j.truths[id].owners["added"]) > 1
 	})
 }
