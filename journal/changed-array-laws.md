@@ -113,6 +113,7 @@ The model that wrote those fixes also made these changes, and nobody else has re
 | 904489 | A delete reports a move that first takes effect after a restore | Not if its author had read that op | She had seen the item there. The judge had this rule for writes already |
 | 908601 and others | A guess that lands with its item has no neighbours | It may cross the placement of any item of its list | No list shows where the item stood. This only allows a conflict |
 | 229703, 925504 | Two items count as added beside each other if a third was once dragged past one of them | Only if whoever added one had the other on show | Nobody had chosen their order |
+| 923044 | After a restore, the stray of a form that was saved twice replaces any later write | Only one that its device had read | The later value stays, and she is told |
 
 Seed 601744 was a fault of the product. A change to a missing step strayed again whenever another step was added.
 So was 714311, and a worse one. An amendment skipped a record whose only change was the arrival of a removed item, so that kept the wrong lens's values, and the leader decided otherwise than a restarted follower.

@@ -247,7 +247,8 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 	_, shownFact, wasShown := intent(name, shown)
 	var ended, later []owner
 	for _, o := range x.owners[fact] {
-		hasOvertaken := by.landed > o.landed && o.first > by.strayed && !o.isBirth && (!e.couldSee(by, o) || o.author == by.author && o.turn > by.turn)
+		isUnseen := !e.couldSee(&actor{screen: screen{known: by.known}, author: by.author}, o) || o.author == by.author && o.turn > by.turn
+		hasOvertaken := by.landed > o.landed && o.first > by.strayed && !o.isBirth && isUnseen
 		if !o.holds(next) && (o.first > by.first || hasOvertaken) && !(o.isShared && wasShown(x.facts[fact])) {
 			later = append(later, o)
 		} else if !o.holds(next) {
