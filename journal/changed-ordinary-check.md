@@ -31,6 +31,7 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
   When the device sent the edit again, a rule for release 0.1 took that for the receipt of another edit. A receipt now always names the space to which its edit was sent, and the rule reads that.
 - **A sum had a conflict although it had lost nothing** (seed 12103). The doubt was right: the device had shown 12 units for 17. A pending edit in boxes had taken the sum below zero, where no figure in units rounds to the one that was typed, so the device dropped the remainder. It now shows both forms, as the server stores them.
 - **A reordering was dropped** (season 31007.2). Its item showed under two ids while its addition was retried, and the server chose the one that had stayed in place. It now prefers the one that was moved.
+- **A `keep` undid a reordering in silence** (season 31014.4), which had arrived while one of its two items was removed. The item now returns to the place that the reordering gave it.
 
 | Judge | Old rule | New rule | Why |
 |---|---|---|---|
@@ -41,4 +42,4 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 | Ordinary use, 31005.3 | A removal must be a conflict for whoever wrote to the item after its form was opened | Not if the form showed that very value, and the second write had reached the device before the save | Two people had ticked one item, and the remover saw the tick. A JSON copy that equals the present record cannot say how old it is |
 | Ordinary use, 31005.2 | An item lies between its neighbours, unless it met an unseen `reorder` | An unseen `keep` counts too, if it reversed those very neighbours | No place is then between them |
 | Ordinary use | An addition and a reordering have no ground for a conflict in a list that merges | They have if the reordering reverses the new item's two neighbours | Both cannot stand |
-| `TestLaws` | Of two ids of one item, the author means the one that she changed or left | One that she reordered comes before one that she left | The last fix above |
+| `TestLaws` | Of two ids of one item, the author means the one that she changed or left | One that she reordered comes before one that she left | The fix for season 31007.2 |

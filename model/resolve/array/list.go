@@ -141,6 +141,9 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	isReturn := l.returned[key] || l.isUndo || isRemoved && items.IsList(l.t)
 	switch {
 	case item != nil && isReturn:
+		if l.isUndo { // a later list has brought it back already
+			l.wanted = l.arrangement().asReordered(l.wanted, key, l.by)
+		}
 		l.reordered, l.placed[key] = append(l.reordered, key), false
 		if old := l.takenOut(p, new, item); old != nil {
 			l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
@@ -208,10 +211,14 @@ func (l *listing) takenOut(p path, new, item any) any {
 
 func (l *listing) bringBack(p path, isTold bool) {
 	key, among := p.last().key, l.node(l.form, p).among
+	claims := slices.Clone(l.node(l.form, p).claims)
 	if item := l.restore(l.site, p, isTold); item != nil {
 		l.changed[key], l.entering, l.placed[key] = item, append(l.entering, key), false
 		if l.isUndo && len(l.wanted) == 1 && slices.Contains(among, key) { // the conflict has only this item
 			l.wanted = beside(l.earlier, key, among)
+		}
+		if i := slices.IndexFunc(claims, func(c claim) bool { return c.kind == removed }); l.isUndo && i >= 0 {
+			l.wanted = l.arrangement().asReordered(l.wanted, key, claims[i].by)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package array
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 )
 
@@ -161,6 +162,24 @@ func (a arrangement) pairs(order []string) (met, due []pair) {
 		}
 	}
 	return met, due
+}
+
+// asReordered returns an order in which an item that a settlement brings back has the place that a reordering has given it
+// since an op, by moving either it or another past it.
+func (a arrangement) asReordered(order []string, id string, since *field.Actor) []string {
+	last := &wish{by: since}
+	for _, other := range order {
+		w := a.placementOf(other).wish
+		if w == nil || !last.by.First.Before(w.by.First) {
+			continue
+		} else if slices.Index(w.shown, id) != slices.Index(among(w.wanted, w.shown), id) {
+			last = w
+		}
+	}
+	if last.wanted == nil {
+		return order
+	}
+	return items.Place(order, []string{id}, last.wanted)
 }
 
 // undone returns the items whose reordering a new order takes back wholly, by each item that it had taken them past.

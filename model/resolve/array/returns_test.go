@@ -208,3 +208,30 @@ func TestAPlacementThatCrossesAGuess(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptItemReturnsToWhereItWasReorderedMeanwhile(t *testing.T) {
+	for i, name := range []string{"Valve", "Seal"} {
+		tell(t, name+" returns with a list", plain, func(w *world) {
+			ana := w.tablet(1).edit(add(task("Vent")))
+			w.sync(ana, w.tablet(1).edit(remove(i)), w.tablet(1).edit(shift(1, 0)))
+			ana.keepOwn()
+			w.expect(w.list("j"))("Seal, Valve, Meter, Vent")
+		})
+		tell(t, name+" returns with a list, after a restore", plain, func(w *world) {
+			bo, ana := w.tablet(1).edit(remove(i)), w.tablet(1).edit(add(task("Vent"))).sync()
+			di, backup := w.tablet(1).edit(shift(1, 0)), w.BackUp()
+			bo.sync()
+			ana.keepOwn()
+			di.sync()
+			w.Restore(backup)
+			w.sync(bo, di, ana)
+			w.expect(w.list("j"))("Seal, Valve, Meter, Vent")
+		})
+		tell(t, name+" returns by itself", three, func(w *world) {
+			ana := w.tablet(1).edit(set(i, "remark", "worn"))
+			w.sync(w.tablet(1).edit(remove(i)), w.tablet(1).edit(shift(1, 0)), ana)
+			ana.keepOwn()
+			w.expect(strings.Replace(w.list("j"), ` "worn"`, "", 1), w.told())("Seal, Valve, Meter", "")
+		})
+	}
+}
