@@ -15,3 +15,4 @@ A device no longer keeps a figure, since [a record says which ops it holds](what
 | `client/retry_test.go`: an admin applies a rejected edit | It is no longer listed | It is listed and marked until it is dismissed or retried, as in the SDK | A device keeps a rejected edit until then |
 | The SDK's `promises.test.ts`: a retry of such an edit | Nothing is pending straight after it | The figure is the same straight after it, and nothing is pending after a sync | A retry that only dismissed the edit would lose it, if a restore had undone what the admin did |
 | The SDK's `figures.test.ts`: the same retry | Its script logged the admin's op with no key | The op has its key, and the figures are the same | The real server gives it one |
+| `model/pending/save_test.go`: the writers that an op names | The oldest first | The same two, the latest first | A record lists only the first eight |

@@ -39,6 +39,19 @@ To list an op took 0.1 µs with one writer, 4.5 µs with 150 that take turns, an
 
 No entry expires, since a device that has missed a verdict may be away for any length of time. If downloads need the bytes back, the sections of the fourth option would give them, with no loss of exactness.
 
+## What the checks found
+
+These ran at `e523256d`, on four cores of a busy machine.
+
+| Check | Seeds | Result |
+|---|---|---|
+| Restores, on 3 and 5 nodes | 23211, 23212 | No D43. Both still failed on D24, for deletes that were rejected as `record_in_use` |
+| Promises, 3 nodes | 23206, 21501, 27101 | Passed |
+| Promises, 5 nodes | 21502, 23207 | Passed |
+| The second audit, 5 nodes | 23215 | Passed |
+
+Seeds 27101 and 23207 ran twice. The first time, three checks shared the four cores, and each of the two failed on P17 alone, with a p99 of 406 and 502 ms. By themselves they had 104 and 105 ms.
+
 ## What is not exact
 
 - The list keeps 1,024 entries, so that a token cannot make a record grow by inventing writers. [The limits](../docs/limits.md#what-a-device-cannot-know-or-keep) say what happens beyond that.

@@ -78,7 +78,7 @@ func TestAPendingWriteKeepsItsCursorForTheSlotsThatItHides(t *testing.T) {
 	w.log(first) // the second write still hides the colleague's, and a third launch must still name the first
 	w.writer = 3
 	seen := w.save(update(`{"city": "Bath"}`)).Ops[0].Seen
-	w.expect([]any{seen.Cursor, seen.Mine, len(seen.Except)}, []any{at(3), []lens.Numbered{{Writer: 1, Seq: 1}, {Writer: 2, Seq: 3}}, 2})
+	w.expect([]any{seen.Cursor, seen.Mine, len(seen.Except)}, []any{at(3), []lens.Numbered{{Writer: 2, Seq: 3}, {Writer: 1, Seq: 1}}, 2})
 }
 
 func TestADeleteSaysWhatWasSeenOfTheChildren(t *testing.T) {

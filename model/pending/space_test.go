@@ -88,9 +88,12 @@ func TestAnEditThatADownloadHoldsDoesNotCoverALaterOne(t *testing.T) {
 
 func TestAnEditWhoseRejectionIsUnheardDoesNotCoverOneOfALaterLaunch(t *testing.T) {
 	w := newWorld(t)
+	for ; w.writer < 12; w.writer++ {
+		w.save(addFive)
+	}
 	w.save(update(`{"note": "begun"}`))
 	w.download(9, "0")
-	w.writer = 2
+	w.writer++
 	w.log(w.save(update(`{"note": "done"}`)))
 	w.expect(w.job()["note"], "done")
 }
