@@ -7,6 +7,7 @@ Each was checked on the recording that had shown the mistake, except where the t
 | The second audit, a clone's overwrite | A conflict that names the stamp must have the two edits' numbers as its sides' `value` | It must have them as that stamp in its sides' `set` | `value` is that of the conflict's first field. With seed 23215 that was a photo, and all three conflicts were there: 7/159 over 7/214, 7/163 over 7/213, and 7/177 over 7/228 |
 | The second audit, a device that was put back | It may lack a forgotten edit until its next sync | It may also lack it after it is put back to a copy from before that sync, until it syncs again | [That copy never held the edit](bugs/audit-overlooks-a-second-old-copy.md). The recording is gone, so a test has its times. The test also shows that a copy from after the sync excuses nothing |
 | The second audit, a device's sums and sets | They may lack colleagues' changes while the device awaits a result | They must be exact | This is stricter. A device [no longer keeps old figures](what-a-copy-holds.md) |
+| The first audit, a change to an array that is now null | The result must be an array | It may stay null if an empty one would have stayed empty. An addition must still show | With seed 27109, an edit removed four of five items from an array that was null by then. No item that she had added or removed was wrong |
 | The promise check, P16 | An edit with no values, or to an erased record, need not be found among the kept ones | Each rejection also needs a kept one to itself, with its subject and code | This is stricter. With seed 23208, every rejection in the spoiled space was `record_erased`, so no rule looked at them |
 | The fault suite, a device's conflicts | Besides the open ones, it may list a notice of one that it lost | Also of one that it won, unless that notice says that it was settled | P12 promises that both devices can learn of a conflict, and a probe of the second audit requires it after a move |
 

@@ -79,6 +79,9 @@ const isArray = (value) => Array.isArray(value);
 function makesChange(base, value, present, result) {
   if (same(base, value)) return same(result, present);
   if (value === null && isArray(result)) return makesChange(base, [], present, result);
+  // An array that has been cleared may stay so, if the change only removes items.
+  if (present === null && result === null && isArray(base) && isArray(value))
+    return makesChange(base, value, [], []);
   const are = (test) =>
     test(value) && test(result) && [base, present].every((v) => v === null || test(v));
   if (are(isObject)) {
