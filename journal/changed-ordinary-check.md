@@ -43,3 +43,4 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 | Ordinary use, 31005.2 | An item lies between its neighbours, unless it met an unseen `reorder` | An unseen `keep` counts too, if it reversed those very neighbours | No place is then between them |
 | Ordinary use | An addition and a reordering have no ground for a conflict in a list that merges | They have if the reordering reverses the new item's two neighbours | Both cannot stand |
 | `TestLaws` | Of two ids of one item, the author means the one that she changed or left | One that she reordered comes before one that she left | The fix for season 31007.2 |
+| Ordinary use, 31015.2 | A conflict is news only when its key is first listed | So is one that had left her list, and that a restore opens again | It was listed again, with the lost wording in its lost side |

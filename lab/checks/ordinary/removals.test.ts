@@ -87,3 +87,24 @@ test("an addition may conflict with a reordering only if that has reversed its n
   story(["k2", "k4"], ["k4", "k3"]).finds();
   story(["k2", "k4"]).finds("needless-conflict");
 });
+
+test("a conflict that a restore opens again tells of the work that was done after its keep", () => {
+  const hidden = conflict("ana", "bo", "checks");
+  const story = (toAna: object) =>
+    new Story()
+      .add({ type: "backup" })
+      .save("ana", [tick("k2")])
+      .save("bo", [remove("k2")])
+      .sync("bo", list("k3"))
+      .sync("ana", {}, told(hidden))
+      .add({ type: "keep", user: "ana", side: "lost", conflicts: [hidden] })
+      .sync("ana", { checks: [ticked("k2"), item("k3")] })
+      .save("ana", [onItem("reword", "k2", "text", "k4")])
+      .sync("ana", { checks: [ticked("k4"), item("k3")] })
+      .add({ type: "restore" })
+      .sync("ana", {}, { recovering: true })
+      .sync("bo", list("k3"), { recovering: true })
+      .sync("ana", {}, toAna);
+  story(told(hidden)).finds();
+  story(told()).finds("loss");
+});

@@ -28,6 +28,8 @@ interface Person {
   screen?: Screen;
   keep?: Keep;
   notices: Map<string, Notice>;
+  /** The keys of the conflicts that her last sync listed. */
+  open?: string[];
 }
 
 class Judge {
@@ -134,6 +136,11 @@ class Judge {
 
     const screen = new Screen(sync.jobs, this.ledger);
     if (person.keep) this.settle(person.keep, person, screen);
+    // A restore can open again a conflict that she has settled. To be shown that is news to her.
+    for (const key of sync.recovering ? person.notices.keys() : []) {
+      if (!person.open?.includes(key)) person.notices.delete(key);
+    }
+    person.open = sync.conflicts.map(({ key }) => key);
     const open = sync.conflicts.map((conflict) => this.notice(conflict, user));
     if (!sync.recovering) {
       for (const { hidden, delivery } of this.keeps) {
