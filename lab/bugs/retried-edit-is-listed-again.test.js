@@ -31,3 +31,18 @@ story("an edit that has been retried is not listed as rejected again after a res
   await bo.sync();
   assert.deepEqual([bo.db.rejected.length, bo.s.jobs.get("j").size], [0, 0]);
 });
+
+story("a refused edit is held again on its device if the backup has it so", async () => {
+  const w = await World.start([`{create: jobs, fields: {size: int}}`]);
+  const size = { name: "size", collection: "jobs" };
+  w.publishRules(1, { ...size, valid: "1 / size > 0" });
+  const ana = await w.device(1);
+  await ana.s.jobs.create({ size: 0 });
+  await ana.sync();
+  w.backup();
+  w.publishRules(1, { ...size, valid: "size > 0" });
+  await w.until(async () => (await ana.off().sync(), ana.db.rejected[0].code === "rule_refused"));
+  await w.restore();
+  await ana.sync();
+  assert.equal(ana.db.rejected[0].code, "rule_undecided");
+});

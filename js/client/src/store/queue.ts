@@ -151,8 +151,11 @@ export function reject(
   const held = code === "rule_undecided" && at.position ? at : undefined;
   const awaitsAccess = code === "forbidden" && reason.startsWith(NO_ACCESS);
   const earlier = tx.get(REJECTED, key);
-  // The first grounds are the best, unless a rule was only holding the edit.
-  if (!queued.quiet || (earlier?.code === "rule_undecided" && code !== earlier.code))
+  // The first grounds are the best, unless a rule was only holding the edit, or a restore has it held again.
+  if (
+    !queued.quiet ||
+    (earlier && (earlier.code === "rule_undecided") !== (code === "rule_undecided"))
+  )
     tx.put(REJECTED, key, {
       ...edit,
       code,
