@@ -96,6 +96,7 @@ Of the first 11 long runs on new seeds, 9 failed. Not each of those was traced, 
 | 23204, one read | A new entry showed another record's value | The Go client compared addresses only if it had a copy, so two pending records with one id showed as one. The checker had an excuse for a part of that, which has gone | The product's |
 | 26202 | A new entry stayed behind when its job moved | The Go client went by the entry's first create alone, which had been made while the job was elsewhere | The product's |
 | 26500 | A new entry lost its position after a relaunch | The Go client left an op from before the entry's create in the space that the job had left | The product's |
+| 26702 | A rejected write covered later values until its verdict | A record listed only eight of the earlier launches that an op names, and this was the tenth. It now lists 32, which moves the limit and does not remove it | The product's |
 | 23204, five reads | A device seemed to hide its own write | The checker tried only ten undecided edits both on and off the show. Taking off the ops that the copy had passed explained all five | The checker's |
 | 26205 | A job showed in no space | The device had followed it through a second space, and rightly hid its old copy in the first | The checker's |
 | 26206 | A program's edit was `record_missing` | It named an entry that reached its space only 14 s later. The checker had looked at the whole run | The checker's |

@@ -31,7 +31,7 @@ func (w Writers) next() (writerEntry, Writers) {
 }
 
 // maxEarlierWriters is how many of the other writers that one op names are listed with it.
-const maxEarlierWriters = 8
+const maxEarlierWriters = 32
 
 // after returns the list once an op has been installed. The other writers' edits that it names were before it in its device's queue.
 func (w Writers) after(op *Op, key OpKey) Writers {

@@ -249,3 +249,12 @@ func TestACreateDoesNotShowOnARecordAcrossAPartition(t *testing.T) {
 	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "j", "set": {"kind": "alarm", "title": "Bo's"}}`)
 	w.shows([]any{w.a.List(2, "jobs"), len(w.a.List(2, "alarms"))}, `[[], 1]`)
 }
+
+func TestAnUndecidedOpLeavesTheShowUnderAnEditManyLaunchesLater(t *testing.T) {
+	w := newWorld(t)
+	for ; w.writer <= 20; w.writer++ {
+		w.save(addFive)
+	}
+	w.log(w.save(update(`{"note": "x"}`)))
+	w.expect(w.job()["count"], 0.0)
+}

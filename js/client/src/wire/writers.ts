@@ -40,7 +40,7 @@ export const hasPassed = (record: StoredRecord, { writer, seq }: Numbered): bool
 const listWriter = new Writer();
 
 /** How many of the other writers that one op names are listed with it. */
-const MAX_EARLIER = 8;
+const MAX_EARLIER = 32;
 
 /** Lists an op that has been installed on a record. The other writers' edits that it names were before it in its device's queue. */
 export function listOp(record: StoredRecord, key: OpKey, op: Pick<LoggedOp, "key" | "mine">): void {
