@@ -44,3 +44,8 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 | Ordinary use | An addition and a reordering have no ground for a conflict in a list that merges | They have if the reordering reverses the new item's two neighbours | Both cannot stand |
 | `TestLaws` | Of two ids of one item, the author means the one that she changed or left | One that she reordered comes before one that she left | The fix for season 31007.2 |
 | Ordinary use, 31015.2 | A conflict is news only when its key is first listed | So is one that had left her list, and that a restore opens again | It was listed again, with the lost wording in its lost side |
+
+## Where that leaves the check
+
+Seeds 31001 to 31018 made 361,728 saves while these fixes landed, and 8 of the 18 runs failed. The last six had 6 findings in 120,576 saves: three about the order of items, of which one is fixed, and three that seem to be the judge's, of which one is corrected.
+None of those lost an item or a value. [The known issues](../docs/known-issues.md) have the other four, so a run of 200,000 saves should still be expected to find something.
