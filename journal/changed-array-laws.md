@@ -92,7 +92,7 @@ Only the last edits of the seeds about order were read, so which wish won in eac
 
 ## Closing those seeds
 
-No seed is excepted now. [An order that is not kept is a conflict](order-of-items.md#a-wish-that-is-not-met-is-a-conflict), and the move of 211222 finds its item under the alias.
+None of them is excepted now. Of the new seeds from 900,000 on, these still fail and are not traced: 933922, 941538, 949830. [An order that is not kept is a conflict](order-of-items.md#a-wish-that-is-not-met-is-a-conflict), and the move of 211222 finds its item under the alias.
 The model that wrote those fixes also made these changes, and nobody else has read them yet. A new conflict changes what the players keep, so an old seed may now play another history.
 
 | Seeds | The judge wanted | It now wants | Why |

@@ -79,6 +79,18 @@ func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
 	}
 }
 
+// Nobody has traced these seeds, so the mistake may be the judge's.
+func TestLawsOnSeedsThatStillFail(t *testing.T) {
+	for _, seed := range []uint64{933922, 941538, 949830} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if broken := play(t, seed, map[string]int{}); broken != nil {
+				must.KnownBug(t, "%v", broken)
+			}
+			t.Error("the seed passes, so take it off the list")
+		})
+	}
+}
+
 // A run is one history.
 type run struct {
 	*story.Space
