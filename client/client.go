@@ -303,14 +303,23 @@ func (c *Client) settle() error {
 		}
 	}
 	c.savePlaces()
-	err := c.commit()
-	if err == nil || c.dropHistory() && c.commit() == nil || c.unstage() && c.commit() == nil {
+	err := c.makingRoom(c.commit)
+	if err == nil {
 		for _, s := range c.spaces {
 			s.download = s.replica.Download
 		}
 		return nil
 	}
 	return errors.Join(err, c.rewind())
+}
+
+// makingRoom makes a commit that syncing needs. If that fails, it gives up the history, and then the staged steps of downloads.
+func (c *Client) makingRoom(commit func() error) error {
+	err := commit()
+	if err == nil || c.dropHistory() && commit() == nil || c.unstage() && commit() == nil {
+		return nil
+	}
+	return err
 }
 
 func (c *Client) notify() {

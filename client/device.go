@@ -134,7 +134,7 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 		s := c.spaces[name]
 		if s == nil || !s.followed {
 			return nil
-		} else if err := c.commitEntries(); err != nil {
+		} else if err := c.makingRoom(c.commitEntries); err != nil {
 			return err
 		} else if err := handle(c, s); err != nil {
 			return fmt.Errorf("%s: %w", s.name, err)

@@ -152,15 +152,16 @@ type cramped struct {
 	refusals int
 }
 
-func (s *cramped) Commit(writes map[string][]byte) error {
-	has := func(values map[string][]byte, kind string) bool {
-		for key, value := range values {
-			if value != nil && strings.HasPrefix(key, kind+"/") {
-				return true
-			}
+func has(values map[string][]byte, kind string) bool {
+	for key, value := range values {
+		if value != nil && strings.HasPrefix(key, kind+"/") {
+			return true
 		}
-		return false
 	}
+	return false
+}
+
+func (s *cramped) Commit(writes map[string][]byte) error {
 	if has(writes, s.kind) && (has(writes, "staged") || has(must.Get(s.Load()), "staged")) {
 		s.refusals++
 		return syscall.ENOSPC
@@ -168,14 +169,19 @@ func (s *cramped) Commit(writes map[string][]byte) error {
 	return s.Memory.Commit(writes)
 }
 
-func TestADownloadEndsAlthoughItsStepsFindNoRoomOrTakeItAll(t *testing.T) {
-	t.Parallel()
+func worldWithALargeRecord(t *testing.T) *world {
 	w := &world{t, t.Context(), startNode(t), "north:crew"}
 	bo, his := w.open(w.config(1, client.NewMemory()))
 	noise := make([]byte, 100<<10)
 	must.Get(rand.NewChaCha8([32]byte{}).Read(noise))
 	must.Get(his.Create(inspections, "a", fields{"title": "Valve", "notes": hex.EncodeToString(noise)}))
 	w.sync(bo)
+	return w
+}
+
+func TestADownloadEndsAlthoughItsStepsFindNoRoomOrTakeItAll(t *testing.T) {
+	t.Parallel()
+	w := worldWithALargeRecord(t)
 	for _, kind := range []string{"staged", "record"} {
 		storage := &cramped{Memory: client.NewMemory(), kind: kind}
 		c, _ := w.open(w.config(1, storage))
@@ -185,5 +191,34 @@ func TestADownloadEndsAlthoughItsStepsFindNoRoomOrTakeItAll(t *testing.T) {
 		}
 		_, s := w.open(w.config(1, storage))
 		w.shows(s, "a", "title", "Valve")
+	}
+}
+
+// An interrupted storage keeps a copy of what it held after the first step of a download.
+type interrupted struct {
+	*client.Memory
+	left map[string][]byte
+}
+
+func (s *interrupted) Commit(writes map[string][]byte) error {
+	err := s.Memory.Commit(writes)
+	if s.left == nil && has(writes, "staged") {
+		s.left = must.Get(s.Load())
+	}
+	return err
+}
+
+func TestAMigrationArrivesAlthoughADownloadHasTakenAllTheRoom(t *testing.T) {
+	t.Parallel()
+	w, first := worldWithALargeRecord(t), &interrupted{Memory: client.NewMemory()}
+	c, _ := w.open(w.config(1, first))
+	w.sync(c)
+	delete(first.left, "catalog/0000000000000005") // as if it had been published since
+	storage := &cramped{Memory: client.NewMemory(), kind: "catalog"}
+	must.Do(t, storage.Memory.Commit(first.left))
+	c, s := w.open(w.config(1, storage))
+	w.sync(c)
+	if w.shows(s, "a", "title", "Valve"); storage.refusals == 0 {
+		t.Error("there was room for the migration")
 	}
 }
