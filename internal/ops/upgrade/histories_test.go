@@ -127,6 +127,13 @@ func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
 	}
 }
 
+// isSameMark reports whether two marks are on one field, and offer the same values.
+func isSameMark(a oldlens.Untranslated, b lens.Untranslated) bool {
+	return a.Field == b.Field && slices.EqualFunc(a.Written, b.Written, func(x oldlens.Write, y lens.NamedWrite) bool {
+		return x.Field == y.Field && reflect.DeepEqual(x.Value, y.Value)
+	})
+}
+
 func TestMarksInsideMergedItemsStayAsTheyWere(t *testing.T) {
 	count := 0
 	for name, c := range recorded {
@@ -137,9 +144,7 @@ func TestMarksInsideMergedItemsStayAsTheyWere(t *testing.T) {
 		for key, was := range c.all {
 			_, before := c.Old.View(1, key.Table, key.ID, was, c.was)
 			_, after := c.New.View(1, schema.Slot(key.Table), key.ID, now.Record(schema.Slot(key.Table), key.ID), now)
-			if count += len(before); !slices.EqualFunc(before, after, func(a oldlens.Untranslated, b lens.Untranslated) bool {
-				return a.Field == b.Field && a.Written[0].Field == b.Written[0].Field && a.Written[0].Value == b.Written[0].Value
-			}) {
+			if count += len(before); !slices.EqualFunc(before, after, isSameMark) {
 				t.Errorf("the marks %v have become %v", before, after)
 			}
 		}
@@ -154,6 +159,7 @@ func TestNoRecordedMarkOfAWrittenValueIsLost(t *testing.T) {
 	isWritten := func(w oldlens.Write) bool {
 		return w.Value != nil && strings.Trim(fmt.Sprint(w.Value), "?,") != "" && w.Value != 1.0
 	}
+	gained := map[string]bool{}
 	for name, c := range recorded {
 		now := stored(c)
 		for key, was := range c.all {
@@ -161,11 +167,23 @@ func TestNoRecordedMarkOfAWrittenValueIsLost(t *testing.T) {
 				_, before := c.Old.View(v.Number, key.Table, key.ID, was, c.was)
 				_, after := c.New.View(v.Number, schema.Slot(key.Table), key.ID, now.Record(schema.Slot(key.Table), key.ID), now)
 				for _, mark := range before {
-					if slices.ContainsFunc(mark.Written, isWritten) && !slices.ContainsFunc(after, func(u lens.Untranslated) bool { return u.Field == mark.Field }) {
-						t.Errorf("%s: version %d has lost the mark %v", name, v.Number, mark)
+					isInItem := len(strings.Split(mark.Field, ".")) > 2 // an array, an index and a field
+					isKept := func(u lens.Untranslated) bool {          // a whole field offers the merged value, and no longer each write
+						return isSameMark(mark, u) || u.Field == mark.Field && !isInItem
+					}
+					if slices.ContainsFunc(mark.Written, isWritten) && !slices.ContainsFunc(after, isKept) {
+						t.Errorf("%s: version %d has lost the mark %v, and has %v", name, v.Number, mark, after)
+					}
+				}
+				for _, mark := range after {
+					if !slices.ContainsFunc(before, func(u oldlens.Untranslated) bool { return u.Field == mark.Field }) {
+						gained[name+": "+mark.Field] = true
 					}
 				}
 			}
 		}
+	}
+	if delete(gained, "items 3, after step 8: rows.0.id"); len(gained) > 0 { // journal/marks-inside-items.md counts that one
+		t.Errorf("these marks are new: %q", slices.Sorted(maps.Keys(gained)))
 	}
 }

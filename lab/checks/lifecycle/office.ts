@@ -25,8 +25,8 @@ export class Office {
   private readonly api: Api;
   /** The ids of the jobs that are to stay where they are. */
   private readonly busy = new Set<string>();
-  /** When the last move of each job was answered, by its address. */
-  private readonly movedAt = new Map<string, number>();
+  /** Where the last move of each job took it, and when that was answered, by the job's address. */
+  private readonly lastMoves = new Map<string, { to: string; at: number }>();
   private readonly revoked: Pick<DeviceOptions, "user" | "token" | "spaces">[] = [];
 
   constructor(
@@ -142,13 +142,14 @@ export class Office {
     const to = this.random.pick(SPACES.filter((space) => space !== from));
     const path = `/v1/spaces/${from}/records/jobs/${job.id}/move?version=1`;
     const { status, body } = await this.api.call(path, { to, cutOff });
-    const isOutdated = (this.movedAt.get(addressOf("jobs", job)) ?? 0) > readAt;
+    const last = this.lastMoves.get(addressOf("jobs", job));
+    const isOutdated = last && last.at > readAt && last.to !== from;
     // A move that was repeated after a fault may have been made before its job was erased.
     if (status === 200 || ledger.isErased(addressOf("jobs", job))) ledger.moved.add(job.id);
     else if (status === 404 && isOutdated) ledger.note("overtaken moves", path);
     else if (body.code !== "id_taken") ledger.find("a move was refused", `${path}: ${body.detail}`);
     if (status === 200) {
-      this.movedAt.set(addressOf("jobs", job), performance.now());
+      this.lastMoves.set(addressOf("jobs", job), { to, at: performance.now() });
       ledger.lately.add(addressOf("jobs", job));
       if (cutOff) ledger.cutOff.add(addressOf("jobs", job));
       ledger.note(cutOff ? "cut-offs" : "moves", `${addressOf("jobs", job)}, ${from} to ${to}`);

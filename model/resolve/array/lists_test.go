@@ -175,14 +175,16 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 	if !t.isSimple || l.edit.undoes {
 		return
 	}
+	// A conflict excuses no order if the list was just as its author saw it, and her op has come in its turn.
+	mayLose := isLate || by.isOdd || !slices.Equal(was, l.base)
 	isMended := slices.ContainsFunc(flips(was, is), func(pair [2]string) bool { return t.isWanted(pair[1], pair[0], is) })
 	for _, pair := range flips(was, is) {
 		t.count("pairs reordered")
-		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]) || isMended && !t.isSettled(pair) || t.isOffered(l.key, pair), "the order changes unasked", pair)
+		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]) || isMended && !t.isSettled(pair) || mayLose && t.isOffered(l.key, pair), "the order changes unasked", pair)
 	}
 	if len(was) > 0 && !isLate && !l.edit.creates && len(flips(was, l.base)) == 0 {
 		isUnasked := func(pair [2]string) bool { // others may have built on a retried op
-			return (!by.isOdd || !t.isWanted(pair[0], pair[1], is)) && !t.isOffered(l.key, [2]string{pair[1], pair[0]})
+			return (!by.isOdd || !t.isWanted(pair[0], pair[1], is)) && !(mayLose && t.isOffered(l.key, [2]string{pair[1], pair[0]}))
 		}
 		law(!slices.ContainsFunc(flips(is, l.value), isUnasked), "the order is not its author's", is, l.value)
 	}
