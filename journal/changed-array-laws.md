@@ -93,7 +93,7 @@ Only the last edits of the seeds about order were read, so which wish won in eac
 ## Closing those seeds
 
 None of them is excepted now. Of the new seeds from 900,000 on, these still fail and are not traced: 933922, 941538, 949830. [An order that is not kept is a conflict](order-of-items.md#a-wish-that-is-not-met-is-a-conflict), and the move of 211222 finds its item under the alias.
-The model that wrote those fixes also made these changes, and nobody else has read them yet. A new conflict changes what the players keep, so an old seed may now play another history.
+The model that wrote those fixes also made these changes. A new conflict changes what the players keep, so an old seed may now play another history.
 
 | Seeds | The judge wanted | It now wants | Why |
 |---|---|---|---|
@@ -119,3 +119,11 @@ Seed 601744 was a fault of the product. A change to a missing step strayed again
 So was 714311, and a worse one. An amendment skipped a record whose only change was the arrival of a removed item, so that kept the wrong lens's values, and the leader decided otherwise than a restarted follower.
 
 Two tests in `lab/bugs` were expected to fail, and are now stricter. Number 18 has four ways to move a word, and wants the exact text among the lost sides. Number 68 wants the exact record and lost order, over HTTP and on a device.
+
+### Second reading
+
+A model that wrote none of these rules read their diffs. The first two were too loose together: any wrong order passed if a conflict offered the right one, and that conflict was allowed because the order was wrong.
+A technician who drags an item in a list that nobody else has touched must get her order. So a conflict now excuses nothing if the list was just as she saw it, and her op came in its turn.
+
+We planted a server that refuses every such reordering with a conflict. Of 40 seeds, 1 failed before, on another law, and 28 fail now. The real server passes seeds 1 to 800, and those that had failed.
+The other rules are unchanged. That of 908601 is wide, but it can hide only a needless conflict.

@@ -19,3 +19,9 @@ Its figure stayed at about 360 while its colleagues added over 100, and each fig
 **A device on a bad link did not finish in three minutes,** with `--grow --trim --sink` and seeds 27102 and 27106. With the second, it had 385 edits left and heard nothing for over two minutes, on one connection.
 Each dropped connection had left a copy of its backlog in line for its subject's turn, and each copy looked for the receipt of every late edit. A waiting copy now gives way to the next, once its link has dropped.
 Seed 27106 then finished in 127 s, with a larger backlog. That is one run on busy cores, and we did not measure the line itself. Late edits still drained at only about 8 a second, even on good links.
+
+## Second reading
+
+A model that wrote none of these changes read their diffs, ran none of the audits, and left all six as they are.
+A cleared array still fails for an added or changed item, and a second old copy excuses only its own device's forgotten edit.
+One slack is shared with the older rule for losers: the fault suite accepts a notice that the log once had, even if a later entry should have ended it.

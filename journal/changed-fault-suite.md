@@ -103,9 +103,14 @@ Of the first 11 long runs on new seeds, 9 failed. Not each of those was traced, 
 
 The reports of 23204 misled two readers. They named a field that differed from the first view tried, although another view had only `steps` wrong. A report now uses the nearest view.
 
-The last two rows changed rules, and nobody else has checked those. A program's id now means only what had been in its space by then, which also forbids applying such an edit.
+The last two rows changed rules. A program's id now means only what had been in its space by then, which also forbids applying such an edit.
 An old copy had to show again once a newer one had left. Now it must stay hidden if the device had read the newer space during the record's stay. It may be hidden if the device could have heard of that stay, from the log or from a verdict, and must show otherwise.
 Writing that rule found one more bug in the Go client: an old copy that arrived after the newer had left did show.
 
 **The device that did not finish syncing** was an SDK device in the promise check, and its record is gone. Its cases were played 992 times while two of three nodes were killed 32 times, and none hung.
 With [the bug of the empty space](growing-protocol.md#what-went-wrong) put back, none of 1,029 hung either. So that guess is still unproved, and no disk was filled.
+
+### Second reading
+
+A model that wrote neither read the rules of seeds 26205 and 26206, and changed nothing. Each forbids something that had passed, and has a test with a planted error.
+A missing record is excused only if it has had a later stay in another space, and the device has read that far or has a verdict from there.

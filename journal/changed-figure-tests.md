@@ -16,3 +16,8 @@ A device no longer keeps a figure, since [a record says which ops it holds](what
 | The SDK's `promises.test.ts`: a retry of such an edit | Nothing is pending straight after it | The figure is the same straight after it, and nothing is pending after a sync | A retry that only dismissed the edit would lose it, if a restore had undone what the admin did |
 | The SDK's `figures.test.ts`: the same retry | Its script logged the admin's op with no key | The op has its key, and the figures are the same | The real server gives it one |
 | `model/pending/save_test.go`: the writers that an op names | The oldest first | The same two, the latest first | A record lists only the first eight |
+
+## Second reading
+
+A model that wrote none of these changes read their diffs, and changed nothing. Each new figure is the copy's, plus the user's own additions that it lacks, and each is compared exactly.
+The tests that have gone were about kept figures alone, or are cases of the new ones.

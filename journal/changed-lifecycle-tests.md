@@ -51,9 +51,14 @@ A conflict now leaves with its record, so a loser who does not follow the new sp
 ## Tests that failed now and then
 
 For a while the short game of `lab/checks/lifecycle` let one contractor's lost ops pass, and two tests let an erasure's answer leave out spaces. [The bugs are mended](ids-taken-for-addresses.md), and all three are strict again.
-These two changes came with that, and have had no second reader.
+These two changes came with that.
 
 | Test | Before | Now | Why |
 |---|---|---|---|
 | The game's dispatcher | Any refusal of a move but `id_taken` was a finding | Nor is a 404, if the game's own move of that job was answered after the read began that showed it | A contractor's sync could show a job just before the dispatcher moved it. The refusal was then right. It failed 3 of 20 short games on a busy machine, and the story of seed 25303 showed the race |
 | `OnlyASubjectsFirstReadOfASpaceChangesIt` | A read of an empty space wrote nothing | It has the space meet the subject. A second read writes nothing, and the space is not listed | She would otherwise be cut off |
+
+### Second reading
+
+The dispatcher's rule was too loose. It also excused a 404 if the overlapping move had brought the job *into* that space, where it must be found. Now that move must have taken it elsewhere.
+The test of a first read is as strict as it was. `lab/upgrade/travels.test.mjs` is stricter: it wants an erasure both in the answer and in all four logs, and no conflict over a sum after the end of a push.

@@ -49,3 +49,8 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 
 Seeds 31001 to 31018 made 361,728 saves while these fixes landed, and 8 of the 18 runs failed. The last six had 6 findings in 120,576 saves: three about the order of items, of which one is fixed, and three that seem to be the judge's, of which one is corrected.
 None of those lost an item or a value. [The known issues](../docs/known-issues.md) have the other four, so a run of 200,000 saves should still be expected to find something.
+
+## Second reading
+
+A model that wrote none of these rules read those for ordinary use, and changed none. Each is tied to a cause in the history, and its planted errors are found.
+It read those of `TestLaws` with [the other array laws](changed-array-laws.md), and did not read the two for clashes.

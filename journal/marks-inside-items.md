@@ -31,3 +31,9 @@ We guessed that the new core lost marks without any upgrade too, since it also w
 | The upgrade's own check | It excused all of a record's marks if that had a wide cell with items | It compares the marks of whole fields in every record, and none inside items |
 | `TestMarksInsideMergedItemsStayAsTheyWere` | Expected to fail | It passes, and compares the offers too |
 | `TestNoRecordedMarkOfAWrittenValueIsLost` | | New. It covers the marks inside items, in every recorded state |
+
+## Second reading
+
+The rule is right: a user's own null needs no mark. But the upgrade's check had compared the marks inside items in most records, and the test that replaced it asked only that none be lost.
+It now also compares what each mark inside an item offers, and fails on any gained mark but the one above.
+The states that are kept in the repository do not catch the option "Never ask". We planted that, and a lens vector caught it.
