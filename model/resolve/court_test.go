@@ -121,7 +121,7 @@ func (c *court) hear(step *lens.Step) {
 	d := c.deeds[step.Stamp.Op]
 	law(!d.isApplied, countsOnce, d.key)
 	d.isApplied, d.first = true, cmp.Or(c.firsts[step.Stamp.Position], step.Stamp.Position)
-	d.made, d.again = d.first, *cmp.Or(step.Op.Again, &lens.Again{})
+	d.made, d.again, d.isRepeated = d.first, *cmp.Or(step.Op.Again, &lens.Again{}), step.Op.Again != nil
 	if cursor := step.Op.Seen.Cursor; cursor.Epoch != 0 && cursor.Epoch != step.Stamp.Epoch {
 		d.read, d.lostAt = &cursor, c.ends[cursor.Epoch-1]
 	}
@@ -130,6 +130,9 @@ func (c *court) hear(step *lens.Step) {
 		conflicts := c.public.Record(step.Key.Table, d.id).Conflicts
 		if i := slices.IndexFunc(conflicts, func(open lens.Conflict) bool { return open.ID() == d.settle.Conflict }); i >= 0 && d.settle.Lost {
 			changes, d.first = c.lostSide(&conflicts[i]), max(c.deeds[d.settle.Conflict.Lost].made, c.deeds[d.settle.Conflict.Won].made)
+			if conflicts[i].Below != (lens.Key{}) { // that work has met each delete that stood when it arrived
+				d.first = max(d.first, conflicts[i].Lost.Position)
+			}
 		}
 	}
 	c.judges[d.id].apply(d, changes, &c.verdictBook)

@@ -145,6 +145,9 @@ func (d *decision) decideOp() *lens.Error {
 	s := d.step(d.op.Key)
 	if first := field.RankOf(&lens.Stamp{Epoch: cmp.Or(d.edit.FirstEpoch, d.by.Epoch), Position: d.edit.First}); first.Position != 0 && first.Before(d.by.First) {
 		d.by.First, s.note.first = first, first
+		if d.by.Kept.Position != 0 {
+			d.by.Kept, s.note.held = first, first
+		}
 	}
 	var err *lens.Error
 	switch {

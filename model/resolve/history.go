@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -155,8 +156,8 @@ func (e *entry) actor() *field.Actor {
 		op = &lens.Op{}
 	}
 	by := field.NewActor(op, e.stamp)
-	if first := decodeNote(e.note).first; first.Position != 0 {
-		by.First = first
+	if n := decodeNote(e.note); n.first.Position != 0 {
+		by.First, by.Kept = n.first, cmp.Or(n.held, by.Kept)
 	}
 	return by
 }

@@ -70,6 +70,7 @@ type opSet = map[lens.OpKey]bool
 // A screen is the ops that somebody had seen of one record.
 type screen struct {
 	sure, any opSet
+	stored    opSet // those in the copy, under the pending ones
 	// hidden has, for each topic with a pending write that hides what arrives under it, the most that could have been seen.
 	hidden map[string]opSet
 }
@@ -91,6 +92,7 @@ type deed struct {
 	isCreate, isCopy bool
 	isIncrement      bool
 	settle           *lens.Settlement
+	number           int // in the order of saving
 	// made is where it was first applied. It gives way to what was made after first, which for a keep is its conflict.
 	first, made uint64
 	isApplied   bool
@@ -98,6 +100,8 @@ type deed struct {
 	read   *lens.Cursor
 	lostAt uint64
 	again  lens.Again
+	// isRepeated says that it was applied on a retry, on its release, or on its return after a restore.
+	isRepeated bool
 }
 
 // mayKnow reports whether a deed's author may have read another in a lost history, although that counts as made after it.
@@ -112,7 +116,9 @@ func (d *deed) mayKnow(o *deed) bool {
 
 // outranks reports whether a deed's changes stand against those of one that arrives after it.
 func (d *deed) outranks(o *deed) bool {
-	if d.mayKnow(o) || o.mayKnow(d) {
+	if len(o.again.Former) > 0 && o.settle == nil && o.key.Writer == d.key.Writer && o.number > d.number {
+		return false // its author had already replaced this one before the restore
+	} else if d.mayKnow(o) || o.mayKnow(d) {
 		return !o.mayKnow(d)
 	} else if o.again.First.Position != 0 && o.made < d.made {
 		return d.first >= o.made
@@ -193,11 +199,19 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 			explained++
 		}
 	}
+	// Her own rejected and held edits leave her screen, oldest first, although they may be applied later.
+	isExplained, unshown := explained > 0, opSet{}
+	for _, gone := range j.sums {
+		if gone.isRepeated && gone.user == d.user && !view.stored[gone.key] {
+			unshown[gone.key] = true
+			isExplained = isExplained || figure(func(a addition) bool { return view.any[a.key] && !unshown[a.key] }) == base
+		}
+	}
 	if d.settle != nil && now != base {
 		law(now == number(c.value) || book.isTold(d, d), doubtsAreTold, "a stale keep", d.key)
 		book.allow(d, d)
 		return
-	} else if d.settle == nil && !d.isIncrement && now != base && (d.isCreate || book.isCalm && explained == 0) {
+	} else if d.settle == nil && !d.isIncrement && now != base && (d.isCreate || book.isCalm && !isExplained) {
 		law(book.isTold(d, d), doubtsAreTold, d.key, c, "when the figure was", now)
 	}
 	if d.isCreate || explained < 4 {
@@ -233,8 +247,15 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		} else if ended = append(ended, o); o.outranks(x.deed) {
 			givesWay = true
 			book.allow(x.deed, o.deed)
-			isExcused := x.fact == "deleted" || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || j.hasRewritten(o, x.fact) || o.value == ""
+			isExcused := x.fact == "deleted" || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || j.hasRewritten(o, x.fact) ||
+				o.value == "" && !o.mayKnow(x.deed)
 			law(isExcused || book.isTold(x.deed, o.deed), lateIsTold, x.key, x.intent, "gave way to", o.key)
+		} else if x.isRepeated && x.topic == "crew" && o.value == "" && o.user == x.user && o.number > x.number && !j.hasRewritten(o, x.fact) {
+			// Its author has since removed the member. She need not have meant that if she saved a whole copy, and two launches have no sure order.
+			if givesWay = true; o.isCopy || o.key.Writer != x.key.Writer {
+				book.allow(x.deed, o.deed)
+			}
+			law(!o.isCopy || book.isTold(x.deed, o.deed), copiesAreTold, o.key, "kept out", x.key, x.intent)
 		}
 	}
 	if givesWay {

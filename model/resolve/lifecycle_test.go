@@ -78,7 +78,8 @@ type crew struct {
 type worker struct {
 	*story.Device
 	version uint32
-	trace   map[string]opSet // the ops in its copy of each record
+	trace   map[string]opSet             // the ops in its copy of each record
+	passed  map[string]map[uint64]uint64 // of those that were sent once, the last number of each writer
 	forms   []jobForm
 	held    []*pending.Edit
 }
@@ -111,25 +112,33 @@ func (c *crew) noteFirst(e *pending.Edit, at, held uint64) {
 
 func (c *crew) pull(w *worker) {
 	w.Pull()
-	w.trace = map[string]opSet{}
+	w.trace, w.passed = map[string]opSet{}, map[string]map[uint64]uint64{}
 	for i := range c.server.Log {
 		for step := range c.server.Log[i].Read().Steps() {
 			if w.trace[step.Key.ID] == nil {
-				w.trace[step.Key.ID] = opSet{}
+				w.trace[step.Key.ID], w.passed[step.Key.ID] = opSet{}, map[uint64]uint64{}
 			}
 			w.trace[step.Key.ID][step.Stamp.Op] = true
+			if key, passed := step.Stamp.Op, w.passed[step.Key.ID]; step.Op != nil && step.Op.Again == nil {
+				passed[key.Writer] = max(passed[key.Writer], key.Seq)
+			}
 		}
 	}
 }
 
+// hasPassed reports whether a worker's copy of a record holds an edit, or one that was sent after it. The edit then does not show.
+func (w *worker) hasPassed(id string, e *pending.Edit) bool {
+	return w.trace[id][e.Key(0)] || w.passed[id][e.Writer] > e.Seq
+}
+
 // look returns the ops that a worker has on screen. A pending write may hide what has arrived under it.
 func (c *crew) look(w *worker, id string) *screen {
-	s := &screen{sure: opSet{}, any: opSet{}, hidden: map[string]opSet{}}
+	s := &screen{sure: opSet{}, any: opSet{}, stored: w.trace[id], hidden: map[string]opSet{}}
 	maps.Copy(s.sure, w.trace[id])
 	maps.Copy(s.any, w.trace[id])
 	var own []*deed
 	for _, e := range w.Edits {
-		if d := c.deeds[e.Key(0)]; e.Verdict == nil && d.id == id && !w.trace[id][d.key] && (e.Ops[0].Again == nil || e.Ops[0].Again.Rejected == "") {
+		if d := c.deeds[e.Key(0)]; e.Verdict == nil && d.id == id && !w.hasPassed(id, e) && (e.Ops[0].Again == nil || e.Ops[0].Again.Rejected == "") {
 			own = append(own, d)
 			maps.DeleteFunc(s.sure, func(key lens.OpKey, _ bool) bool { return !d.screens[id].sure[key] })
 		}
@@ -186,7 +195,7 @@ func (c *crew) do(w *worker, d *deed, op lens.NamedOp, from *pending.View) {
 	}
 	if len(d.changes) > 0 {
 		d.key = must.Get(w.Edit(w.version, []lens.NamedOp{op}, d.isCopy, from)).Key(0)
-		c.deeds[d.key] = d
+		c.deeds[d.key], d.number = d, len(c.deeds)
 	}
 }
 
@@ -289,7 +298,7 @@ func (c *crew) keep(w *worker) {
 	d := pick(c.dice, open...)
 	d.settle.Lost, d.screens = c.chance(0.75), map[string]*screen{d.id: c.look(w, d.id)}
 	d.key = must.Get(w.Settle(w.version, c.key(d.id), d.settle.Conflict, d.settle.Lost)).Key(0)
-	c.deeds[d.key] = d
+	c.deeds[d.key], d.number = d, len(c.deeds)
 }
 
 func (c *crew) retry(w *worker) {

@@ -13,6 +13,8 @@ import (
 type note struct {
 	// first is the op's first position, if the op does not say it: it was held, or it settles a conflict.
 	first field.Rank
+	// held is where a settlement that keeps the lost side was held.
+	held field.Rank
 	// writes are those by which a settlement brings back the lost side.
 	writes []lens.Write
 	// starts are the values that formulas gave.
@@ -40,7 +42,10 @@ func (n *note) encode() string {
 	b = wire.AppendList(wire.AppendList(b, n.starts, wire.AppendSet), n.sides, func(s *slotSide, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(b, s.slot), s.side)
 	})
-	return wire.Freeze(wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items))
+	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 {
+		b = n.held.Append(b)
+	}
+	return wire.Freeze(b)
 }
 
 func decodeNote(s string) (n note) {
@@ -56,6 +61,9 @@ func decodeNote(s string) (n note) {
 	n.starts = wire.ReadList(&in, wire.ReadSet)
 	n.sides = wire.ReadList(&in, func(s *slotSide, in *wire.Reader) { s.slot, s.side = schema.Slot(in.Uint32()), int(in.Uint32()) })
 	n.blank, n.items = wire.ReadList(&in, readSlot), in.Text()
+	if in.More() {
+		n.held = field.ReadRank(&in)
+	}
 	mustBeSound(in.Err()) // a later release may add to the end
 	return n
 }

@@ -267,10 +267,10 @@ func (w *valuesWorld) open(p *person) form {
 	cursor := p.Copy().Cursor.Position
 	knew := knowledge{cursor, cursor, map[*fact]uint64{}}
 	for _, e := range p.Edits {
-		if e.Verdict != nil {
+		under := w.meant[e.Key(0)]
+		if e.Verdict != nil || under.at != 0 && under.at <= cursor { // a second retry does not show on a copy that holds the first
 			continue
 		}
-		under := w.meant[e.Key(0)]
 		knew.surely = min(knew.surely, under.knew.surely)
 		for _, change := range under.changes {
 			c := w.fields[change.name]

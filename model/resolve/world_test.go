@@ -39,7 +39,10 @@ func translator(versions ...string) *lens.Translator {
 	return must.Get(lens.New(c))
 }
 
-var seeds = flag.Int("seeds", 0, "how many random histories to play for each law, if not the usual number")
+var (
+	seeds     = flag.Int("seeds", 0, "how many random histories to play for each law, if not the usual number")
+	firstSeed = flag.Int("first-seed", 0, "the seed of the first history")
+)
 
 // dice make a history's choices.
 type dice struct{ *rand.Rand }
@@ -109,7 +112,7 @@ func try(t *trial, play func(*trial)) (broken *brokenLaw) {
 func holdTo(t *testing.T, count int, play func(*trial)) {
 	t.Parallel()
 	shortest, failed := map[string]*trial{}, map[string][]int{}
-	for seed := range cmp.Or(*seeds, count) {
+	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*seeds, count); seed++ {
 		history := &trial{seed: seed}
 		if broken := try(history, play); broken != nil {
 			history.tell("%s", broken.detail)
@@ -119,7 +122,7 @@ func holdTo(t *testing.T, count int, play func(*trial)) {
 		}
 	}
 	for name, history := range shortest {
-		t.Errorf("%d histories break the law that %s, such as seed %d:\n%s", len(failed[name]), name, history.seed, strings.Join(history.told, "\n"))
+		t.Errorf("seeds %v break the law that %s. This is seed %d:\n%s", failed[name], name, history.seed, strings.Join(history.told, "\n"))
 	}
 }
 

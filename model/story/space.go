@@ -154,7 +154,12 @@ func (s *Space) Release(author string, e *pending.Edit) wire.Verdict {
 	if v.Code != lens.RuleUndecided {
 		return v
 	}
-	return s.decide(author, e, "", v.At)
+	released := *e
+	released.Ops = slices.Clone(e.Ops)
+	for i := range e.Ops { // a server logs them as repeats, so that a device can tell that a copy holds them
+		released.Ops[i].Again = cmp.Or(e.Ops[i].Again, &lens.Again{Key: e.Key(i)})
+	}
+	return s.decide(author, &released, "", v.At)
 }
 
 func (s *Space) decide(author string, e *pending.Edit, refusal lens.Code, first lens.Cursor) wire.Verdict {

@@ -56,7 +56,7 @@ type claim struct {
 	onRejected bool
 }
 
-// A removal is the last op that took a word or a member out of a slot.
+// A removal is an op that took a word or a member out of a slot.
 type removal struct {
 	hash   uint64
 	by     *Actor
@@ -73,6 +73,29 @@ const (
 )
 
 func (r removal) key() uint64 { return r.hash }
+
+// lastRemovals returns, in order, the last removal of a piece and the others that rank after all that followed them.
+// A keep, or an op from before a restore, can give way to a removal that ranks earlier. A late addition must give way to both.
+func (b Book) lastRemovals(hash uint64) (removals []removal) {
+	for _, place := range slices.Backward(b.removed.find(hash)) {
+		r := b.removed.list[place]
+		if len(removals) == 0 || removals[0].by.Made().Before(r.by.Made()) {
+			removals = slices.Insert(removals, 0, r)
+		}
+		if !r.by.mayGiveWay() && r.by.Op != removals[len(removals)-1].by.Op { // none before it can rank later
+			break
+		}
+	}
+	return removals
+}
+
+// allRemovals returns the last removals of every piece.
+func (b Book) allRemovals() (removals []removal) {
+	for _, r := range b.removed.latest() {
+		removals = append(removals, b.lastRemovals(r.hash)...)
+	}
+	return removals
+}
 
 // A replacement says where a slot last ceased to hold a value.
 type replacement struct{ hash, position uint64 }

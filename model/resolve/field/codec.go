@@ -95,7 +95,7 @@ func (e *Encoder) Book(b Book) {
 		e.Uint(flags, uint64(c.slot), uint64(c.from), uint64(c.to-c.from))
 		e.Text(string(c.value))
 	})
-	writeEach(e, b.removed.latest(), func(r removal) { e.Uint(r.hash); e.Actor(r.by); e.Uint(uint64(r.extent)) })
+	writeEach(e, b.allRemovals(), func(r removal) { e.Uint(r.hash); e.Actor(r.by); e.Uint(uint64(r.extent)) })
 	writeEach(e, b.replaced.latest(), func(r replacement) { e.Uint(r.hash, r.position) })
 	writeEach(e, b.tallies, func(t tally) {
 		e.Uint(uint64(t.slot))

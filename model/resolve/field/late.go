@@ -35,6 +35,13 @@ func (r *resolution) retriesMembers(c change) bool {
 	return r.w.By.Repeats && c.rule == schema.MergeSet
 }
 
+// cameSince reports whether an op was made after the write that is retried. A later launch does not name its device's rejected
+// edits, so there only the cursors speak. They are no proof, and what gives way to such an op is a conflict.
+func (r *resolution) cameSince(other *Actor) bool {
+	by := r.w.By
+	return r.w.SeenBy(other) || !by.IsColleague(other) && !r.w.View.made(other) && compareCursors(by.Seen.Cursor, other.Seen.Cursor) <= 0
+}
+
 func (r *resolution) isLater(other *Actor) bool { return r.w.By.GivesWayTo(other) }
 
 // mayMake reports whether a change leaves every later claim standing.
@@ -62,7 +69,7 @@ func (r *resolution) yield(later *claim, lost Side, isGuess bool) {
 
 // keepsOut reports whether a removal was meant for a piece that a change adds only now.
 func (r *resolution) keepsOut(gone removal, c change, piece string) bool {
-	if gone.extent == presentCopy || !r.isLater(gone.by) && !(r.retriesMembers(c) && r.w.SeenBy(gone.by)) {
+	if gone.extent == presentCopy || !r.isLater(gone.by) && !(r.retriesMembers(c) && r.cameSince(gone.by)) {
 		return false
 	}
 	return !r.before.has(c.slot, piece) || c.rule == schema.MergeText && (r.w.SeenBy(gone.by) || gone.extent == absentCopy && gone.by.mayRestOn(r.w.By))
@@ -79,8 +86,10 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	var blocked []decided
 	var guessed []*Actor
 	for _, piece := range added {
-		if gone, ok := r.book.removed.last(hashOf(id, piece)); ok && r.keepsOut(gone, c, piece) {
-			if blocked = append(blocked, decided{gone.by, piece}); gone.extent == absentCopy {
+		for _, gone := range r.book.lastRemovals(hashOf(id, piece)) {
+			if !r.keepsOut(gone, c, piece) {
+				continue
+			} else if blocked = append(blocked, decided{gone.by, piece}); gone.extent == absentCopy {
 				guessed = append(guessed, gone.by)
 			}
 		}

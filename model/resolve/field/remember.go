@@ -73,7 +73,8 @@ func (r *resolution) claimPieces(c change) {
 		gone := removal{hashOf(id, piece), r.w.By, r.extentOf(c, piece)}
 		if gone.by.mayGiveWay() { // a late op does not take the place of a later one
 			if last, ok := r.book.removed.last(gone.hash); ok && r.isLater(last.by) {
-				continue
+				r.book.removed.add(gone)
+				gone = last
 			}
 		}
 		r.book.removed.add(gone)

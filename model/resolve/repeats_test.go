@@ -1,0 +1,54 @@
+package resolve_test
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+)
+
+func TestARetryAddsNoMemberThatItsAuthorRemovedInALaterLaunch(t *testing.T) {
+	h := newLostHistory()
+	rejected := must.Get(h.ana.Edit(1, update("jobs", "j", values{"crew": []any{"Ed"}}), false))
+	h.ana.Send(rejected, lens.RuleRefused)
+	saveKnowingly(h.bo, "j", values{"crew": []any{"Ed"}})
+	h.ana.Relaunch()
+	saveKnowingly(h.ana, "j", values{"crew": []any{}})
+	h.ana.Retry(rejected, 1)
+	h.ana.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); len(members(job["crew"])) != 0 || len(h.conflicts()) != 1 {
+		t.Errorf("the crew is %v, and the conflicts are %v", job["crew"], h.conflicts())
+	}
+}
+
+func TestAHeldKeepDoesNotOutrankAWriteThatWasHeldAfterIt(t *testing.T) {
+	h := newLostHistory()
+	must.Get(h.bo.Edit(1, update("jobs", "j", values{"status": "late"}), false))
+	saveKnowingly(h.ana, "j", values{"status": "begun"})
+	h.bo.Sync()
+	h.ana.Pull()
+	var held []*pending.Edit
+	for key, r := range h.server.Public.All {
+		held = append(held, must.Get(h.ana.Settle(1, key, r.Conflicts[0].ID(), true)))
+	}
+	held = append(held, must.Get(h.ana.Edit(1, update("jobs", "j", values{"status": "done"}), false)))
+	for _, e := range held {
+		h.ana.Send(e, lens.RuleUndecided)
+	}
+	for _, e := range held {
+		h.server.Release("ana", e)
+	}
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" {
+		t.Errorf("the status is %v", job["status"])
+	}
+}
+
+// In each, one removal gives way to another that ranks earlier, and a keep then ranks between them.
+func TestAKeepGivesWayToEveryLaterRemoval(t *testing.T) {
+	for _, seed := range []int{1477, 4292} {
+		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
+			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
+		}
+	}
+}
