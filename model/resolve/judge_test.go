@@ -201,7 +201,7 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 	}
 	// Her own rejected and held edits leave her screen, oldest first, although they may be applied later.
 	isExplained, unshown := explained > 0, opSet{}
-	for _, gone := range j.sums {
+	for _, gone := range slices.SortedFunc(slices.Values(j.sums), func(a, b addition) int { return a.number - b.number }) {
 		if gone.isRepeated && gone.user == d.user && !view.stored[gone.key] {
 			unshown[gone.key] = true
 			isExplained = isExplained || figure(func(a addition) bool { return view.any[a.key] && !unshown[a.key] }) == base

@@ -79,7 +79,7 @@ type worker struct {
 	*story.Device
 	version uint32
 	trace   map[string]opSet             // the ops in its copy of each record
-	passed  map[string]map[uint64]uint64 // of those that were sent once, the last number of each writer
+	passed  map[string]map[uint64]uint64 // by record and writer, the last edit that the copy has passed
 	forms   []jobForm
 	held    []*pending.Edit
 }
@@ -119,16 +119,26 @@ func (c *crew) pull(w *worker) {
 				w.trace[step.Key.ID], w.passed[step.Key.ID] = opSet{}, map[uint64]uint64{}
 			}
 			w.trace[step.Key.ID][step.Stamp.Op] = true
-			if key, passed := step.Stamp.Op, w.passed[step.Key.ID]; step.Op != nil && step.Op.Again == nil {
-				passed[key.Writer] = max(passed[key.Writer], key.Seq)
+			if step.Op != nil {
+				notePassed(w.passed[step.Key.ID], step)
 			}
 		}
 	}
 }
 
+// notePassed notes the edits that were sent no later than a step's.
+func notePassed(passed map[uint64]uint64, step *lens.Step) {
+	for _, n := range step.Op.Seen.Mine {
+		passed[n.Writer] = max(passed[n.Writer], n.Seq)
+	}
+	if key := step.Stamp.Op; step.Op.Again == nil {
+		passed[key.Writer] = max(passed[key.Writer], key.Seq)
+	}
+}
+
 // hasPassed reports whether a worker's copy of a record holds an edit, or one that was sent after it. The edit then does not show.
 func (w *worker) hasPassed(id string, e *pending.Edit) bool {
-	return w.trace[id][e.Key(0)] || w.passed[id][e.Writer] > e.Seq
+	return w.trace[id][e.Key(0)] || w.passed[id][e.Writer] >= e.Seq
 }
 
 // look returns the ops that a worker has on screen. A pending write may hide what has arrived under it.

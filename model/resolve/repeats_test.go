@@ -44,9 +44,9 @@ func TestAHeldKeepDoesNotOutrankAWriteThatWasHeldAfterIt(t *testing.T) {
 	}
 }
 
-// In each, one removal gives way to another that ranks earlier, and a keep then ranks between them.
-func TestAKeepGivesWayToEveryLaterRemoval(t *testing.T) {
-	for _, seed := range []int{1477, 4292} {
+// In each, the addition must give way to a removal that is not the last.
+func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
+	for _, seed := range []int{1477, 4292, 6127, 7357} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}

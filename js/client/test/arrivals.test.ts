@@ -6,7 +6,7 @@ import { memory } from "../src/storage/memory.js";
 import { SPACE } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
-import { CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
+import { close, CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
 import { encodeServerFrames } from "./support/wire.js";
 
 const OTHER = "south:depot";
@@ -15,7 +15,8 @@ const READINGS = "{create: readings, fields: {of: {type: ref, to: jobs, on_delet
 /** The job "a" has 10 hours. The steps of its move are ready to be said. */
 async function moving() {
   const [schema, storage] = [inline(`${JOBS}, ${READINGS}`), memory()];
-  const { db, jobs, line } = await connected(scripted(), schema, storage);
+  const server = scripted();
+  const { db, jobs, line } = await connected(server, schema, storage);
   await db.follow(OTHER);
   const create = job(schema, CREATE, "a", "hours", 10);
   await line.say(logged(schema, 1, [create]));
@@ -30,7 +31,7 @@ async function moving() {
     leave: effects(3, { kind: DROP, record, space: OTHER }),
   };
   const shown = () => [jobs, db.space(OTHER).jobs].map((each) => each.get("a")?.hours);
-  return { db, jobs, line, schema, storage, shown, put, ...steps };
+  return { db, jobs, line, server, schema, storage, shown, put, ...steps };
 }
 
 test("only the newest copy shows, with a pending addition on it once", async () => {
@@ -119,6 +120,24 @@ test("a feed that lags does not show a copy from before the device's own applied
   await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
   await line.say(arrive);
   expect(shown()).toEqual([undefined, undefined]);
+});
+
+test("the verdict of an edit that a recovery has torn hides none of its records", async () => {
+  const { db, line, server, schema, shown, arrive } = await moving();
+  await db.transact(SPACE, (tx) => {
+    tx.jobs.update("a", { status: "late" });
+    tx.jobs.create({ id: "b" });
+  });
+  await line.say(close("restored", { epoch: 2 }));
+  const next = await server.accept();
+  await next.welcome({ epoch: 2, schema });
+  await next.stall();
+  // Only "b" was applied again, in a third space. The job "a" had gone elsewhere before that.
+  await next.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
+  await next.say(step({ cursor: 9 }));
+  expect(db.pending).toEqual([]);
+  await next.say(step({ space: OTHER, cursor: 4 }), { ...arrive, skipped: 0 });
+  expect(shown()).toEqual([undefined, 10]);
 });
 
 test("a sum keeps its figure if its record is away for a while", async () => {

@@ -13,6 +13,7 @@ import {
   recordOf,
   SECOND_INITIAL,
   SPACES,
+  UNMERGED,
   VERSIONS,
 } from "./model.mjs";
 
@@ -123,8 +124,12 @@ export function check(record) {
   }
 
   // A device shows what it can of a pending edit that is bound to be rejected, so that edit's record is not judged meanwhile.
-  // A create in a partition or a filter may be bound for that in one history, and be applied in the next.
-  const isContested = (e) => e.side || (e.op === "create" && e.c === "drugs" && e.v > 1);
+  // A create in a partition or a filter may be bound for that in one history, and be applied in the next,
+  // if somebody has created its id on the other side.
+  const sideOf = (e) => e.side ?? e.values.active,
+    sided = of("edit").filter((e) => e.op === "create" && sideOf(e) !== undefined),
+    opposes = (e) => (x) => x.space === e.space && x.id === e.id && sideOf(x) !== sideOf(e),
+    contested = new Set(sided.filter((e) => (e.side || e.v > 1) && sided.some(opposes(e))));
   const doomed = new Set([
     ...[...of("read"), ...of("final")].flatMap((x) => x.rejected.map(([key]) => key)),
     ...of("retry").flatMap((x) => x.keys),
@@ -153,6 +158,13 @@ export function check(record) {
       );
     });
   }
+  // One restore makes two creates one job. Only another can part them, and only before the edit's author has synced after it.
+  function isParted(kind, detail, t) {
+    if (kind !== UNMERGED) return false;
+    const e = edits.get(detail.split(": ")[1]),
+      knew = (loss) => syncs.some((x) => x.a === e.a && x.since > loss.restored && x.t < e.t);
+    return losses.slice(1).some((loss) => loss.wipe < t && !knew(loss));
+  }
   // At every moment, and after every kill, a device shows each edit that it has saved, or holds it in a queue.
   for (const x of of("read")) {
     const where = `${x.a} v${x.v} at ${x.t}`,
@@ -168,7 +180,7 @@ export function check(record) {
         : [],
       laid = [...x.pending, ...unsaved, ...awaited];
     const unsure = laid
-      .filter((key) => doomed.has(key) || isContested(edits.get(key)))
+      .filter((key) => doomed.has(key) || contested.has(edits.get(key)))
       .map((key) => edits.get(key));
     // A device's own update can also be ahead of its record, which a colleague has sent again and the device has yet to receive.
     const ahead = (key) => laid.includes(key) || (edits.get(key)?.a === x.a && repeated.has(key));
@@ -178,7 +190,11 @@ export function check(record) {
       if (
         !asWritten(x, detail.split(":")[0], fields) &&
         !early(promise, detail) &&
-        !unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`))
+        !isParted(kind, detail, x.t) &&
+        !unsure.some(
+          (e) =>
+            (e.space === space || mobile(e.key)) && detail.startsWith(`${recordOf(e.c, e.id)}:`),
+        )
       )
         wrong(
           promise,
@@ -195,7 +211,7 @@ export function check(record) {
   for (const v of VERSIONS)
     for (const space of SPACES)
       for (const [promise, kind, detail] of judge(v, views[v][space]))
-        wrong(promise, kind, `v${v} ${space} ${detail}`);
+        if (!isParted(kind, detail, Infinity)) wrong(promise, kind, `v${v} ${space} ${detail}`);
   const marks = SPACES.flatMap((space) => views[1][space].marks.map((m) => m.id)),
     applied = new Set(marks),
     rejected = new Map(of("final").flatMap((x) => x.rejected));
@@ -291,6 +307,8 @@ export function check(record) {
       }
       for (const e of list.filter((x) => x.item)) {
         const item = rec[e.list].find((x) => x.name === e.item);
+        if (!item && !losers.has(e.key))
+          wrong("D44", "a change to a missing item is no conflict", `${where}: ${e.key}`);
         // An older edit that is sent again writes its state anew, and also any that it had passed back.
         const rewrote = (x) =>
           repeated.has(x.key) &&

@@ -65,6 +65,7 @@ const parts = (v, job) => {
 // A device's own job is moved by the office, and the device then tries to give its id to another, which has a larger `initial`.
 export const isOwnJob = (id) => id.startsWith("mobile_");
 export const SECOND_INITIAL = 1000;
+export const UNMERGED = "an edit to a job that two creates had made is on the other one alone";
 export const mortal = (id) => /^c\d*[13]$/.test(id);
 const count = (v, job) => (v > 2 ? job.halves / 2 : job.count);
 
@@ -303,6 +304,9 @@ export function judge(v, view) {
             "an edit is on a namesake",
             strays.map((e) => e.key),
           );
+        for (const e of edits)
+          if (e.merged && !initials.includes(e.initial) && !strays.includes(e))
+            wrong("D49", UNMERGED, e.key);
         expect("D43", "count", sum("count"));
         members(
           "tags",

@@ -74,18 +74,21 @@ const (
 
 func (r removal) key() uint64 { return r.hash }
 
-// lastRemovals returns, in order, the last removal of a piece and the others that rank after all that followed them.
-// A keep, or an op from before a restore, can give way to a removal that ranks earlier. A late addition must give way to both.
+// lastRemovals returns, in order, each writer's last removals of a piece: the one that was applied last, and any that rank later.
+// Late ops have no one order, so an addition may have to give way to any of them.
 func (b Book) lastRemovals(hash uint64) (removals []removal) {
 	for _, place := range slices.Backward(b.removed.find(hash)) {
 		r := b.removed.list[place]
-		if len(removals) == 0 || removals[0].by.Made().Before(r.by.Made()) {
-			removals = slices.Insert(removals, 0, r)
+		outdates := func(next removal) bool {
+			return next.by.Op.Writer == r.by.Op.Writer && !next.by.Made().Before(r.by.Made())
 		}
-		if !r.by.mayGiveWay() && r.by.Op != removals[len(removals)-1].by.Op { // none before it can rank later
+		if slices.ContainsFunc(removals, outdates) {
+			continue
+		} else if removals = append(removals, r); len(removals) == maxClaimants {
 			break
 		}
 	}
+	slices.Reverse(removals)
 	return removals
 }
 

@@ -75,6 +75,17 @@ func (r *resolution) keepsOut(gone removal, c change, piece string) bool {
 	return !r.before.has(c.slot, piece) || c.rule == schema.MergeText && (r.w.SeenBy(gone.by) || gone.extent == absentCopy && gone.by.mayRestOn(r.w.By))
 }
 
+// removalAgainst returns the last removal that keeps a piece out. An op that is merely retried gives way only to the last of all.
+func (r *resolution) removalAgainst(c change, piece string) (_ removal, ok bool) {
+	removals := r.book.lastRemovals(hashOf(r.slots[c.slot].ID, piece))
+	for i, gone := range slices.Backward(removals) {
+		if (i == len(removals)-1 || r.isLater(gone.by)) && r.keepsOut(gone, c, piece) {
+			return gone, true
+		}
+	}
+	return removal{}, false
+}
+
 // withoutLaterPieces returns a change to a text or a set without the words or members that later ops have decided otherwise.
 func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	id, trial := r.slots[c.slot].ID, snapshot{Graph: r.Graph, state: r.make(r.now, c)}
@@ -86,10 +97,8 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	var blocked []decided
 	var guessed []*Actor
 	for _, piece := range added {
-		for _, gone := range r.book.lastRemovals(hashOf(id, piece)) {
-			if !r.keepsOut(gone, c, piece) {
-				continue
-			} else if blocked = append(blocked, decided{gone.by, piece}); gone.extent == absentCopy {
+		if gone, ok := r.removalAgainst(c, piece); ok {
+			if blocked = append(blocked, decided{gone.by, piece}); gone.extent == absentCopy {
 				guessed = append(guessed, gone.by)
 			}
 		}
