@@ -12,3 +12,37 @@
 | The same | A view must have each item that any of its edits changes | It must have each that one of them adds | A change that returns before the addition is a stray conflict (seed 22107). This accepts more |
 
 The judge still requires one exact value for each field, and a conflict for each loser whom the winner had not seen.
+
+## A second reading
+
+The rows are in the order of the table above. The reader had not written them.
+
+| Rule | Right, and as strict? | What was tightened |
+|---|---|---|
+| A returning write stands against a keep | Both. The keeper chose between two older values, and had not seen this one | Nothing |
+| An op gives way to one that may have read it | Right, since the server cannot know. It was less strict: the judge excused every addition that a removal kept out, so a guess could be silent | A guess now needs a conflict, unless a remover had seen the addition |
+| Retries of `record_in_use` | Right, and stricter | Nothing |
+| An edit shows as if pending until the next sync | Right: the technician sees what she saw before the verdict. It was less strict, and the excuse covered that id in every space | It covers only the edit's space, unless the job is one that moves |
+| The `initial` of either create | Right only after a second restore. It also excused a true namesake with no restore, since a doomed pending create counts as a second one | It needs a second or later restore, after which the edit's author had not yet synced |
+| An unsaved edit is pending | Both. Saving changes nothing on her screen | Nothing |
+| A create through a filter is not judged | Right only if the id has a rival. Every such create was excused, as was every one in a partition | Both need a create of that id, in that space, on the other side |
+| A view needs only the items that are added | Right, but nothing checked the conflict that it relies on | Each applied change to an item that is missing at the end must be the loser of a conflict |
+
+## What further seeds of the resolver's laws found
+
+The first 1,500 seeds of two laws had 14 failures, and later seeds had more. Three causes were in the server:
+
+- A retry added a member that its author had removed in a later launch, which cannot name a rejected edit. Cursors now decide, and she is told. The first guess had been that the judge was wrong.
+- A held keep ranked where it was released, and so beat writes that had been held after it.
+- A field remembered only the last removal of a piece, although late ops have no one order. Keeping those that ranked later still failed on seeds 6127 and 7357. It now keeps each writer's last.
+
+The stories' server did not log a released edit as a repeat, as the real one does (seed 209). These rules of the judges changed, and have had no second reader:
+
+| Old | New | Proof |
+|---|---|---|
+| The lifecycle expects a retry to add its member | Not if its author has since removed it. If she did so by a whole copy, there must be a conflict | In 1257 Bo adds a member and removes it. The other judge already had the rule. So also 644 and 665 |
+| A second retry hides what arrives under it | Not once the copy holds the first | In 676 of any schema, Ana's screen has the very value that she was thought to have missed |
+| A held edit that is sent again hides what arrives | Not once the copy holds a later edit of that device | The same is so in 770 and 7699 |
+| A returning write can give way to its author's earlier one | It never does | In 5480 Di's last word was to delete. The server's rule had changed without the judge's |
+| A keep ranks by the first position of hidden work | Work in a record below counts from its arrival | It met each delete that stood by then, so none of those is news to the keeper (4879) |
+| A sum's base has all or none of its author's pending additions | It may lack her first few that were rejected or held. This accepts more | They leave her screen with their verdicts. In 4023 she saw the true figure. The total must still be exact |

@@ -248,7 +248,9 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 			givesWay = true
 			book.allow(x.deed, o.deed)
 			isExcused := x.fact == "deleted" || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || j.hasRewritten(o, x.fact) ||
-				o.value == "" && !o.mayKnow(x.deed)
+				o.value == "" && (!o.mayKnow(x.deed) || slices.ContainsFunc(j.owners[x.fact], func(remover claimant) bool {
+					return book.isTold(x.deed, remover.deed) || remover.screens[x.id].could(x.topic, x.key)
+				}))
 			law(isExcused || book.isTold(x.deed, o.deed), lateIsTold, x.key, x.intent, "gave way to", o.key)
 		} else if x.isRepeated && x.topic == "crew" && o.value == "" && o.user == x.user && o.number > x.number && !j.hasRewritten(o, x.fact) {
 			// Its author has since removed the member. She need not have meant that if she saved a whole copy, and two launches have no sure order.

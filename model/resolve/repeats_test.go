@@ -52,3 +52,19 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 		}
 	}
 }
+
+// These are expected to fail. docs/known-issues.md describes them.
+func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
+	for _, known := range []struct {
+		play func(*trial)
+		seed int
+		law  string
+	}{
+		{playLifecycle, 3007, deletesAreTold}, {playLifecycle, 4969, valuesAreRight}, {playLifecycle, 6665, valuesAreRight},
+		{playLifecycle, 7379, doubtsAreTold}, {playValues, 2523, conflictsAreReal}, {playValues, 7032, conflictsAreReal},
+	} {
+		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
+			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
+		}
+	}
+}
