@@ -9,7 +9,7 @@
 # report and the logs. With PROFILE=SECONDS, that also gets each node's CPU profile from the start of the timed phase.
 # CORES gives each node that many of NODE_CORES to itself. FLEET is another binary to generate the load. TLS=1 encrypts every connection.
 # ZONES puts the nodes in so many zones. FAULT=kill or FAULT=freeze takes the first zone away for 6 s, from 3 s into the timed phase,
-# and FAULT=roll restarts every node in turn. LIMIT is the most seconds that the run may take.
+# and FAULT=roll restarts every node in turn. After LIMIT seconds the run is stopped, and reports what it has.
 set -euo pipefail
 [ $# -ge 2 ] || { sed -n '2,12s/^# \?//p' "$0" >&2; exit 2; }
 bin=$(realpath "$1") scenario=$2 nodes=${NODES:-3} port=${PORT:-22000}
@@ -87,7 +87,8 @@ roll) for ((i = 0; i < nodes; i++)); do kill "${pids[i]}"; wait "${pids[i]}" || 
 esac
 if [ -n "${LIMIT:-}" ]; then
 	while running; do sleep 0.2; done
-	! kill -KILL $generator 2>/dev/null || echo "the run did not end in $LIMIT s" >>"$dir/fleet.log"
+	! kill $generator 2>/dev/null || echo "the run was stopped after $LIMIT s" >&2
+	timeout 10 tail --pid $generator -s 0.1 -f /dev/null || kill -KILL $generator
 fi
 wait $generator || status=$?
 (cd "$dir" && du -sm n*/*/ >disk.txt 2>/dev/null) || true

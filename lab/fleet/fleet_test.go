@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -75,6 +76,30 @@ func TestAVerySmallNationalFleet(t *testing.T) {
 		t.Errorf("the targets do not share out the %d devices: %v", r.Returning, covered)
 	}
 	if r.Records != 50+400+5*100+2*20 || r.HistoryEdits < r.EditsApplied {
+		t.Errorf("\n%v", r)
+	}
+}
+
+// A tripwire is a run's progress, which calls trip at a line.
+type tripwire struct {
+	line string
+	trip func()
+}
+
+func (w tripwire) Write(b []byte) (int, error) {
+	if string(b) == w.line {
+		w.trip()
+	}
+	return len(b), nil
+}
+
+func TestARunThatIsStoppedGivesItsFiguresAndDoesNotPass(t *testing.T) {
+	options := startCluster(t, 1)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	options.Progress = tripwire{"checking\n", stop}
+	s := must.Get(scenario.Load(clinic, 1, "live.rate=0", "waves=[{devices: 3, edits: 50}]"))
+	if r := must.Get(fleet.Run(ctx, s, options)); r.Violations != 1 || r.SyncedP99 == 0 {
 		t.Errorf("\n%v", r)
 	}
 }

@@ -45,6 +45,7 @@ type group struct {
 type space struct {
 	name   string
 	group  *group
+	kind   *scenario.CrewKind // nil unless it is a large crew's
 	model  *workload.Model
 	memory *workload.Memory
 	ledger *ledger.Ledger
@@ -187,7 +188,11 @@ func (r *run) groups(crews []int) (groups []*group, err error) {
 		}
 		sizes := rand.New(rand.NewPCG(hash, uint64(depot))) // not the run's seed, or runs could not share records
 		for crew, kind := range g.large {
-			g.crews = append(g.crews, add(g, fmt.Sprintf("large-%d-of-%d", crew, kind.Records), kind.Records))
+			s := add(g, fmt.Sprintf("large-%d-of-%d", crew, kind.Records), kind.Records)
+			if err != nil {
+				return nil, err
+			}
+			s.kind, g.crews = &g.large[crew], append(g.crews, s)
 		}
 		for crew := range crews[depot] - len(g.large) {
 			g.crews = append(g.crews, add(g, fmt.Sprintf("crew-%d", crew), crewRecords(data, sizes)))

@@ -112,16 +112,15 @@ func (d *device) score(took float64, cutShort bool) {
 		return
 	}
 	d.scored = true
-	g := d.crew.space.group
 	crew, linkName, transfer := scenario.OrdinaryCrews, "", time.Duration(0)
-	if i := slices.Index(g.crews, d.crew.space); i < len(g.large) {
-		crew = g.large[i].Name
+	if kind := d.crew.space.kind; kind != nil {
+		crew = kind.Name
 	}
 	if d.route != nil {
 		linkName, transfer = d.route.kind.Name, d.route.line.TransferTime(d.route.up, d.route.down)
 	}
 	for i, t := range d.run.scenario.Targets {
-		if t.Covers(d.wave.Name, linkName, crew, g.large) {
+		if t.Covers(d.wave.Name, linkName, crew, d.crew.space.group.large) {
 			d.run.meter.update(func(p *report.Report) { p.Targets[i].Record(took, millis(transfer), cutShort) })
 		}
 	}

@@ -151,6 +151,7 @@ func Load(ctx context.Context, s *scenario.Scenario, options Options) error {
 }
 
 // Run runs this worker's part of a scenario. A violation is in the report, and is not an error.
+// If ctx ends after the scenario's duration, the report has the figures so far, and a violation for the checks that were not made.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -182,12 +183,16 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.play(ctx, riders); err != nil {
+	if err := r.play(ctx, riders); err == nil {
+		r.verify(ctx, riders)
+	} else if r.origin.IsZero() || r.now() < s.Duration {
 		return nil, err
 	}
-	r.verify(ctx, riders)
+	if r.disconnect(); ctx.Err() != nil {
+		r.meter.fail("check", "the run was stopped before it had checked everything")
+	}
 	r.report.Summarize()
-	return r.report, ctx.Err()
+	return r.report, nil
 }
 
 func checkFileLimit(devices int) error {
@@ -281,7 +286,7 @@ func (r *run) play(ctx context.Context, riders riders) error {
 		r.liftLinks(ctx, r.isPaced)
 	}
 	await(limit, synced)
-	r.liftLinks(ctx, func(*scenario.LinkKind) bool { return true })
+	r.liftLinks(ctx, r.isPaced)
 	stopEditing()
 	editors.Wait()
 	// Live edits that were made just before the timeout get their own time.
@@ -293,6 +298,7 @@ func (r *run) play(ctx context.Context, riders riders) error {
 		d.giveUp()
 	}
 	r.pay(ctx, cpu)
+	r.liftLinks(ctx, func(*scenario.LinkKind) bool { return true })
 	return ctx.Err()
 }
 
@@ -310,6 +316,7 @@ func (r *run) pay(ctx context.Context, cpuBefore float64) {
 		paid, err = r.servers.awaitFold(ctx, r.Workers, quiet)
 	}
 	if err != nil {
+		folded = time.Now()
 		r.meter.fail("fold", "%v", err)
 	}
 	r.meter.update(func(p *report.Report) {

@@ -88,7 +88,7 @@ func (r *run) editAmong(ctx context.Context, devices []*device, each float64, st
 		}
 		v := &visits[rng.IntN(len(visits))]
 		if v.left == 0 {
-			*v = devices[rng.IntN(len(devices))].beginVisit(rng)
+			*v = pickEditor(devices, rng).beginVisit(rng)
 		}
 		if d := v.device; d.absence != nil && due < d.returnsAt {
 			v.left--
@@ -98,6 +98,15 @@ func (r *run) editAmong(ctx context.Context, devices []*device, each float64, st
 		v.edit(editor, due)
 		r.meter.started(due)
 		v.device.wake()
+	}
+}
+
+func pickEditor(devices []*device, rng *rand.Rand) *device {
+	for {
+		d := devices[rng.IntN(len(devices))]
+		if kind := d.crew.space.kind; kind == nil || rng.Float64() >= kind.Idle {
+			return d
+		}
 	}
 }
 

@@ -61,6 +61,7 @@ func (s *Scenario) checkKinds(p *problems) {
 	}
 	for _, kind := range s.Fleet.LargeCrews {
 		p.need(kind.Name != "" && min(kind.Crews, kind.Devices, kind.Records) > 0, "each of fleet.large_crews needs a name, crews, devices and records")
+		p.need(kind.Idle >= 0 && kind.Idle < 1, "the idle share of the crews %q must be from 0 to under 1", kind.Name)
 		large = append(large, kind.Name)
 	}
 	for _, t := range s.Targets {

@@ -105,6 +105,8 @@ func (s *Scenario) set(setting string) error {
 		keys, into, err = item(s.Waves, keys)
 	} else if len(keys) > 2 && keys[0] == "events" {
 		keys, into, err = item(s.Events, keys)
+	} else if len(keys) > 3 && keys[1] == "large_crews" {
+		keys, into, err = item(s.Fleet.LargeCrews, keys[1:])
 	}
 	if err != nil {
 		return err

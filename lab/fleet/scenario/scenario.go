@@ -85,6 +85,8 @@ type CrewKind struct {
 	Crews   int    `yaml:"crews"`
 	Devices int    `yaml:"devices"` // of each
 	Records int    `yaml:"records"`
+	// Idle is the share of their live edits that other devices make instead. It keeps them to their true pace in a fleet that is sped up.
+	Idle float64 `yaml:"idle"`
 }
 
 // A Target is the time to synced that some of the returning devices should keep to.
