@@ -114,6 +114,11 @@ The model that wrote those fixes also made these changes. A new conflict changes
 | 908601 and others | A guess that lands with its item has no neighbours | It may cross the placement of any item of its list | No list shows where the item stood. This only allows a conflict |
 | 229703, 925504 | Two items count as added beside each other if a third was once dragged past one of them | Only if whoever added one had the other on show | Nobody had chosen their order |
 | 923044 | After a restore, the stray of a form that was saved twice replaces any later write | Only one that its device had read | The later value stays, and she is told |
+| 933922 | A guess that returns after a restore is told to the author of each earlier value that stands | Not if he had read that very guess, and then wrote each of those values again | Bo unticked an item, read Cy's rewording of it, and unticked it again. His later write replaces the earlier one |
+| 941538 | A guess that an item was removed crosses the work in it | Not if a waiting return puts the item back in the same step, and it stays | As for 401646. The work is all on show, and the guesser has a conflict with that return |
+
+Seed 949830 was a fault of the product. Ana had a conflict with herself over an item that she had moved into a job whose create was pending, and whose cursor was therefore old.
+Her own value now counts as seen if her base has it. The first fix applied that to strays too, and the same seed then showed an old tick replacing her later correction.
 
 Seed 601744 was a fault of the product. A change to a missing step strayed again whenever another step was added.
 So was 714311, and a worse one. An amendment skipped a record whose only change was the arrival of a removed item, so that kept the wrong lens's values, and the leader decided otherwise than a restarted follower.

@@ -10,10 +10,11 @@ import (
 )
 
 // guess judges a guess. It must be told if the item has a value that its author cannot see, or work that she had not seen.
-func (e *edit) guess(id string) {
+func (e *edit) guess(id string, isRemoval bool) {
 	x, hides := e.truths[id], false
+	isVoid := isRemoval && e.awaitsReturn(id) && e.after.items[id] != nil // the item stays, and checkValues finds all its work
 	for _, o := range slices.Concat(e.workOn(id), x.owners["removed"]) {
-		if e.allow(e.by, o); !e.isUndone(o) && !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first {
+		if e.allow(e.by, o); !isVoid && !e.isUndone(o) && !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first && !e.isReaffirmed(o) {
 			e.dues = append(e.dues, due{law: "a guess crosses work in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed", isLens: true})
 		}
 	}
@@ -41,6 +42,20 @@ func (e *edit) guess(id string) {
 	}
 	x.owners["guessed"] = append(x.owners["guessed"], e.owner(id))
 	e.made[change{e.by.key, id}] = true
+}
+
+// isReaffirmed reports whether the author of a change saw this op before a restore, and then wrote each of its values again.
+func (e *edit) isReaffirmed(o owner) bool {
+	isOwn := func(other owner) bool { return other.change == o.change }
+	isInformed := func(again owner) bool {
+		return again.holds != nil && again.author == o.author && again.first > e.by.first && again.known[change{e.by.key, o.item}]
+	}
+	for _, owners := range e.truths[o.item].owners {
+		if slices.ContainsFunc(owners, isOwn) && !slices.ContainsFunc(owners, isInformed) {
+			return false
+		}
+	}
+	return true
 }
 
 // isUndone reports whether a change is a removal that a waiting return is about to take back. Nothing is then left to cross.

@@ -61,7 +61,7 @@ func (e *edit) list(parent string, base, value any) {
 		id := e.idOf(parent, old)
 		l.base, olds[id] = append(l.base, id), old
 		if slices.Contains(e.Guessed, items.ID(old)) && e.truthOf(id) != nil {
-			e.guess(id)
+			e.guess(id, items.Index(after, items.ID(old)) < 0)
 		}
 	}
 	var born []string

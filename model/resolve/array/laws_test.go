@@ -72,22 +72,10 @@ func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
 	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 3342, 4219, 5521, 5847, 6321, 7360, 10121, 11158, 11886, 13693, 16270, 18298, 18329, 19251, 22263, 28783,
 		204637, 206283, 208439, 214862, 220976, 223914,
 		2810, 200859, 201076, 201684, 203213, 204697, 211222, 211756, 221262, 229359, 229703, 229857, 300282, 401646, 409827, 410160, 601744, 708092, 714311, 800575, 801095, 802726,
-		904489, 905827, 908601, 923044, 925504} {
+		904489, 905827, 908601, 923044, 925504, 933922, 941538, 949830} {
 		if broken := play(t, seed, map[string]int{}); broken != nil {
 			t.Errorf("seed %d: %v", seed, broken)
 		}
-	}
-}
-
-// Nobody has traced these seeds, so the mistake may be the judge's.
-func TestLawsOnSeedsThatStillFail(t *testing.T) {
-	for _, seed := range []uint64{933922, 941538, 949830} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if broken := play(t, seed, map[string]int{}); broken != nil {
-				must.KnownBug(t, "%v", broken)
-			}
-			t.Error("the seed passes, so take it off the list")
-		})
 	}
 }
 

@@ -68,6 +68,8 @@ func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
 		return record.Saw(c.by)
 	case c.by.Create && !c.by.IsColleague(r.by) && record.Saw(c.by):
 		return true
+	case c.kind == wrote && !c.by.IsColleague(r.by) && r.strayed == nil && r.shows(st, id, paths, c, true):
+		return true // her own value may have moved here from a record that she had read further
 	case c.vague && !r.by.Program || array.NoCursor || array.IsOwnProgram(c.by):
 		return r.shows(st, id, paths, c, hides)
 	}

@@ -121,7 +121,7 @@ func (e *edit) land(top string) {
 		e.count("strays that landed")
 		e.dues = slices.DeleteFunc(e.dues, func(d due) bool { return d.law == strayIsTold && d.won == by.key && d.item == id }) // it has not had to wait
 		if w.old != nil && slices.Contains(late.Guessed, items.ID(w.old)) {
-			late.guess(id)
+			late.guess(id, w.new == nil)
 		}
 		for _, remover := range e.truths[top].owners["removed"] { // a change to a step is work on its item
 			if e.may[[2]lens.OpKey{by.key, remover.key}] = true; id != top && e.after.items[top] == nil && remover.first <= by.first && !e.awaitsReturn(top) {
