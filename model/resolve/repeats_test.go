@@ -61,7 +61,8 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		law  string
 	}{
 		{playLifecycle, 3007, deletesAreTold}, {playLifecycle, 4969, valuesAreRight}, {playLifecycle, 6665, valuesAreRight},
-		{playLifecycle, 7379, doubtsAreTold}, {playValues, 2523, conflictsAreReal}, {playValues, 7032, conflictsAreReal},
+		{playLifecycle, 7379, doubtsAreTold}, {playLifecycle, 11028, lossesAreTold},
+		{playValues, 2523, conflictsAreReal}, {playValues, 7032, conflictsAreReal}, {playValues, 11333, conflictsAreReal},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
