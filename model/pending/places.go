@@ -43,9 +43,13 @@ func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 			if !r.Exists() || !isReplaced(key, s.name) || s.isOutranked(key) {
 				continue
 			}
+			a, p := lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}, Place{s.name, lens.Cursor{Epoch: s.copy.Cursor.Epoch, Position: r.Arrived}}
+			if home := d.spaces[a.Home]; home != nil && home.isFormer() && !home.stored(key).Exists() {
+				d.changePlace(a, p) // see [Space.awaits]
+			}
 			for _, other := range d.spaces {
 				if mayBeSentOlder := other.copy.Records != nil && other.copy.Cursor.Position < r.Arrived; mayBeSentOlder || other.isOutranked(key) {
-					d.notePlace(lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}, Place{s.name, lens.Cursor{Epoch: s.copy.Cursor.Epoch, Position: r.Arrived}})
+					d.notePlace(a, p)
 				}
 			}
 		}
@@ -92,6 +96,12 @@ func (s *Space) hasLeft(a lens.Address, r *lens.Record) bool {
 	}
 	return r.Arrived < p.Position
 }
+
+// awaits reports whether a record had left the space before a restore, and may be back in its next download. No create may stand in for it.
+func (s *Space) awaits(a lens.Address) bool { return s.isFormer() && s.hasLeft(a, new(lens.Record)) }
+
+// isFormer reports whether the space has a copy from before a restore.
+func (s *Space) isFormer() bool { return s.copy.Cursor.Epoch != 0 && !s.isCurrent() }
 
 // isOutranked reports whether the space has a copy of a record that is not the newest.
 func (s *Space) isOutranked(key lens.Key) bool {

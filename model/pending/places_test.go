@@ -40,3 +40,24 @@ func TestTheVerdictOfATornEditHidesNoneOfItsRecords(t *testing.T) {
 	w.Space("c").SetCopy(pending.Copy{Records: records, Cursor: head})
 	w.expect(len(w.Space("c").List(1, "jobs")), 1)
 }
+
+// A restore has undone the job's move to "b", and the device has downloaded only "b" again.
+func TestASecondCreateDoesNotStandInForARecordWhoseMoveIsUndone(t *testing.T) {
+	w := newWorld(t)
+	b, head := w.follow("b"), lens.Cursor{Epoch: epoch + 1, Position: 1}
+	w.moveJob(w.a, b, 20)
+	w.a.Copy().Records.Put(w.key("j"), nil)
+	w.a.Advance(at(21), w.key("j"))
+	w.saveIn(b, parse[lens.NamedOp](update(`{"tags": ["a", "b"]}`)))
+	w.save(`{"op": "create", "collection": "jobs", "id": "j", "set": {"tags": []}}`)
+	w.SetEpoch(head.Epoch)
+	download := func(space string) {
+		w.NotePlaces(func(_ lens.Key, in string) bool { return in == space })
+		w.Space(space).SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: head})
+	}
+	download("b")
+	w.expect([]int{len(w.a.List(1, "jobs")), len(b.List(1, "jobs"))}, []int{0, 0})
+
+	download("a") // the restore has lost the first job, so the id is free
+	w.expect(len(w.a.List(1, "jobs")), 1)
+}

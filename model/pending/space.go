@@ -110,7 +110,7 @@ func (s *Space) outranks(r *lens.Record, other *Space, theirs *lens.Record) bool
 // maxAncestors bounds the search for the space of a pending record, since references may go round in a circle.
 const maxAncestors = 64
 
-// away names the space, which nobody reads, of the pending records whose parents have left the device.
+// away names the space, which nobody reads, of the pending records that have left the device, or whose parents have.
 const away = ""
 
 // placeOf returns the space in which the record with an address shows, or nil. One that is only pending shows with its parent.
@@ -122,6 +122,8 @@ func (d *Device) placeOf(a lens.Address, depth int) *Space {
 	for _, q := range d.ops[a.Key] {
 		if !q.op().Create || q.address() != a {
 			continue
+		} else if d.Space(q.Space).awaits(a) {
+			return d.Space(away)
 		}
 		parents := d.createdBelow(q)
 		if len(parents) == 0 || depth >= maxAncestors {

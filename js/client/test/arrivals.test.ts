@@ -161,3 +161,20 @@ test("a child with no verdict does not show alone once it has passed through a s
   await line.say({ ...effects(6, ...drops), space: OTHER });
   expect(db.space(OTHER).readings.count()).toBe(0);
 });
+
+test("a second create does not stand in for a job whose move a restore has undone", async () => {
+  const { db, jobs, line, schema, server, shown, freeze, arrive, leave } = await moving();
+  await line.say(freeze, leave, arrive);
+  await db.space(OTHER).jobs.increment("a", "hours", 5);
+  await jobs.create({ id: "a", hours: 1000 });
+  expect(shown()).toEqual([undefined, 15]);
+
+  await line.say(close("restored", { epoch: 2 }));
+  const next = await server.accept();
+  await next.welcome({ epoch: 2, schema });
+  await next.stall();
+  await next.say(step({ space: OTHER, cursor: 1 }));
+  expect(shown()).toEqual([undefined, undefined]);
+  await next.say(step({ cursor: 1 })); // the restore has lost the first job, so the id is free
+  expect(shown()).toEqual([1000, undefined]);
+});

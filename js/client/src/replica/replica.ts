@@ -227,9 +227,12 @@ export class Replica {
   /** Returns the space that shows an op's record, given that the device has no copy of it there. */
   private showsIn({ address, op, layer }: PendingOp, depth = 0): string | undefined {
     if (!op.under) {
+      const place = placeOf(this.rows, address);
+      // A create must not stand in for a record that is known to have moved.
+      if (op.create) return place === layer.space ? place : undefined;
       // Any other op goes wherever the create of its record does.
-      const create = op.create ? undefined : this.createOf(address);
-      return create ? this.showsIn(create, depth) : placeOf(this.rows, address);
+      const create = this.createOf(address);
+      return create ? this.showsIn(create, depth) : place;
     }
     const parent = { ...op.under, home: op.under.home ?? layer.space };
     const place = placeOf(this.rows, parent);

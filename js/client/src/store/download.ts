@@ -112,8 +112,9 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
     noteErasure(tx);
   }
   tx.delete(DAMAGED, space);
-  if (tx.get(FORMER, space)) forgetFormerArrivals(tx, space);
+  const wasFormer = tx.get(FORMER, space);
   tx.delete(FORMER, space);
+  if (wasFormer) forgetFormerArrivals(tx, space, (each) => !!tx.records.peek(each.home, each));
   tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time });
   return true;
 }

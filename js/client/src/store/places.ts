@@ -4,7 +4,7 @@
 
 import type { Address, Cursor, Key, StoredRecord } from "../lens/index.js";
 import type { Readable, Writable } from "./buckets.js";
-import { ARRIVALS, device, nameOfAddress, SPACES, type Arrival } from "./layout.js";
+import { ARRIVALS, device, FORMER, nameOfAddress, SPACES, type Arrival } from "./layout.js";
 
 /** Returns the space in which the device would have the newest copy of a record. */
 export function placeOf(rows: Readable, address: Required<Address>): string {
@@ -40,11 +40,22 @@ export function notePlace(tx: Writable, place: Arrival): void {
     tx.put(ARRIVALS, nameOfAddress(place), place);
 }
 
-/** Forgets the arrivals in a space that are from before a restore, once it has been downloaded again. */
-export function forgetFormerArrivals(tx: Writable, space: string): void {
+/**
+ * Forgets the arrivals from before a restore that a space's new download has outdated. One stays while the old copy
+ * of its home lacks the record, which may well be back there.
+ */
+export function forgetFormerArrivals(
+  tx: Writable,
+  space: string,
+  isAtHome: (arrival: Arrival) => boolean,
+): void {
   const { epoch } = device(tx);
-  for (const [name, arrival] of tx.all(ARRIVALS))
-    if (arrival.space === space && arrival.epoch !== epoch) tx.delete(ARRIVALS, name);
+  for (const [name, arrival] of tx.all(ARRIVALS)) {
+    if (arrival.epoch === epoch || ![arrival.space, arrival.home].includes(space)) continue;
+    const stays =
+      tx.get(FORMER, arrival.space) || (tx.get(FORMER, arrival.home) && !isAtHome(arrival));
+    if (!stays) tx.delete(ARRIVALS, name);
+  }
 }
 
 /** Forgets the arrivals in a space that the device no longer keeps, unless an older copy elsewhere would then show. */
