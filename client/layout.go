@@ -58,6 +58,7 @@ type storedEdit struct {
 	Version uint32 `json:"version"`
 	Body    []byte `json:"body"`
 	notes
+	Starts []pending.Start `json:"starts,omitempty"`
 }
 
 func numberedKey(kind string, n uint64) string { return fmt.Sprintf("%s/%016x", kind, n) }
@@ -77,7 +78,7 @@ func (c *Client) saveJSON(key string, v any) {
 func (c *Client) saveIdentity() { c.saveJSON(kindIdentity, c.identity) }
 
 func (c *Client) saveEdit(e *Edit) {
-	c.saveJSON(numberedKey(kindEdit, e.id), storedEdit{e.Space, e.edit.Writer, e.edit.Seq, e.Version, e.body, e.notes})
+	c.saveJSON(numberedKey(kindEdit, e.id), storedEdit{e.Space, e.edit.Writer, e.edit.Seq, e.Version, e.body, e.notes, e.edit.Starts()})
 	c.saveVerdict(e)
 }
 

@@ -160,6 +160,9 @@ func (l loader) loadEdit(number string, data []byte) error {
 		return err
 	}
 	e, edit := l.known[id], pending.Edit{Space: stored.Space, Writer: stored.Writer, Seq: stored.Seq, Version: stored.Version, Time: body.Time, Ops: body.Ops}
+	if err := edit.SetStarts(stored.Starts); err != nil {
+		return err
+	}
 	if e == nil {
 		e = &Edit{Space: stored.Space, Version: stored.Version, client: l.Client, id: id, promise: newPromise()}
 	}

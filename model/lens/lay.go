@@ -97,6 +97,20 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 	return rule != "" && rule != schema.MergeText
 }
 
+// NoteStarts gives a new op's writes their [Write.Start]. Its author saw its record as it is in one source, and it is now as in another.
+func (t *Translator) NoteStarts(version uint32, op *Op, saw, now Source) {
+	for i := range op.Writes {
+		w, s := &op.Writes[i], t.Slot(op.Writes[i].Slot)
+		if !t.ShowsAsDifference(w, version) || !s.IsStarted() {
+			continue
+		}
+		if r := now.Record(op.Table, op.ID).withOwnCells(); t.IsWritten(s, r.Cells) || t.IsWritten(s, saw.Record(op.Table, op.ID).withOwnCells().Cells) {
+			r.Cells = slices.DeleteFunc(r.Cells, func(c Cell) bool { return t.cellSets(&c, s) })
+			w.Start = encoded(t.Values(op.ID, r, now, []schema.Slot{s.ID})[0])
+		}
+	}
+}
+
 // withRemainder returns the set that gives a slot its laid value. That is of a finer form of a sum, if the slot would lose a remainder.
 // If that form would round to another figure, as it may beyond zero, the cell sets both, as the server's will.
 func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Cell) (Set, *Wide) {
@@ -127,8 +141,10 @@ func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Ce
 // laid returns the value of a slot once the difference that a write makes is laid on some cells.
 func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value.Raw {
 	present := t.FoldField(s, cells)[s.Index]
-	if present.Untranslated || s.IsStarted() && !t.IsWritten(s, cells) { // neither a failure nor a formula is merged with
-		return w.Value
+	if follows := s.IsStarted() && !t.IsWritten(s, cells); present.Untranslated || follows && w.Start == "" {
+		return w.Value // neither a failure nor a formula is merged with
+	} else if follows {
+		present.Value = w.Start.Decode() // the writes that the base had in it have gone
 	}
 	base, v := w.Base.Apply(w.Value).Decode(), w.Value.Decode()
 	switch rule := t.MergeRule(s, version); {

@@ -128,6 +128,8 @@ type Write struct {
 	Fill bool
 	// Items is nil unless the value has items of which there is more to say.
 	Items *ItemNotes
+	// Start is what the formula of a sum or a set gave, if Base had other writes in it. Only the write's device has it.
+	Start value.Raw
 }
 
 // ItemNotes qualify the items in a write's value, by their hidden ids. Any other id that is not in the base is new.

@@ -2,9 +2,12 @@ package pending
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -23,6 +26,36 @@ type Edit struct {
 
 // Body returns the bytes in which the edit is sent.
 func (e *Edit) Body() []byte { return (&wire.Edit{Time: e.Time, Ops: e.Ops}).Append(nil) }
+
+// A Start is the [lens.Write.Start] of one write of an edit.
+type Start struct {
+	Op    int         `json:"op"`
+	Slot  schema.Slot `json:"slot"`
+	Value []byte      `json:"value"`
+}
+
+// Starts returns what the edit's body leaves out. The caller must store it beside that.
+func (e *Edit) Starts() (starts []Start) {
+	for i := range e.Ops {
+		for _, w := range e.Ops[i].Writes {
+			if w.Start != "" {
+				starts = append(starts, Start{i, w.Slot, []byte(w.Start)})
+			}
+		}
+	}
+	return starts
+}
+
+// SetStarts gives an edit that has been read from its body what [Edit.Starts] had returned.
+func (e *Edit) SetStarts(starts []Start) error {
+	for _, s := range starts {
+		if s.Op < 0 || s.Op >= len(e.Ops) || e.Ops[s.Op].Find(s.Slot) == nil {
+			return errors.New("a formula's value is noted for a write that the edit lacks")
+		}
+		e.Ops[s.Op].Find(s.Slot).Start = value.Raw(s.Value)
+	}
+	return nil
+}
 
 // Key returns the key of the op at an index.
 func (e *Edit) Key(index int) lens.OpKey {

@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -41,6 +42,7 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	w, byOrigin := saving{s, map[lens.Key]sight{}}, make([][]queued, len(named))
 	for i, origin := range origins {
 		w.complete(queued{e, i}, views[origin])
+		t.NoteStarts(e.Version, &e.Ops[i], cmp.Or(author.Saw[origin], author.Space), s)
 		byOrigin[origin] = append(byOrigin[origin], queued{e, i})
 	}
 	for i, v := range views {

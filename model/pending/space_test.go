@@ -258,3 +258,12 @@ func TestAnUndecidedOpLeavesTheShowUnderAnEditManyLaunchesLater(t *testing.T) {
 	w.log(w.save(update(`{"note": "x"}`)))
 	w.expect(w.job()["count"], 0.0)
 }
+
+func TestARejectedAdditionLeavesASumThatFollowsAFormula(t *testing.T) {
+	w := emptyWorld(t, `{create: jobs, fields: {hours: int}}`, `{add: jobs.spare, type: int, from: hours, merge: sum}`)
+	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "j", "set": {"hours": 60}}`)
+	first := w.save(update(`{"spare": 64}`))
+	w.save(update(`{"spare": 65}`))
+	w.Decide(first, wire.Verdict{Code: lens.RuleRefused})
+	w.shows(w.job()["spare"], `61`)
+}

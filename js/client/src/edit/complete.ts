@@ -26,6 +26,7 @@ import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Shown } from "./shown.js";
+import { withStart } from "./starts.js";
 
 /** What a call means to do to one record. */
 export interface Intent {
@@ -85,7 +86,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
 
   const op: OwnOp = {
     ...addressOf(shape.slot, id, settle ?? redo ?? look),
-    writes,
+    writes: writes.map((write) => withStart(view, { table: shape.slot, id }, basis, write)),
     seen: sightOf(view, layer, intent, create && !look.born ? unborn(view, intent, basis) : basis),
   };
   if (create) op.create = true;

@@ -82,6 +82,8 @@ export interface SlotWrite extends SlotValue {
   guessed?: string[];
   /** The hidden ids that are not in the base, and that existed before this write. */
   returned?: string[];
+  /** What the formula of a sum or a set gave, if the base had other writes in it. It is never sent. */
+  start?: SlotValue["value"];
 }
 
 /** A record that an op's record is below, by a link or by a reference that cascades. */

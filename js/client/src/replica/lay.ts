@@ -154,9 +154,10 @@ function laid(
 ): Value {
   const isWritten = reader.isWritten(node.slot, cells);
   fold(reader.nodes, [{ node }], cells);
-  // Neither a failure nor a formula is merged with.
-  if (node.untranslated || (node.started && !isWritten)) return write.value;
-  const [{ value: present, def }, base, { value }] = [node, baseOf(write), write];
+  const [{ def }, base, { value }] = [node, baseOf(write), write];
+  // Neither a failure nor a formula is merged with, but the writes that the base had in it may have gone.
+  const present = node.started && !isWritten ? write.start : node.value;
+  if (node.untranslated || present === undefined) return value;
   if (isCut(def.type)) return lay(def.type, base, value, present);
   if (equal(base, present)) return value;
   const rule = reader.rules.of(node.slot, version);
