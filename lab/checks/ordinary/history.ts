@@ -149,6 +149,8 @@ export interface Keep {
   user: string;
   side: "lost" | "won";
   conflicts: ShownConflict[];
+  /** The keys of those whose `keep` the client refused at once, with a reason. */
+  refused?: string[];
 }
 
 /** A user has synced after her status was overwritten, and its conflict was then taken out of her space. */

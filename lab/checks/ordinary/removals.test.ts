@@ -1,7 +1,8 @@
 // Histories of removals and placements, each done right and with an error planted.
 
 import { test } from "node:test";
-import { add, conflict, item, onItem, remove, status, Story, tick, ticked, told } from "./story.ts";
+import { add, conflict, deleteJob, item, job, onItem, remove } from "./story.ts";
+import { status, Story, tick, ticked, told } from "./story.ts";
 
 const list = (...texts: string[]) => ({ checks: texts.map((text) => item(text)) });
 
@@ -107,4 +108,41 @@ test("a conflict that a restore opens again tells of the work that was done afte
       .sync("ana", {}, toAna);
   story(told(hidden)).finds();
   story(told()).finds("loss");
+});
+
+test("a user may dismiss the conflict about a removal while the job is deleted", () => {
+  const story = (marker: string) => {
+    const removal = conflict("ana", "bo", "checks", { kind: "delete", markers: [marker] });
+    const deletion = conflict("bo", "ana", "checks", { kind: "delete" });
+    return new Story()
+      .save("ana", [tick("k2")])
+      .save("ana", [deleteJob])
+      .save("bo", [remove("k2")])
+      .sync("ana", { deleted: true })
+      .sync("bo", {}, told(deletion))
+      .sync("ana", {}, told(removal))
+      .add({ type: "keep", user: "bo", side: "lost", conflicts: [deletion] })
+      .sync("bo", { deleted: false, ...list("k3") })
+      .sync("ana");
+  };
+  story("k2").finds();
+  story("k3").finds("untold");
+});
+
+test("a client may refuse to keep a move only if a job has gone to another space", () => {
+  const stray = conflict("ana", "bo", "checks");
+  const story = (hasMoved: boolean, refused: string[]) => {
+    const story = new Story()
+      .save("ana", [onItem("move-item", "k2", "holder", "job2")])
+      .save("bo", [onItem("move-item", "k2", "holder", job)])
+      .sync("bo")
+      .sync("ana", {}, told(stray));
+    if (hasMoved) story.add({ type: "move-job", job });
+    return story
+      .add({ type: "keep", user: "ana", side: "lost", conflicts: [stray], refused })
+      .sync("ana");
+  };
+  story(true, [stray.key]).finds();
+  story(true, []).finds("keep");
+  story(false, [stray.key]).finds("keep");
 });

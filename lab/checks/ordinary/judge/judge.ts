@@ -64,7 +64,7 @@ class Judge {
         return void this.person(event.user).outbox.push(this.ledger.delivery(event.save)!);
       case "keep":
         this.person(event.user).keep = event;
-        return this.losses.keep(event);
+        return this.losses.keep(event, this.movedJobs);
       case "sync":
         return this.sync(event);
       case "move-job":

@@ -108,7 +108,7 @@ export class Losses {
     }
   }
 
-  keep({ user, side, conflicts }: Keep): void {
+  keep({ user, side, conflicts, refused }: Keep, movedJobs: ReadonlySet<string>): void {
     for (const loss of this.losses.values()) {
       const { entry, keys } = loss;
       const kept = conflicts.filter((c) => c.lost === entry.user && this.ledger.concerns(c, entry));
@@ -116,7 +116,13 @@ export class Losses {
       if (kept.length === 0 || (loss.state === "untold" && side === "won")) continue;
       const isAsked = loss.state === "told" && user === entry.user && side === "lost";
       const isWhole = keys.every((key) => kept.some((conflict) => conflict.key === key));
-      loss.state = isAsked && isWhole && !this.hasBeenTouched(loss) ? "asked" : "closed";
+      // No item can move between spaces, and the client has told her so.
+      const isParted =
+        entry.verb === "move-item" &&
+        keys.some((key) => refused?.includes(key)) &&
+        this.ledger.jobsOf(entry).some((job) => movedJobs.has(job));
+      loss.state =
+        isAsked && isWhole && !isParted && !this.hasBeenTouched(loss) ? "asked" : "closed";
     }
     for (const entry of side === "won" ? this.ledger.entries : []) {
       if (entry.user === user && conflicts.some((conflict) => this.isStrayOf(entry, conflict)))
@@ -209,11 +215,23 @@ export class Losses {
       notice.user === entry.user &&
       notice.lost === entry.user &&
       notice.step < loss.step &&
-      holds(notice, entry);
+      (holds(notice, entry) || this.isAboutRemoval(notice, loss));
     if (heard.some(hadIt)) return;
     // The conflict that a loss brings is shown to the device whose sync caused it.
     const isKnown = heard.some((notice) => notice.step <= loss.step);
     this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
+  }
+
+  /** Reports whether a conflict offers the item with which a value went, against its remover. A version that has rows calls that a delete. */
+  private isAboutRemoval({ kind, won, markers }: Notice, { entry, hiddenWith }: Loss): boolean {
+    const isByWinner = (other: Entry) => other.user === won && mayBeApplied(other);
+    return (
+      hiddenWith === "item" &&
+      kind === "delete" &&
+      markers.includes(entry.item!) &&
+      this.ledger.on(entry.item).some((other) => other.verb === "remove" && isByWinner(other)) &&
+      !this.ledger.deletesOver(entry).some(isByWinner)
+    );
   }
 
   /** The first values of a job have no author to tell, so it is enough that somebody hears of their loss. */

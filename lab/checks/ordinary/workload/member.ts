@@ -220,6 +220,7 @@ export class Member {
     const { device, site, user } = this;
     if (!device.keep || !site.isOn("keeps") || conflicts.length === 0) return;
     this.form = undefined;
+    const refused: string[] = [];
     for (const { key, job } of conflicts) {
       await device.keep(key, side).catch(async (error) => {
         if (!(error instanceof Refusal)) throw error;
@@ -228,10 +229,11 @@ export class Member {
           job,
           text: `${user} cannot keep a side: ${error.message}`,
         });
+        refused.push(key);
         await device.dismissConflict(key);
       });
     }
-    site.history.push({ type: "keep", user, side, conflicts });
+    site.history.push({ type: "keep", user, side, conflicts, refused });
     await this.sync();
   }
 
