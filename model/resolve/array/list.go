@@ -28,6 +28,8 @@ type listing struct {
 	entering, reordered []string
 	// placed has the items whose place the author has chosen, even if they are absent or there already. One is true if it is new.
 	placed map[string]bool
+	// former has an item that a settlement brings back by itself, and the neighbours that it had. Its author has no wish about any other.
+	former []string
 	// isRelisted says that the author has added, removed or reordered.
 	isRelisted bool
 }
@@ -64,6 +66,9 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		order = l.overrule(order)
 	}
 	if l.isRelisted || len(l.placed) > 0 {
+		if l.former != nil {
+			l.wanted = among(l.wanted, l.former)
+		}
 		var unmet []loss
 		if order, unmet = l.arrangement().honour(order, l.placed, keysOf(base), l.wanted); st.ghost == nil {
 			r.losses = append(r.losses, unmet...)
@@ -215,7 +220,7 @@ func (l *listing) bringBack(p path, isTold bool) {
 	if item := l.restore(l.site, p, isTold); item != nil {
 		l.changed[key], l.entering, l.placed[key] = item, append(l.entering, key), false
 		if l.isUndo && len(l.wanted) == 1 && slices.Contains(among, key) { // the conflict has only this item
-			l.wanted = beside(l.earlier, key, among)
+			l.wanted, l.former = beside(l.earlier, key, among), among
 		}
 		if i := slices.IndexFunc(claims, func(c claim) bool { return c.kind == removed }); l.isUndo && i >= 0 {
 			l.wanted = l.arrangement().asReordered(l.wanted, key, claims[i].by)
@@ -315,51 +320,6 @@ func (l *listing) loseList(kind lens.ConflictKind, lost, won *field.Actor, as fu
 	if l.site.ghost == nil {
 		l.losses = append(l.losses, loss{kind: kind, lost: lost, won: won, form: l.form, path: l.path(""), relist: as})
 	}
-}
-
-// overrule undoes the additions, removals and reorderings in a plain array that the author of another had not seen.
-func (l *listing) overrule(order []string) []string {
-	var rivals, later []*field.Actor
-	isOverruled := func(id string, kind claimKind) (found bool) {
-		p, isBlocked := l.path(id), false
-		for _, c := range l.node(l.form, p).claims {
-			switch {
-			case c.kind != kind || !c.by.IsColleague(l.by) || l.saw(l.site, l.paths(l.form, p), &c, false):
-			case !l.isLater(&c):
-				found, rivals = true, append(rivals, c.by)
-			case l.isMeant(&c):
-				isBlocked = true
-			default:
-				isBlocked, later = true, append(later, c.by)
-			}
-		}
-		return found && !isBlocked
-	}
-	isWanted := setOf(l.wanted)
-	for _, id := range order {
-		if !isWanted[id] && isOverruled(id, added) && l.remove(l.site, l.path(id), nil, l.around(id)) {
-			l.changed[id] = nil
-		}
-	}
-	isReordered, placing := !slices.Equal(among(order, l.wanted), among(l.wanted, order)), []string{}
-	for _, id := range l.wanted {
-		if p := l.path(id); l.item(id) == nil && l.hasGhost(p) && isOverruled(id, removed) {
-			l.bringBack(p, true)
-			placing = append(placing, id)
-		} else if l.item(id) != nil && isReordered && l.peek(l.form, p) != nil && (isOverruled(id, placed) || isOverruled(id, added)) {
-			l.node(l.form, p).drop(placed)
-			l.node(l.form, p).add(claim{by: l.by, kind: placed})
-			placing, l.placed[id] = append(placing, id), false
-		}
-	}
-	for _, rival := range rivals {
-		l.loseList(lens.Relisted, rival, l.by, func(now any) any { return l.pick(l.earlier, now, l.present) })
-	}
-	for _, rival := range later {
-		l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
-	}
-	isGone := func(id string) bool { return l.item(id) == nil }
-	return items.Place(slices.DeleteFunc(slices.Clone(order), isGone), slices.DeleteFunc(slices.Clone(placing), isGone), l.wanted)
 }
 
 // build returns the array or map with the items that have some keys. It is null if it is empty and the author has cleared it.
