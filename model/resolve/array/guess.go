@@ -97,3 +97,35 @@ func (l *listing) crossPlaces() {
 		l.node(l.form, l.path(id)).add(claim{by: l.by, kind: guessedPlace})
 	}
 }
+
+// doubtStranger notes a change to an item that its author would not recognise. A copy may have given a new item the id of one that
+// it replaced. If that edit is rejected, the next one names the old item and means the new.
+func (l *listing) doubtStranger(p path, old, item any) {
+	if l.t.Keyed || !items.IsList(l.t) || l.sight != byCursorOrBase || l.isDecided || l.isPartial || l.by.First.IsLost {
+		return
+	}
+	isText := func(v any) bool { text, _ := v.(string); return text != "" }
+	isUnheardOf := func(name string) bool {
+		return isText(object(old)[name]) && isText(object(item)[name]) && !l.mayHaveHeld(p, name, object(old)[name])
+	}
+	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) {
+		return
+	}
+	others := list(without(l.present, p.last().key))
+	for name, v := range object(old) {
+		has := func(item any) bool { return object(item)[name] == v }
+		if name != items.IDKey && isText(v) && has(item) && !slices.ContainsFunc(others, has) {
+			return
+		}
+	}
+	l.doubt(l.by, p)
+}
+
+// mayHaveHeld reports whether an item's field has held a value, or has been changed in a way that leaves no trace under its name.
+func (l *listing) mayHaveHeld(p path, name string, v any) bool {
+	n, paths := l.node(l.form, p), l.paths(l.form, p)
+	return slices.Contains(n.past, hashOf(name, v)) || slices.ContainsFunc(n.claims, func(c claim) bool {
+		isTraceless := c.vague || len(n.past) == maxPast || l.t.Of.Fields[c.field].Kind == ""
+		return c.kind == wrote && isTraceless && !l.saw(l.site, paths, &c, false) && !l.shows(l.site, p.top(), paths, &c, false)
+	})
+}

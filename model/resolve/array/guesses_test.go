@@ -99,3 +99,10 @@ func (t *trial) beside(list []string, id string) (all []*truth) {
 	}
 	return all
 }
+
+// doubtStranger lets a change conflict with itself if its author had a text on show that the item has never held.
+func (e *edit) doubtStranger(x *truth, shown any) {
+	if text := facts(shown)["text"]; text != x.facts["text"] && !slices.Contains(x.past["text"], text) {
+		e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
+	}
+}

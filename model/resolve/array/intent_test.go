@@ -147,6 +147,7 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 		e.putBack(id, x, new)
 	default:
 		removers := x.owners["removed"] // a stray may remove it once this change has added a step
+		e.doubtStranger(x, old)
 		e.fields(id, x, old, new)
 		for _, remover := range removers {
 			if e.may[[2]lens.OpKey{e.by.key, remover.key}] = true; !x.isLive && e.after.items[id] == nil && !e.awaitsReturn(id) && !(remover.first > e.by.first && e.couldSee(remover.actor, e.owner(id))) {
