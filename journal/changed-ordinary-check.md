@@ -48,9 +48,24 @@ Seed 14011 of the check of clashes passed when it was run again, with 43 episode
 ## Where that leaves the check
 
 Seeds 31001 to 31018 made 361,728 saves while these fixes landed, and 8 of the 18 runs failed. The last six had 6 findings in 120,576 saves: three about the order of items, of which one is fixed, and three that seem to be the judge's, of which one is corrected.
-None of those lost an item or a value. [The known issues](../docs/known-issues.md) have the other four, so a run of 200,000 saves should still be expected to find something.
+None of those lost an item or a value. The other four are below, with one from seed 27110. A run of 200,000 saves should still be expected to find something.
 
 ## Second reading
 
 A model that wrote none of these rules read those for ordinary use, and changed none. Each is tied to a cause in the history, and its planted errors are found.
 It read those of `TestLaws` with [the other array laws](changed-array-laws.md), and did not read the two for clashes.
+
+## The last five
+
+These came after the second reading.
+
+- **An addition ended on the wrong side of an item that a `keep` brought back** (31018.2). The server made up the keep's wish from the present list, so it outranked a real one. It now covers only the item's former neighbours.
+- **A plain list undid a reordering in silence** (31017.4). It compared the orders before it brought back a removed item. That item now returns to its former place first. The restore, which the first reading blamed, was not needed.
+- **A tick landed on the item that a rejected edit had replaced** (27110.4). The copy's new item had been given the old one's id by a guess, and the note of that was rejected with its edit. The server now sees in the base that the author would not recognise the item, and opens a conflict.
+  Devices could instead repeat a guess in each later write. That was not built, since it needs the same test on the server and a rule in two clients. The price is a needless conflict after a true rewording that was rejected.
+
+| Judge | Old rule | New rule | Why |
+|---|---|---|---|
+| Ordinary use, 31017.3 | A user who dismissed a conflict while the job was deleted was told only if it was an overwrite with her value | Also if it offered her item against its remover, who had not deleted the job | She had that conflict at steps 53 and 55 |
+| Ordinary use, 31018.4 | Every `keep` brings the work back, unless the server refuses it | That of an item's move need not, if the client refused it with a reason and one of its jobs has changed space | No item moves between spaces. The history did not tell the judge of the refusal |
+| `TestLaws` | A change to a present item never conflicts with itself without a guess | It may if its author saw a text that the item has never held | The third fix above |
