@@ -100,7 +100,7 @@ func (l *listing) crossPlaces() {
 
 // doubtStranger notes a change to an item that its author would not recognise. A copy may have given a new item the id of one that
 // it replaced. If that edit is rejected, the next one names the old item and means the new.
-func (l *listing) doubtStranger(p path, old, item any) {
+func (l *listing) doubtStranger(p path, old, new, item any) {
 	if l.t.Keyed || !items.IsList(l.t) || l.sight != byCursorOrBase || l.isDecided || l.isPartial || l.by.First.IsLost {
 		return
 	}
@@ -108,13 +108,17 @@ func (l *listing) doubtStranger(p path, old, item any) {
 	isUnheardOf := func(name string) bool {
 		return isText(object(old)[name]) && isText(object(item)[name]) && !l.mayHaveHeld(p, name, object(old)[name])
 	}
-	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) {
+	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) || !isWork(*l.t.Of, old, new) {
 		return
 	}
 	others := list(without(l.present, p.last().key))
 	for name, v := range object(old) {
+		if name == items.IDKey || !isText(v) {
+			continue
+		}
 		has := func(item any) bool { return object(item)[name] == v }
-		if name != items.IDKey && isText(v) && has(item) && !slices.ContainsFunc(others, has) {
+		wasHeld := has(item) || slices.Contains(l.node(l.form, p).past, hashOf(name, v))
+		if wasHeld && !slices.ContainsFunc(others, has) {
 			return
 		}
 	}

@@ -122,7 +122,7 @@ func (l *listing) make(key string, old, new any) {
 		}
 	case items.Equal(*l.t.Of, old, new), item == nil && !isWork(*l.t.Of, old, new):
 	case item != nil:
-		l.doubtStranger(p, old, item)
+		l.doubtStranger(p, old, new, item)
 		l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
 	case isRemoved:
 		l.changeGhost(*l.t.Of, p, old, new)

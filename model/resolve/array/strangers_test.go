@@ -25,7 +25,9 @@ func TestAChangeOnTopOfARejectedReplacement(t *testing.T) {
 	tell(t, "a rejected remark leaves no doubt", plain, func(w *world) {
 		ana := w.tablet(1).edit(set(1, "remark", "worn")).sync()
 		ana.edit(set(1, "remark", "torn")).risk()
-		ana.edit(tick(1)).sync()
-		w.expect(w.list("j"), w.told())(`Valve, Seal+ "worn", Meter`, "")
+		bo := w.tablet(1)
+		bo.draft("j", set(1, "text", "Gasket"))
+		w.sync(bo, ana.edit(tick(1)))
+		w.expect(w.list("j"), w.told())(`Valve, Gasket+ "worn", Meter`, "")
 	})
 }
