@@ -28,8 +28,8 @@ type trial struct {
 	kept map[string]func(lens.Conflict) bool
 }
 
-func newTrial() *trial {
-	catalog := must.Get(migration.Catalog("../../examples/fernhollow/migrations", "../../lab/scenarios/merging"))
+func newTrial(moreMigrations ...string) *trial {
+	catalog := must.Get(migration.Catalog(append([]string{"../../examples/fernhollow/migrations", "../../lab/scenarios/merging"}, moreMigrations...)...))
 	return &trial{Space: story.NewSpace(must.Get(lens.New(catalog))), kept: map[string]func(lens.Conflict) bool{}}
 }
 

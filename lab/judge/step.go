@@ -148,6 +148,7 @@ func (s step) judgeChanges(f *fieldWatch, changes []change) {
 	isSum := s.ruleOf(changes[0].slot) == schema.MergeSum
 	f.standing = slices.DeleteFunc(f.standing, func(p piece) bool { return !s.judgeStanding(p, changes) })
 	for _, c := range changes {
+		s.takeOver(f.standing, c)
 		present, result := s.before.read(c.slot), s.read(c.slot)
 		isStale := c.base != "" && c.base != present
 		switch s.by.isStale = s.by.isStale || isStale; {
@@ -167,6 +168,20 @@ func (s step) judgeChanges(f *fieldWatch, changes []change) {
 			if !isSum && !c.slot.HasItems() && !c.slot.IsOrder() && !hasPiece(c.base, text) && !hasPiece(present, text) && hasPiece(result, text) {
 				f.standing = append(f.standing, piece{c, text})
 			}
+		}
+	}
+}
+
+// takeOver gives a change the words that it has knowingly written again in a text that is one member of a set. Such a text is
+// replaced whole, so nothing of the earlier author's is left in it.
+func (s step) takeOver(standing []piece, c change) {
+	text, isText := c.value.Decode().(string)
+	isNewMemberOf := func(form *lens.Slot) bool {
+		return s.ruleOf(form) == schema.MergeSet && slices.Contains(membersOf(s.read(form)), text) && !slices.Contains(membersOf(s.before.read(form)), text)
+	}
+	for i, p := range standing {
+		if isText && p.slot.ID == c.slot.ID && s.read(c.slot) == c.value && s.by.saw(p.by, c.slot) && slices.ContainsFunc(c.slot.Field(), isNewMemberOf) {
+			standing[i].change = c
 		}
 	}
 }

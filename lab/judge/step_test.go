@@ -18,8 +18,8 @@ type watchedTrial struct {
 	found   string
 }
 
-func newWatchedTrial() *watchedTrial {
-	r := &watchedTrial{trial: newTrial()}
+func newWatchedTrial(moreMigrations ...string) *watchedTrial {
+	r := &watchedTrial{trial: newTrial(moreMigrations...)}
 	r.watcher = judge.New(judge.Config{First: r.Translator(), Last: r.Translator(), Fail: func(_, format string, args ...any) {
 		r.found += fmt.Sprintf(format, args...)
 	}})
@@ -130,5 +130,29 @@ func TestAnEnumsFallbackEndsAValueOnlyIfItsAuthorHadSeenThat(t *testing.T) {
 		r.send(bo, edit(bo, 1, "update", "pump", set{"status": "ask Sam"}), "", dropConflicts)
 		r.send(bo, edit(bo, 1, "update", "pump", set{"status": "done"}), "", dropConflicts)
 		r.needFinding(t, want)
+	}
+}
+
+// The inspector is one member of a later set. Bo replaces Ana's with one that shares a word, and somebody then writes with no cursor.
+func TestAWordOfAReplacedMemberBelongsToWhoeverKnowinglyWroteItAgain(t *testing.T) {
+	for _, c := range []struct {
+		boSawAna   bool
+		last, want string
+	}{{true, "bo", ""}, {true, "cy", `put "Sam"`}, {false, "bo", `put "Sam"`}} {
+		r := newWatchedTrial("testdata/crews")
+		ana, bo := r.device("ana"), r.device("bo")
+		r.send(ana, edit(ana, 1, "update", "pump", set{"inspector": "Sam"}), "")
+		bo.Pull()
+		again, last := edit(bo, 1, "update", "pump", set{"inspector": "Sam, Sam"}), bo
+		if !c.boSawAna {
+			again.Ops[0].Seen = lens.Sight{}
+		}
+		if r.send(bo, again, "", dropConflicts); c.last != "bo" {
+			last = r.device(c.last)
+		}
+		blind := edit(last, 1, "update", "pump", set{"inspector": "Kim"})
+		blind.Ops[0].Seen, blind.Ops[0].Writes[0].Base = lens.Sight{}, ""
+		r.send(last, blind, "", dropConflicts)
+		r.needFinding(t, c.want)
 	}
 }
