@@ -115,7 +115,7 @@ func (r *replay) mayKnowOfDeparture(rd *read) bool {
 		}
 	}
 	return slices.ContainsFunc(r.authors[rd.Author].edits[:rd.made], func(e *edit) bool {
-		return e.place != nil && !e.rejected() && r.hasPassedThrough(key, e.place.In, e.place.Position) &&
+		return e.place != nil && !e.rejected() && r.hasPassedThrough(key, e.place.In, e.place.Position) && !r.authors[rd.Author].forgot(e.Start, rd.launches) &&
 			slices.ContainsFunc(e.told, func(told Time) bool { return told < rd.End }) &&
 			slices.ContainsFunc(e.made(), func(op lens.Op) bool { return op.Key == key })
 	})

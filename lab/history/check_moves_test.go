@@ -165,3 +165,26 @@ func TestAProgramsIDMeansNoRecordThatArrivesOnlyLater(t *testing.T) {
 		}
 	}
 }
+
+// Bo follows only the north, and his copy of that is from before the move. His late edits were applied in the east.
+func TestAVerdictHidesAnOldCopyOnlyIfItsDeviceMayKnowIt(t *testing.T) {
+	for name, change := range map[string]func(s *story){
+		"heard":   func(*story) {},
+		"unheard": func(s *story) { s.events["bo north"].Read.Start, s.events["bo north"].Read.End = 70, 75 },
+		"forgotten": func(s *story) {
+			s.add("back", Event{Launch: &Launch{Author: "bo", Version: 1, Time: 550, Backup: 40}})
+			again := *s.events["bo north"]
+			s.drop("bo north")
+			s.add("bo again", again)
+		},
+	} {
+		s := newJourney(t)
+		s.drop("bo east")
+		read := s.events["bo north"].Read
+		read.ID, read.Cursor, read.Others, read.Start, read.End = "i1", 2, nil, 600, 605
+		change(s)
+		if report := s.check(t, 1); report.OK() != (name == "heard") || !report.OK() && !strings.Contains(report.String(), `"i1" reads as null`) {
+			t.Errorf("%s: %s", name, report)
+		}
+	}
+}
