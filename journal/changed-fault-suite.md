@@ -96,7 +96,7 @@ Of the first 11 long runs on new seeds, 9 failed. Not each of those was traced, 
 | 23204, one read | A new entry showed another record's value | The Go client compared addresses only if it had a copy, so two pending records with one id showed as one. The checker had an excuse for a part of that, which has gone | The product's |
 | 26202 | A new entry stayed behind when its job moved | The Go client went by the entry's first create alone, which had been made while the job was elsewhere | The product's |
 | 26500 | A new entry lost its position after a relaunch | The Go client left an op from before the entry's create in the space that the job had left | The product's |
-| 26702 | A rejected write covered later values until its verdict | A record listed only eight of the earlier launches that an op names, and this was the tenth. It now lists 32, which moves the limit and does not remove it | The product's |
+| 26702 | A rejected write covered later values until its verdict | A record listed only eight of the earlier launches that an op names, and this was the tenth. It now [lists them all](what-a-copy-holds.md#rejected-ops-of-earlier-launches) | The product's |
 | 23204, five reads | A device seemed to hide its own write | The checker tried only ten undecided edits both on and off the show. Taking off the ops that the copy had passed explained all five | The checker's |
 | 26205 | A job showed in no space | The device had followed it through a second space, and rightly hid its old copy in the first | The checker's |
 | 26206 | A program's edit was `record_missing` | It named an entry that reached its space only 14 s later. The checker had looked at the whole run | The checker's |
@@ -114,3 +114,23 @@ With [the bug of the empty space](growing-protocol.md#what-went-wrong) put back,
 
 A model that wrote neither read the rules of seeds 26205 and 26206, and changed nothing. Each forbids something that had passed, and has a test with a planted error.
 A missing record is excused only if it has had a later stay in another space, and the device has read that far or has a verdict from there.
+
+### Third reading
+
+Another model that wrote none of them read the code of these rules.
+
+| Rule | Verdict |
+|---|---|
+| An old copy may stay hidden after a newer one has left | It follows [the specification](../spec/device.md#7-showing-pending-edits). It excuses only an empty read of one record that has really left the space since, so it can hide no wrong value and no loss. But it also excused a device that had been put back to a copy from before the edit, and so could not know its verdict. That now fails, and the part about verdicts has a test |
+| A program's id means only what had reached its space | It is sound, and forbids as much as it allows. It compares positions of two spaces, which is right here because they rise along a record's life |
+| The tighter forms of the six rules above | Each accepts less than before |
+
+One gap is left. A history does not say whether a device followed a log or downloaded the space. So a device that never read the newer space during the stay may show the old copy or hide it.
+
+## A word that is written again in a member of a set
+
+Seed 26710 failed as P12, by the judge's mistake. An owner is a text that a later version wraps into a set. Somebody read "done open ls-1" and replaced it with "73398,ask Sam,open,78372", and later replaced that with no cursor.
+The judge cuts every value into words, and took "open" to be still the first author's, as it would be in a merged text. But a member is replaced whole, so the second author had overwritten only their own value.
+
+Such a word now passes to the author who had seen it and wrote it again in a new member. It is still watched. The test shows that a third person who overwrites it unseen needs a conflict, and that it does not pass to an author who had not seen it.
+The kept history now passes. Nobody else has checked this change.

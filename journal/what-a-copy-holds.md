@@ -52,6 +52,19 @@ These ran at `e523256d`, on four cores of a busy machine.
 
 Seeds 27101 and 23207 ran twice. The first time, three checks shared the four cores, and each of the two failed on P17 alone, with a p99 of 406 and 502 ms. By themselves they had 104 and 105 ms.
 
+## Rejected ops of earlier launches
+
+An op at first listed only eight of the launches that it names, since each took a pass over the list. The fault suite found a rejected write of the tenth on top of later values. To list 32 only moved that limit.
+Only the last of these options was built.
+
+| Option | Why it lost or won |
+|---|---|
+| The device goes by the order of its queue: a copy that holds a later op has passed the earlier ones | The later op leaves the queue once it is applied, so the device would have to keep it, or store a mark. A device that is put back to an old copy lacks it altogether. And an edit that was set aside is decided after later ones |
+| **List every launch that an op names, in one pass** | It removes a rule. A rejected op is now listed just as an applied one is, and only the bound on the whole list applies to either |
+
+One op can now fill the list, where that took 32. It pays for each entry with its own bytes.
+An op that its author had not seen, as one of another tab, is not named. It covers a later value until its verdict, as any pending write covers a colleague's.
+
 ## What is not exact
 
 - The list keeps 1,024 entries, so that a token cannot make a record grow by inventing writers. [The limits](../docs/limits.md#what-a-device-cannot-know-or-keep) say what happens beyond that.

@@ -30,15 +30,43 @@ func (w Writers) next() (writerEntry, Writers) {
 	return writerEntry{numbers[0], numbers[1], numbers[2]}, w
 }
 
-// maxEarlierWriters is how many of the other writers that one op names are listed with it.
-const maxEarlierWriters = 32
+func (e writerEntry) appendTo(b []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, e.writer), e.seq), e.repeated)
+}
 
 // after returns the list once an op has been installed. The other writers' edits that it names were before it in its device's queue.
 func (w Writers) after(op *Op, key OpKey) Writers {
-	for _, earlier := range op.Seen.Mine[:min(len(op.Seen.Mine), maxEarlierWriters)] {
-		w = w.with(OpKey{Writer: earlier.Writer, Seq: earlier.Seq}, false)
+	if len(op.Seen.Mine) > 0 {
+		w = w.withEdits(op.Seen.Mine)
 	}
 	return w.with(key, op.Again != nil)
+}
+
+// withEdits puts some edits at the front. It takes one pass, since an op may name any number of them.
+func (w Writers) withEdits(edits []Numbered) Writers {
+	var entries []writerEntry
+	places := map[uint64]int{}
+	add := func(e writerEntry) {
+		if i, isListed := places[e.writer]; e.repeated != 0 {
+			entries = append(entries, e)
+		} else if isListed {
+			entries[i].seq = max(entries[i].seq, e.seq)
+		} else {
+			places[e.writer], entries = len(entries), append(entries, e)
+		}
+	}
+	for _, edit := range edits {
+		add(writerEntry{writer: edit.Writer, seq: edit.Seq})
+	}
+	for e := (writerEntry{}); w != ""; {
+		e, w = w.next()
+		add(e)
+	}
+	var b []byte
+	for _, e := range entries[:min(len(entries), MaxWriters)] {
+		b = e.appendTo(b)
+	}
+	return Writers(b)
 }
 
 func (w Writers) with(key OpKey, isRepeat bool) Writers {
@@ -57,8 +85,7 @@ func (w Writers) with(key OpKey, isRepeat bool) Writers {
 		}
 		rest = next
 	}
-	head := make([]byte, 0, 3*binary.MaxVarintLen64)
-	head = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(head, added.writer), added.seq), added.repeated)
+	head := added.appendTo(make([]byte, 0, 3*binary.MaxVarintLen64))
 	var b strings.Builder
 	b.Grow(len(head) + len(before) + len(after))
 	b.Write(head)

@@ -28,3 +28,19 @@ func TestARecordListsItsLatestWriters(t *testing.T) {
 		t.Error("the record does not list just the op that was repeated")
 	}
 }
+
+func TestARecordListsTheLaunchesThatAnOpNamesLikeAnyOtherWriters(t *testing.T) {
+	r, op := lens.Record{Born: 1}, lens.Op{}
+	lens.Install(&r, &lens.Step{Op: &op, Stamp: lens.Stamp{Op: lens.OpKey{Writer: 2, Seq: 9}}})
+	for writer := range uint64(2000) {
+		op.Seen.Mine = append(op.Seen.Mine, lens.Numbered{Writer: writer + 1, Seq: 3})
+	}
+	lens.Install(&r, &lens.Step{Op: &op, Stamp: lens.Stamp{Op: lens.OpKey{Writer: 5000, Seq: 1}}})
+	for edit, want := range map[lens.Numbered]bool{
+		{Writer: 5000, Seq: 1}: true, {Writer: 2, Seq: 9}: true, {Writer: 1023, Seq: 3}: true, {Writer: 1, Seq: 4}: false, {Writer: 1024, Seq: 3}: false,
+	} {
+		if r.Writers.HasPassed(edit) != want {
+			t.Errorf("has passed %v: want %v", edit, want)
+		}
+	}
+}

@@ -252,7 +252,7 @@ func TestACreateDoesNotShowOnARecordAcrossAPartition(t *testing.T) {
 
 func TestAnUndecidedOpLeavesTheShowUnderAnEditManyLaunchesLater(t *testing.T) {
 	w := newWorld(t)
-	for ; w.writer <= 20; w.writer++ {
+	for ; w.writer <= 100; w.writer++ {
 		w.save(addFive)
 	}
 	w.log(w.save(update(`{"note": "x"}`)))

@@ -1,10 +1,10 @@
 // A pending change to a sum, while the copy of its record may or may not hold it. The server is scripted.
 
 import { expect, test } from "vitest";
-import { DROP, ERASE, PUT } from "../src/lens/index.js";
+import { DROP, ERASE, missingRecord, PUT } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { encodeRecord } from "../src/wire/record.js";
-import { listOp } from "../src/wire/writers.js";
+import { hasPassed, listOp } from "../src/wire/writers.js";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
@@ -100,18 +100,40 @@ test("an edit that a download holds does not cover a later one", async () => {
   expect(jobs.get("a")).toMatchObject({ status: "done", hours: 44 });
 });
 
-test("an edit whose rejection a download has passed over does not cover one of a later launch", async () => {
-  const { db, line, schema, storage, server, hours, download } = await adding();
-  await line.say(download(44));
-  await db.close();
-  const offline = await launch(1, { schema, storage, token: tokenFor("ana") });
-  await offline.jobs.increment("a", "hours", 1);
-  await offline.db.close();
-  const next = await connected(server, schema, storage, "ana");
-  await next.line.say(logged(schema, 10, [hours(50)]));
-  await next.line.say(next.line.echo(next.line.runs.at(-1), 11, "ana"));
-  expect(next.jobs.get("a").hours).toBe(50);
-});
+test.each([1, 40])(
+  "an edit whose rejection a download has passed over does not cover one that is %i launches later",
+  async (launches) => {
+    const { db, line, schema, storage, server, hours, download } = await adding();
+    await line.say(download(44));
+    await db.close();
+    for (let i = 0; i < launches; i++) {
+      const offline = await launch(1, { schema, storage, token: tokenFor("ana") });
+      await offline.jobs.increment("a", "hours", 1);
+      await offline.db.close();
+    }
+    const next = await connected(server, schema, storage, "ana");
+    await next.line.say(logged(schema, 10, [hours(50)]));
+    await next.line.say(next.line.echo(next.line.runs.at(-1), 11, "ana"));
+    expect(next.jobs.get("a").hours).toBe(49 + launches);
+  },
+);
+
+test.fails(
+  "a retry whose rejection a download has passed over does not cover an edit of a later launch",
+  async () => {
+    const { db, line, schema, storage, server, download } = await adding();
+    await line.say(verdicts([REFUSAL]));
+    await db.rejected[0].retry();
+    await line.say(download(44));
+    await db.close();
+    const offline = await launch(1, { schema, storage, token: tokenFor("ana") });
+    await offline.jobs.increment("a", "hours", 1);
+    await offline.db.close();
+    const next = await connected(server, schema, storage, "ana");
+    await next.line.say(next.line.echo(next.line.runs.at(-1), 10, "ana"));
+    expect(next.jobs.get("a").hours).toBe(50);
+  },
+);
 
 test.each([
   ["a later edit", 2, false, 49],
@@ -234,4 +256,25 @@ test("a pending edit stays off another space's job with its id, and outlives the
   expect([jobs.get("a"), db.space(OTHER).jobs.get("a").hours]).toEqual([undefined, 100]);
   await line.say({ ...effects(2, { kind: ERASE, record }), space: OTHER });
   expect(db.pending).toMatchObject([{ ops: [{ set: { hours: 8 } }] }]);
+});
+
+test("a record lists the launches that an op names like any other writers", () => {
+  const record = missingRecord();
+  listOp(record, { writer: 2, seq: 9, index: 0 }, {});
+  const mine = Array.from({ length: 2000 }, (_, i) => ({ writer: i + 1, seq: 3 }));
+  listOp(record, { writer: 5000, seq: 1, index: 0 }, { mine });
+  const edits = [
+    [5000, 1],
+    [2, 9],
+    [1023, 3],
+    [1, 4],
+    [1024, 3],
+  ];
+  expect(edits.map(([writer, seq]) => hasPassed(record, { writer, seq }))).toEqual([
+    true,
+    true,
+    true,
+    false,
+    false,
+  ]);
 });

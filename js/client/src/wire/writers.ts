@@ -39,24 +39,17 @@ export const hasPassed = (record: StoredRecord, { writer, seq }: Numbered): bool
 
 const listWriter = new Writer();
 
-/** How many of the other writers that one op names are listed with it. */
-const MAX_EARLIER = 32;
-
 /** Lists an op that has been installed on a record. The other writers' edits that it names were before it in its device's queue. */
 export function listOp(record: StoredRecord, key: OpKey, op: Pick<LoggedOp, "key" | "mine">): void {
-  for (const earlier of op.mine?.slice(0, MAX_EARLIER) ?? [])
-    add(record, { ...earlier, index: 0 }, false);
-  add(record, key, !!op.key);
-}
-
-function add(record: StoredRecord, key: OpKey, isRepeat: boolean): void {
-  const entries = record.writers ? decode(record.writers) : [];
-  const old = entries.find((e) =>
-    isRepeat ? repeats(e, key) : e.writer === key.writer && !e.repeated,
-  );
-  const w = listWriter.clear().number(key.writer);
-  w.number(Math.max(key.seq, old?.seq ?? 0)).number(isRepeat ? key.index + 1 : 0);
-  for (const e of entries.filter((each) => each !== old).slice(0, MAX_ENTRIES - 1))
+  const own = { writer: key.writer, seq: key.seq, repeated: op.key ? key.index + 1 : 0 };
+  const named = (op.mine ?? []).map(({ writer, seq }) => ({ writer, seq, repeated: 0 }));
+  const entries = new Map<number | string, Entry>();
+  for (const e of [own, ...named, ...(record.writers ? decode(record.writers) : [])]) {
+    const name = e.repeated ? `${e.writer} ${e.seq} ${e.repeated}` : e.writer;
+    if (e.seq >= (entries.get(name)?.seq ?? 0)) entries.set(name, e);
+  }
+  const w = listWriter.clear();
+  for (const e of [...entries.values()].slice(0, MAX_ENTRIES))
     w.number(e.writer).number(e.seq).number(e.repeated);
   record.writers = w.finish();
 }
