@@ -136,7 +136,7 @@ func (d *decision) reportBuried(own *step) {
 	visited := map[lens.Key]bool{own.key: true}
 	for queue := []lens.Key{own.key}; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
-		own.effect.Opened = append(own.effect.Opened, d.unseenWork(key, relative(key, own.key))...)
+		own.effect.Opened = append(own.effect.Opened, own.unseenWork(key.Table, d.record(key), relative(key, own.key))...)
 		for _, link := range d.t.Below(key.Table) {
 			for _, id := range d.children(link.Table, link.Slot, key.ID) {
 				if child := (lens.Key{Table: link.Table, ID: id}); !visited[child] && !d.Record(link.Table, id).Deleted() {
@@ -164,24 +164,23 @@ func (d *decision) isSuperseded() bool {
 	return false
 }
 
-// unseenWork returns a conflict for each op that has a claim in a record, and that the present delete had not seen.
-func (d *decision) unseenWork(key, below lens.Key) (conflicts []lens.Conflict) {
-	r := d.record(key)
-	whole := d.by.View(d.lineage, func(x *lens.Exception) bool { return x.Record == below })
-	if whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: d.by.Epoch, Position: r.last}}) {
+// unseenWork returns a conflict for each op that has a claim in a record, and that the step's delete had not seen.
+func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflicts []lens.Conflict) {
+	whole := s.by.View(s.lineage, func(x *lens.Exception) bool { return x.Record == below })
+	if whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: s.by.Epoch, Position: r.last}}) {
 		return nil
 	}
 	places := map[lens.OpKey]int{} // an op may have several actors
-	for slot, by := range d.claimsOf(key.Table, r).all {
-		view := d.by.View(d.lineage, d.aboutField(below, slot))
-		if d.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || by.Program && by.Op.Writer == d.by.Op.Writer {
+	for slot, by := range s.claimsOf(table, r).all {
+		view := s.by.View(s.lineage, s.aboutField(below, slot))
+		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || by.Program && by.Op.Writer == s.by.Op.Writer {
 			continue
 		} else if _, known := places[by.Op]; !known {
-			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, d.by, below, nil))
+			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, s.by, below, nil))
 		}
 		lost := &conflicts[places[by.Op]].Lost
-		if s := d.t.Slot(slot); s != nil && !lost.Omitted && !slices.ContainsFunc(lost.Sets, func(set lens.Set) bool { return set.Slot == slot }) {
-			lost.Sets = append(lost.Sets, lens.Set{Slot: slot, Value: encode(d.t.FoldField(s, r.Cells)[s.Index].Value)})
+		if form := s.t.Slot(slot); form != nil && !lost.Omitted && !slices.ContainsFunc(lost.Sets, func(set lens.Set) bool { return set.Slot == slot }) {
+			lost.Sets = append(lost.Sets, lens.Set{Slot: slot, Value: encode(s.t.FoldField(form, r.Cells)[form.Index].Value)})
 		}
 	}
 	return conflicts

@@ -104,6 +104,9 @@ type deed struct {
 	isRepeated bool
 }
 
+// follows reports whether a deed was saved after another, in the same launch.
+func (d *deed) follows(o *deed) bool { return d.key.Writer == o.key.Writer && d.number > o.number }
+
 // mayKnow reports whether a deed's author may have read another in a lost history, although that counts as made after it.
 func (d *deed) mayKnow(o *deed) bool {
 	if d.read == nil || d.isCreate || d.settle != nil || o.made <= d.lostAt {
@@ -116,7 +119,7 @@ func (d *deed) mayKnow(o *deed) bool {
 
 // outranks reports whether a deed's changes stand against those of one that arrives after it.
 func (d *deed) outranks(o *deed) bool {
-	if len(o.again.Former) > 0 && o.settle == nil && o.key.Writer == d.key.Writer && o.number > d.number {
+	if len(o.again.Former) > 0 && o.settle == nil && o.follows(d) {
 		return false // its author had already replaced this one before the restore
 	} else if d.mayKnow(o) || o.mayKnow(d) {
 		return !o.mayKnow(d)
@@ -141,9 +144,11 @@ type jobJudge struct {
 	facts  map[string]string
 	total  int
 	owners map[string][]claimant
-	sums   []addition
-	past   []map[string]string
-	totals []int
+	// removals has each removal of a member, even if that has been added since.
+	removals []claimant
+	sums     []addition
+	past     []map[string]string
+	totals   []int
 	// mixesWords says that the notes have had a word twice, or that an author saw their words in another order.
 	// A word is then no fact, so they are not judged.
 	mixesWords bool
@@ -164,6 +169,17 @@ func (b *verdictBook) isTold(lost, won *deed) bool {
 	return b.told[[2]lens.OpKey{lost.key, won.key}] != nil
 }
 func (b *verdictBook) allow(lost, won *deed) { b.may[[2]lens.OpKey{lost.key, won.key}] = true }
+
+// showed reports whether a deed settles a conflict that has some claim, with its very value, as its winning side.
+func (b *verdictBook) showed(o claimant, d *deed) bool {
+	if d.settle == nil || d.settle.Conflict.Won != o.key {
+		return false
+	}
+	c := b.told[[2]lens.OpKey{d.settle.Conflict.Lost, o.key}]
+	return c != nil && slices.ContainsFunc(b.sideOf(c), func(undo fieldChange) bool {
+		return slices.Contains(fieldChange{undo.name, undo.value, undo.shown}.intents(), o.intent)
+	})
+}
 
 func (j *jobJudge) apply(d *deed, changes []fieldChange, book *verdictBook) {
 	for _, c := range changes {
@@ -199,12 +215,14 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 			explained++
 		}
 	}
-	// Her own rejected and held edits leave her screen, oldest first, although they may be applied later.
+	// Her own rejected and held edits leave her screen, oldest first, although they may be applied later. An op does not say
+	// how many had left, so the server cannot doubt a base that fits any number.
 	isExplained, unshown := explained > 0, opSet{}
 	for _, gone := range slices.SortedFunc(slices.Values(j.sums), func(a, b addition) int { return a.number - b.number }) {
-		if gone.isRepeated && gone.user == d.user && !view.stored[gone.key] {
+		if gone.isRepeated && gone.user == d.user && gone.number < d.number && !view.stored[gone.key] {
 			unshown[gone.key] = true
-			isExplained = isExplained || figure(func(a addition) bool { return view.any[a.key] && !unshown[a.key] }) == base
+			isExplained = isExplained || figure(func(a addition) bool { return view.any[a.key] && !unshown[a.key] }) == base ||
+				figure(func(a addition) bool { return (view.any[a.key] || d.follows(a.deed)) && !unshown[a.key] }) == base
 		}
 	}
 	if d.settle != nil && now != base {
@@ -240,7 +258,9 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		next = j.facts[x.fact]
 	}
 	var ended, kept []claimant
-	givesWay := false
+	givesWay := x.value != "" && j.facts[x.fact] == "" && slices.ContainsFunc(j.removals, func(o claimant) bool {
+		return o.fact == x.fact && !o.isCopy && o.follows(x.deed) && o.outranks(x.deed)
+	})
 	for _, o := range j.owners[x.fact] {
 		if o.holds(next) {
 			kept = append(kept, o)
@@ -272,7 +292,7 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		} else if x.isCopy && slices.ContainsFunc(j.past, func(facts map[string]string) bool { return x.holds(facts[x.fact]) }) && book.isCalm {
 			law(book.isTold(o.deed, x.deed), copiesAreTold, x.key, x.intent, "undid", o.key)
 		}
-		if o.value == "" || view.could(x.topic, o.key) {
+		if o.value == "" || view.could(x.topic, o.key) || book.showed(o, x.deed) {
 			continue
 		}
 		c := book.told[[2]lens.OpKey{o.key, x.key}]
@@ -282,6 +302,9 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		}), lostSideIsWhole, o.key, o.intent, book.sideOf(c))
 	}
 	j.facts[x.fact], j.owners[x.fact] = next, append(kept, x)
+	if x.topic == "crew" && x.value == "" {
+		j.removals = append(j.removals, x)
+	}
 }
 
 // hasRewritten reports whether an owner has made the same change again. Only the later one is then told of its loss.

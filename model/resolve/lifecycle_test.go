@@ -153,6 +153,9 @@ func (c *crew) look(w *worker, id string) *screen {
 			maps.DeleteFunc(s.sure, func(key lens.OpKey, _ bool) bool { return !d.screens[id].sure[key] })
 		}
 	}
+	if len(own) == 0 && !slices.ContainsFunc(w.Edits, func(e *pending.Edit) bool { return e.Verdict == nil && e.Ops[0].ID == id && !w.hasPassed(id, e) }) {
+		needBareCopy(w.Device, w.version, c.collection(id), id)
+	}
 	for _, d := range own {
 		s.sure[d.key], s.any[d.key] = true, s.any[d.key] || d.settle == nil // a pending settlement does not show
 		for _, change := range d.changes {

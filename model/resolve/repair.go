@@ -92,7 +92,8 @@ type Repair struct {
 }
 
 // Repair decides a record's history again with the present lenses, each op among the versions that were published in its time.
-// It does not change the record, and reads no other. Settled conflicts stay settled, and only overwrites are found anew.
+// It does not change the record, and reads no other. Settled conflicts stay settled. Overwrites are found anew,
+// and work that now stands under the record's own delete gains its conflict.
 func (res *Resolver) Repair(key lens.Key, r *Record) Repair {
 	replayed := map[lens.OpKey]bool{}
 	for _, raw := range r.entries(0) {
@@ -107,11 +108,19 @@ func (res *Resolver) Repair(key lens.Key, r *Record) Repair {
 	fresh.Cells, fresh.Conflicts = r.start(), slices.DeleteFunc(slices.Clone(r.Conflicts), func(c lens.Conflict) bool { return isFoundAnew(c.ID()) })
 	fresh.originals = len(fresh.Cells)
 	stays := slices.Clone(fresh.Conflicts)
+	var buried []lens.Conflict
 	for _, raw := range r.entries(0) {
 		if raw.kind() == stepEntry {
-			res.replay(key, fresh, raw.decode(), isFoundAnew)
+			e := raw.decode()
+			buried = append(buried, res.replay(key, fresh, e, isFoundAnew)...)
+			buried = slices.DeleteFunc(buried, func(c lens.Conflict) bool { return !fresh.Deleted() || slices.Contains(e.effect.Closed, c.ID()) })
 		} else if raw.kind() != shedEntry {
 			fresh.history = append(fresh.history, raw...)
+		}
+	}
+	for _, c := range buried {
+		if !slices.ContainsFunc(stays, func(open lens.Conflict) bool { return open.ID() == c.ID() }) {
+			stays = append(stays, c)
 		}
 	}
 	fresh.Conflicts = append(stays, slices.DeleteFunc(fresh.Conflicts, func(c lens.Conflict) bool { return !isFoundAnew(c.ID()) })...)
@@ -130,8 +139,8 @@ func sameLists[T any](a, b []T) bool {
 
 func openedAt(c *lens.Conflict) uint64 { return max(c.Lost.Position, c.Won.Position) }
 
-// replay decides one entry again, on a record that has had those before it.
-func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(lens.ConflictID) bool) {
+// replay decides one entry again, on a record that has had those before it. For a delete, it returns the work that it had not seen there.
+func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(lens.ConflictID) bool) (buried []lens.Conflict) {
 	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
 	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
 	if e.op != nil && e.op.Settle != nil && e.op.Settle.Lost && !isAboutItems(e.op.Settle.Conflict) && isFoundAnew(e.op.Settle.Conflict) {
@@ -140,6 +149,10 @@ func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(
 			s.note.writes = s.undo(c)
 		}
 	}
+	if e.op != nil && e.op.Kind() == lens.Delete {
+		buried = s.unseenWork(key.Table, r, lens.Key{})
+	}
 	s.run()
 	s.commit(0)
+	return buried
 }

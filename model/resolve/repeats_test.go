@@ -53,6 +53,14 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 	}
 }
 
+func TestRareHistoriesHoldToTheLaws(t *testing.T) {
+	for _, seed := range []int{3007, 4023, 4969, 7379, 11028} {
+		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
+			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
+		}
+	}
+}
+
 // These are expected to fail. docs/known-issues.md describes them.
 func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 	for _, known := range []struct {
@@ -60,12 +68,27 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 3007, deletesAreTold}, {playLifecycle, 4969, valuesAreRight}, {playLifecycle, 6665, valuesAreRight},
-		{playLifecycle, 7379, doubtsAreTold}, {playLifecycle, 11028, lossesAreTold},
 		{playValues, 2523, conflictsAreReal}, {playValues, 7032, conflictsAreReal}, {playValues, 11333, conflictsAreReal},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
 		}
+	}
+}
+
+func TestALateMoveBringsBackNoWordThatWasRemovedSince(t *testing.T) {
+	for _, left := range []string{"valve old", "valve worn"} {
+		h := newLostHistory()
+		saveKnowingly(h.ana, "j", values{"notes": "valve old worn"})
+		held := must.Get(h.ana.Edit(1, update("jobs", "j", values{"notes": "valve worn old"}), false))
+		h.ana.Send(held, lens.RuleUndecided)
+		saveKnowingly(h.bo, "j", values{"notes": left})
+		h.server.Release("ana", held)
+		if job, _ := h.server.Public.Get(1, "jobs", "j"); job["notes"] != left {
+			t.Errorf("the notes are %q, and Bo left %q", job["notes"], left)
+		}
+	}
+	if broken := try(&trial{seed: 6665}, playLifecycle); broken != nil { // the move is a kept side
+		t.Error(broken.law, broken.detail)
 	}
 }

@@ -266,12 +266,13 @@ func (w *valuesWorld) open(p *person) form {
 	_, _, view := p.Get(p.version, "c", "r")
 	cursor := p.Copy().Cursor.Position
 	knew := knowledge{cursor, cursor, map[*fact]uint64{}}
+	isBare := true
 	for _, e := range p.Edits {
 		under := w.meant[e.Key(0)]
 		if e.Verdict != nil || under.at != 0 && under.at <= cursor { // a second retry does not show on a copy that holds the first
 			continue
 		}
-		knew.surely = min(knew.surely, under.knew.surely)
+		knew.surely, isBare = min(knew.surely, under.knew.surely), false
 		for _, change := range under.changes {
 			c := w.fields[change.name]
 			facts := []*fact{}
@@ -287,6 +288,9 @@ func (w *valuesWorld) open(p *person) form {
 				}
 			}
 		}
+	}
+	if isBare {
+		needBareCopy(p.Device, p.version, "c", "r")
 	}
 	return form{view, p.version, knew}
 }

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -145,6 +146,15 @@ func catch(t *testing.T, play func(*trial), bugs ...plantedBug) {
 			}
 			t.Errorf("no history broke the law that %s", bug.law)
 		})
+	}
+}
+
+// needBareCopy checks a judge's belief that no pending edit hides anything in a record.
+func needBareCopy(d *story.Device, version uint32, collection, id string) {
+	shown, _, _ := d.Get(version, collection, id)
+	stored, _ := d.Copy().Records.Get(version, collection, id)
+	for name, v := range stored {
+		law(shown == nil || name == "parts" || reflect.DeepEqual(shown[name], v), "an edit that the copy has passed does not show", d.Name, id, shown, stored)
 	}
 }
 

@@ -90,6 +90,12 @@ func (r *resolution) removalAgainst(c change, piece string) (_ removal, ok bool)
 func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	id, trial := r.slots[c.slot].ID, snapshot{Graph: r.Graph, state: r.make(r.now, c)}
 	added, removed := difference(c)
+	var revived []string // to move a word that has gone is to add it
+	if c.rule == schema.MergeText {
+		gained, _ := wordDifference(text(r.now[c.slot].Value), text(trial.state[c.slot].Value))
+		revived = slices.DeleteFunc(surplus(gained, added, false), func(word string) bool { return r.before.has(c.slot, word) })
+		added = append(added, revived...)
+	}
 	type decided struct {
 		by    *Actor
 		piece string
@@ -118,9 +124,12 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	}
 	leavingOut := func(except *Actor) change {
 		less := c
-		less.value = undo(c.rule, c.base, c.value, func(piece string) bool {
+		isOut := func(piece string) bool {
 			return slices.ContainsFunc(blocked, func(b decided) bool { return b.piece == piece && b.by != except })
-		})
+		}
+		if less.value = undo(c.rule, c.base, c.value, isOut); slices.ContainsFunc(revived, isOut) {
+			less.value = undo(c.rule, "", less.value, func(word string) bool { return isOut(word) && slices.Contains(revived, word) })
+		}
 		return less
 	}
 	for i, b := range blocked {

@@ -1,0 +1,65 @@
+package resolve_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+)
+
+// buryBehindWrongLens has Ana replace Bo's street, though only by a wrong lens. Cy, who has seen neither edit, then deletes the job.
+// The address is that of the job or of its part. amend corrects the lens, or makes it wrong again.
+func buryBehindWrongLens(collection, id string) (h *lostHistory, amend func(isRight bool)) {
+	right := `{split: ` + collection + `.address, into: [street, city], separator: "|"}`
+	steps := map[bool]string{true: right, false: strings.Replace(right, "street, city", "city, street", 1)}
+	s := story.NewSpace(translator(`{create: jobs, fields: {address: string, parts: {type: list, of: {address: string}}}}`, steps[false]))
+	office, address := s.NewDevice("office"), values{"address": "Elm|Dover"}
+	must.Get(office.Edit(1, []lens.NamedOp{
+		{Op: "create", Collection: "jobs", ID: "j", Set: address}, {Op: "create", Collection: "jobs.parts", ID: "p", Parent: "j", Set: address},
+	}, false))
+	office.Sync()
+	h = &lostHistory{server: s, ana: s.NewDevice("ana"), bo: s.NewDevice("bo"), cy: s.NewDevice("cy")}
+	must.Get(h.bo.Edit(2, update(collection, id, values{"street": "Oak"}), false))
+	h.bo.Sync()
+	must.Get(h.ana.Edit(1, update(collection, id, values{"address": "Elm|Leeds"}), false))
+	h.ana.Sync()
+	saveJob(h.cy, 1, "delete", nil)
+	return h, func(isRight bool) {
+		must.Get(0, s.Migrate(entryOf(migration.Amend(s.Translator().Catalog(), migrationFile(2, 1, steps[isRight])))))
+	}
+}
+
+func TestWorkThatAnAmendmentBringsBackUnderADeleteIsAConflict(t *testing.T) {
+	h, amend := buryBehindWrongLens("jobs", "j")
+	amend(true)
+	needSameConflicts(t, []string{"ana 1 lost to cy", "bo 1 lost to cy"}, h.conflicts())
+	h.cy.Pull()
+	for key, r := range h.server.Public.All {
+		for _, c := range r.Conflicts {
+			must.Get(h.cy.Settle(1, key, c.ID(), false))
+		}
+	}
+	h.cy.Sync()
+	amend(false)
+	amend(true)
+	needSameConflicts(t, nil, h.conflicts())
+}
+
+func TestAnAmendmentFindsNoHiddenWorkOnceTheRecordIsUndeleted(t *testing.T) {
+	h, amend := buryBehindWrongLens("jobs", "j")
+	saveJob(h.cy, 1, "restore", nil)
+	amend(true)
+	needSameConflicts(t, nil, h.conflicts())
+}
+
+// This is expected to fail. docs/known-issues.md describes it.
+func TestWorkThatAnAmendmentBringsBackBelowADeletedParentIsStillUntold(t *testing.T) {
+	h, amend := buryBehindWrongLens("jobs.parts", "p")
+	if amend(true); !slices.Equal(h.conflicts(), []string{"ana 1 lost to cy"}) {
+		t.Errorf("the conflicts are now %q: if Bo is told, update this test and the known issues", h.conflicts())
+	}
+}
