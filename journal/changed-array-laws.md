@@ -116,6 +116,9 @@ The model that wrote those fixes also made these changes. A new conflict changes
 | 923044 | After a restore, the stray of a form that was saved twice replaces any later write | Only one that its device had read | The later value stays, and she is told |
 | 933922 | A guess that returns after a restore is told to the author of each earlier value that stands | Not if he had read that very guess, and then wrote each of those values again | Bo unticked an item, read Cy's rewording of it, and unticked it again. His later write replaces the earlier one |
 | 941538 | A guess that an item was removed crosses the work in it | Not if a waiting return puts the item back in the same step, and it stays | As for 401646. The work is all on show, and the guesser has a conflict with that return |
+| None | A write has no conflict with itself over a guess of an earlier edit | It **must** have a conflict if it changes an item whose pending guess is missing. It may have one if the item is not as that guess had shown it | A tick on top of a rejected guess landed on another item in silence, in seed 27110 of `make ordinary` |
+
+The server cannot tell a rejected guess from a rejected rewording by the base alone, so the device lists the items that it presumes. To list them as guessed would have repeated each guess's conflicts for every later edit.
 
 Seed 949830 was a fault of the product. Ana had a conflict with herself over an item that she had moved into a job whose create was pending, and whose cursor was therefore old.
 Her own value now counts as seen if her base has it. The first fix applied that to strays too, and the same seed then showed an old tick replacing her later correction.

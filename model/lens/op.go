@@ -138,6 +138,8 @@ type ItemNotes struct {
 	Guessed []string
 	// Returned are the items that are not in the base, and that existed before this write.
 	Returned []string
+	// Presumed are the items at which the pending writes on show had guessed.
+	Presumed []string
 }
 
 // ConvertedHome starts the home of each record that release 0.1 has moved. Its identity in that release follows, in base 36.

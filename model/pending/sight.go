@@ -19,9 +19,17 @@ type sight struct {
 	mine []lens.Numbered
 	// covers have a slot and a cursor for each epoch, where a pending write hides what arrives under it.
 	covers []lens.Exception
+	// guesses are the items at which the pending writes have guessed.
+	guesses []guess
 	// needs is the pending create of the record, and parents are the records that it names, with their homes.
 	needs   lens.OpKey
 	parents []lens.Parent
+}
+
+// A guess names an item by a slot that shows it, and its hidden id.
+type guess struct {
+	slot schema.Slot
+	id   string
 }
 
 // lookAt returns the sight of a record as far as ops have been laid on it.
@@ -67,6 +75,7 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 		}
 	}
 	for i := range op.Writes {
+		look.noteGuesses(t, &op.Writes[i])
 		switch w := &op.Writes[i]; {
 		case w.Items != nil && len(w.Items.Returned) > 0: // the device has no copy of such an item
 			hide(w.Slot, lens.Cursor{}, op.Seen.Cursor)
@@ -84,6 +93,26 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 			} else if slot.HasItems() && s.Conflict.Kind == lens.Overwrite {
 				hide(slot.ID, op.Seen.Cursor)
 			}
+		}
+	}
+}
+
+func (look *sight) noteGuesses(t *lens.Translator, w *lens.Write) {
+	for i := 0; w.Items != nil && i < len(w.Items.Guessed); i++ {
+		for _, slot := range slotsSetBy(t, w.Slot) {
+			if g := (guess{slot, w.Items.Guessed[i]}); !slices.Contains(look.guesses, g) {
+				look.guesses = append(slices.Clip(look.guesses), g)
+			}
+		}
+	}
+}
+
+// presume lists in an op's writes the items that a pending guess has shown, since that may yet be rejected.
+func (look *sight) presume(op *lens.Op) {
+	for _, g := range look.guesses {
+		if w := op.Find(g.slot); w != nil {
+			w.Items = cmp.Or(w.Items, new(lens.ItemNotes))
+			w.Items.Presumed = append(w.Items.Presumed, g.id)
 		}
 	}
 }
@@ -134,6 +163,7 @@ func (look *sight) tell(op *lens.Op, writer uint64, record lens.Key, matters fun
 		}
 	}
 	if record == op.Key {
+		look.presume(op)
 		record = lens.Key{}
 	}
 	for _, x := range append(slices.Clip(look.covers), lens.Exception{Cursor: look.cursor}) {

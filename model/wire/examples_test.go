@@ -47,7 +47,7 @@ var (
 			Writes: []lens.Write{
 				{Set: set(4097, 5), Fill: true},
 				{Set: set(4098, 7), Base: value.MakeDiff(raw(2), raw(7)), Increment: true},
-				{Set: set(4099, []any{map[string]any{"$id": "i1~a"}}), Items: &lens.ItemNotes{Guessed: []string{"i1~a"}, Returned: []string{"i1~b"}}},
+				{Set: set(4099, []any{map[string]any{"$id": "i1~a"}}), Items: &lens.ItemNotes{Guessed: []string{"i1~a"}, Returned: []string{"i1~b"}, Presumed: []string{"i1~c"}}},
 			},
 			Seen: lens.Sight{Cursor: seen, Except: []lens.Exception{
 				{Record: i0, Slot: 4099, Cursor: lens.Cursor{Epoch: 98, Position: 7}},

@@ -59,7 +59,8 @@ func appendWriteDetails(b []byte, w *lens.Write, index uint64) []byte {
 	}
 	if w.Items != nil {
 		b = appendField(b, opItems, w.Items, func(n *lens.ItemNotes, b []byte) []byte {
-			return AppendList(AppendList(AppendUint(b, index), n.Guessed, appendText), n.Returned, appendText)
+			b = AppendList(AppendList(AppendUint(b, index), n.Guessed, appendText), n.Returned, appendText)
+			return AppendList(b, n.Presumed, appendText)
 		})
 	}
 	return b
@@ -113,7 +114,7 @@ func readWriteDetail(writes []lens.Write, t tag, r *Reader) {
 	case t == opFill:
 		writes[i].Fill = true
 	default:
-		writes[i].Items = &lens.ItemNotes{Guessed: ReadList(r, readText), Returned: ReadList(r, readText)}
+		writes[i].Items = &lens.ItemNotes{Guessed: ReadList(r, readText), Returned: ReadList(r, readText), Presumed: ReadList(r, readText)}
 	}
 }
 

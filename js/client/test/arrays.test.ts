@@ -326,6 +326,33 @@ test.each([
   expect(old.jobs.get("j")!.parts).toEqual([{ sku: "seal" }, { sku: "valve" }]);
 });
 
+test.each([true, false])("a tick on top of a guess, which is rejected: %s", async (isRejected) => {
+  const { v1, old, sync } = await pair(
+    "{create: jobs, fields: {steps: {type: array, of: {text: string, done: bool}}}}",
+    "{add: jobs.title, type: string}",
+  );
+  const steps = (...texts: string[]) => texts.map((text) => ({ text, done: false }));
+  await old.jobs.create({ id: "j", steps: steps("Valve", "Seal", "Meter") });
+  await sync();
+  v1.disconnect();
+  await v1.transact(SPACE, ({ jobs }) => {
+    if (isRejected) doom(jobs);
+    jobs.update("j", { steps: steps("Valve", "Pump", "Meter") });
+  });
+  await old.jobs.update("j", (job) => void (job.steps[0].done = true));
+  await old.jobs.update("j", (job) => void (job.steps[1].done = true));
+  v1.connect();
+  await sync();
+  expect(v1.rejected).toHaveLength(Number(isRejected));
+  expect(v1.conflicts).toHaveLength(Number(isRejected));
+  await v1.conflicts[0]?.keep("lost");
+  await sync();
+  expect(old.jobs.get("j")!.steps.slice(0, 2)).toEqual([
+    { text: "Valve", done: true },
+    { text: isRejected ? "Seal" : "Pump", done: !isRejected },
+  ]);
+});
+
 /** Has two new apps and an old one go offline, with one part in the first of three jobs. */
 async function depot() {
   const { v1, v2, old, now, another } = await pair(

@@ -253,7 +253,7 @@ test("a device writes the rare parts of an edit", () => {
       writes: [
         { slot: 4097, value: 5, fill: true },
         { ...write(4098, 2, 7), increment: true },
-        { slot: 4099, value: [item], guessed: ["i1~a"], returned: ["i1~b"] },
+        { slot: 4099, value: [item], guessed: ["i1~a"], returned: ["i1~b"], presumed: ["i1~c"] },
       ],
       seen: { cursor: seen, except },
       needs: earlier,

@@ -82,7 +82,11 @@ func (r *resolution) recognise(t schema.Type, base any) map[string]string {
 
 // hasHeld reports whether an outermost item has held each of the values that another has.
 func (r *resolution) hasHeld(t schema.Type, item, other any) bool {
-	n := r.peek(r.form, path{{key: items.ID(item)}})
+	return r.peek(r.form, path{{key: items.ID(item)}}).hasHeld(t, item, other)
+}
+
+// hasHeld reports the same of the item of a node, which may be nil.
+func (n *node) hasHeld(t schema.Type, item, other any) bool {
 	return !slices.ContainsFunc(items.Differing(t, item, other), func(name string) bool {
 		return name != items.IDKey && !items.IsCut(t.Fields[name]) && (n == nil || !slices.Contains(n.past, hashOf(name, object(other)[name])))
 	})
@@ -216,6 +220,7 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		}
 		if chosen != id {
 			found[chosen], r.guessed[id], r.returned[id] = id, r.guessed[chosen], r.child(base, chosen) == nil
+			r.presumed[id] = r.presumed[chosen]
 		}
 	}
 	return renamed(base, found), renamed(value, found)

@@ -3,6 +3,7 @@ package array_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -132,5 +133,31 @@ func TestOrdinaryUse(t *testing.T) {
 		for _, c := range conflicts {
 			w.expect(len(c.Lost.Sets), len(c.Lost.Sets[0].Value.Decode().([]any)))(1, 1)
 		}
+	})
+}
+
+func TestAChangeOnTopOfAGuess(t *testing.T) {
+	for name, change := range map[string]func(object){"tick": tick(1), "rewording": set(1, "text", "Vent, upper"), "removal": remove(1), "reordering": shift(1, 3)} {
+		for _, isRejected := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", rejected: ", isRejected), func(t *testing.T) {
+				w := newWorld(t, four, true)
+				ana := w.tablet(1).edit(all(remove(1), add(task("Pump")), shift(3, 1)))
+				if isRejected {
+					ana.risk()
+				}
+				ana.edit(change).sync()
+				w.expect(w.told())(map[bool]string{true: "guess"}[isRejected])
+				if ana.keepAll(); isRejected {
+					w.expect(len(itemsOf(w.job())), indexOf(w.job(), "Seal") >= 0, strings.Contains(w.list("j"), "+"))(4, true, false)
+				}
+			})
+		}
+	}
+	t.Run("an older guess at the item does not stand for a rejected one", func(t *testing.T) {
+		w := newWorld(t, three, true)
+		ana := w.tablet(1).edit(set(1, "text", "Gasket")).sync()
+		ana.edit(set(1, "text", "Pump")).risk()
+		ana.edit(tick(1)).sync()
+		w.expect(w.told())("guess")
 	})
 }

@@ -121,6 +121,7 @@ type stray struct {
 	path        path
 	base, value any
 	isGuess     bool
+	isPresumed  bool
 	// to is where the change moves the item. Its id is empty for any other change.
 	to lens.Address
 }

@@ -150,6 +150,7 @@ func (e encoder) entry(x *entry) {
 		e.value(s.base)
 		e.value(s.value)
 		e.bool(s.isGuess)
+		e.bool(s.isPresumed)
 		e.address(s.to)
 	})
 }
@@ -168,7 +169,7 @@ func (d decoder) entry() *entry {
 		x.aliases[name] = d.Text()
 	}
 	x.strays = readEach(d, func() stray {
-		return stray{by: d.Actor(), slot: d.slot(), path: d.path(), base: d.value(), value: d.value(), isGuess: d.Bool(), to: d.address()}
+		return stray{by: d.Actor(), slot: d.slot(), path: d.path(), base: d.value(), value: d.value(), isGuess: d.Bool(), isPresumed: d.Bool(), to: d.address()}
 	})
 	return x
 }

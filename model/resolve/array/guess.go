@@ -14,6 +14,7 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 	if r.at(st.before[r.form], p) == nil {
 		st = &site{before: r.load(n.ghost), ghost: p}
 	}
+	r.checkPresumed(st, p)
 	for _, inner := range r.within(p) {
 		for _, c := range inner.claims {
 			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed || c.kind == placed) && paths != nil && r.crosses(st, paths, &c) {
@@ -33,6 +34,24 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 		}
 	}
 	n.add(claim{by: r.by, kind: guessed})
+}
+
+// checkPresumed doubts a change that rests on a guess which the record lacks. Ana replaces Seal with Vent in a copy, her device takes
+// that for a rewording, and she ticks Vent. If her first edit is rejected, the tick lands on Seal.
+func (r *resolution) checkPresumed(st *site, p path) {
+	if !r.presumed[p.last().key] {
+		return
+	}
+	delete(r.presumed, p.last().key)
+	n, item := r.node(r.form, p), r.at(st.before[r.form], p)
+	if item == nil {
+		item = r.at(r.load(n.ghost)[r.form], p)
+	}
+	hasGuessed := slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == guessed && !c.by.IsColleague(r.by) })
+	// A claim may be that of an older guess. The base then has a value that the item never had.
+	if !hasGuessed || !n.hasHeld(*holderType(r.typeOf(r.form), p).Of, item, r.at(r.base, p)) {
+		r.doubt(r.by, p)
+	}
 }
 
 // hiddenFields returns the names, in any form, of an item's values that the author's form does not determine.
@@ -57,6 +76,7 @@ func (r *resolution) hiddenFields(st *site, p path) (names []string) {
 
 // crossGuesses notes the guesses at an item that the author of a change to it had not seen.
 func (r *resolution) crossGuesses(st *site, p path) {
+	r.checkPresumed(st, p)
 	for _, c := range r.node(r.form, p).claims {
 		if c.kind == guessed && r.crosses(st, r.paths(r.form, p), &c) {
 			r.doubt(c.by, p)
@@ -78,6 +98,9 @@ func (l *listing) crossPlaces() {
 	for i, id := range l.wanted {
 		if _, ok := l.placed[id]; !ok || l.item(id) == nil {
 			continue
+		}
+		if l.at(l.base, l.path(id)) != nil {
+			l.checkPresumed(l.site, l.path(id))
 		}
 		for _, other := range near(l.wanted, i) {
 			if isKnown := l.peek(l.form, l.path(other)) != nil; isKnown && other == id {

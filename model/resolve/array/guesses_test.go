@@ -2,6 +2,7 @@ package array_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,6 +65,10 @@ func (e *edit) isUndone(o owner) bool {
 }
 
 func (e *edit) crossGuesses(id string, x *truth) {
+	if e.presumes(id) && !e.by.isOdd && !slices.ContainsFunc(x.owners["guessed"], func(o owner) bool { return o.author == e.by.author }) {
+		e.count("changes on top of a guess that is missing")
+		law(slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Won.Op == e.by.key || c.Lost.Op == e.by.key }), "a change on top of a missing guess is silent", id)
+	}
 	for _, o := range x.owners["guessed"] {
 		// The guesser may since have seen this change, before a restore, and have saved the item again.
 		hasSeen := func(again owner) bool {
@@ -72,6 +77,23 @@ func (e *edit) crossGuesses(id string, x *truth) {
 		if e.allow(e.by, o); !e.isUndone(o) && !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first && !slices.ContainsFunc(x.owners["guessed"], hasSeen) {
 			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
 		}
+	}
+}
+
+// presumes reports whether a pending guess had shown an item to the author.
+func (e *edit) presumes(id string) bool {
+	return slices.ContainsFunc(e.Presumed, func(own string) bool { return id == items.RowID(e.job, own) || strings.HasSuffix(id, "/"+own) })
+}
+
+// presume lets a write conflict with itself, if the guess under it is missing or the item is not as that had shown it.
+func (e *edit) presume(id string, shown any) {
+	x := e.truthOf(id)
+	if x == nil || shown == nil || !slices.Contains(e.Presumed, items.ID(shown)) {
+		return
+	}
+	hasGuessed := slices.ContainsFunc(x.owners["guessed"], func(o owner) bool { return o.author == e.by.author })
+	if !hasGuessed || !maps.Equal(facts(shown), facts(e.render(id))) {
+		e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
 	}
 }
 

@@ -60,6 +60,7 @@ func (e *edit) list(parent string, base, value any) {
 	for _, old := range before {
 		id := e.idOf(parent, old)
 		l.base, olds[id] = append(l.base, id), old
+		e.presume(id, old)
 		if slices.Contains(e.Guessed, items.ID(old)) && e.truthOf(id) != nil {
 			e.guess(id, items.Index(after, items.ID(old)) < 0)
 		}

@@ -227,7 +227,7 @@ func (r *resolution) add(st *site, p path, item any) {
 // wait keeps a change until its item arrives.
 func (r *resolution) wait(p path, old, new any, to lens.Address) {
 	t, e := r.typeOf(r.form), r.book.entry(r.keyOf(p.top()))
-	e.strays = append(slices.Clip(e.strays), stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], to})
+	e.strays = append(slices.Clip(e.strays), stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], r.presumed[p.last().key], to})
 }
 
 // stray keeps and reports a change to an item that the record does not have.

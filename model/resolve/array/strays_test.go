@@ -120,6 +120,7 @@ func (e *edit) land(top string) {
 		e.isSimple = false
 		e.count("strays that landed")
 		e.dues = slices.DeleteFunc(e.dues, func(d due) bool { return d.law == strayIsTold && d.won == by.key && d.item == id }) // it has not had to wait
+		late.presume(id, w.old)
 		if w.old != nil && slices.Contains(late.Guessed, items.ID(w.old)) {
 			late.guess(id, w.new == nil)
 		}

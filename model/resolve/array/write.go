@@ -97,8 +97,8 @@ type resolution struct {
 	form   int
 	base   any
 
-	guessed, returned map[string]bool
-	sight             sight
+	guessed, presumed, returned map[string]bool
+	sight                       sight
 	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
 	isDecided, isUndo bool
 	// isPartial says that the base and the value have only the items in question, as those of a stray do.
@@ -116,7 +116,7 @@ type resolution struct {
 }
 
 func (s *session) resolution(f *Family, before forms, form int) *resolution {
-	return &resolution{session: s, Family: f, by: s.By, before: before, form: form, guessed: map[string]bool{}, returned: map[string]bool{}}
+	return &resolution{session: s, Family: f, by: s.By, before: before, form: form, guessed: map[string]bool{}, presumed: map[string]bool{}, returned: map[string]bool{}}
 }
 
 // take sets the resolution up for a write.
@@ -129,6 +129,9 @@ func (r *resolution) take(w *Write) {
 func (r *resolution) note(notes lens.ItemNotes) {
 	for _, id := range notes.Guessed {
 		r.guessed[id] = true
+	}
+	for _, id := range notes.Presumed {
+		r.presumed[id] = true
 	}
 	for _, id := range notes.Returned {
 		r.returned[id] = true
@@ -168,7 +171,7 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 			late := r.resolution(r.Family, state, form)
 			key := waiting.path.last().key
 			late.by, late.isPartial, late.guessed[key], late.returned[key] = &by, true, waiting.isGuess, true
-			late.strayed = &waiting.by.First
+			late.strayed, late.presumed[key] = &waiting.by.First, waiting.isPresumed
 			state, _ = late.resolve(waiting.base, waiting.value)
 			landed = true
 		}

@@ -19,6 +19,7 @@ import type {
 } from "../lens/index.js";
 import { derive, same } from "../lens/items/index.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
+import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Intent } from "./complete.js";
@@ -204,7 +205,12 @@ export class OpBuilder {
     } = identify(field, shown, saved, value, this.manner);
     if (!shown) return { slot, value: given };
     if (same(def.type, base, given)) return undefined;
-    const notes = { ...(guessed[0] && { guessed }), ...(returned[0] && { returned }) };
+    const presumed = guessesIn(shown.basis as Basis | undefined, node.marks);
+    const notes = {
+      ...(guessed[0] && { guessed }),
+      ...(returned[0] && { returned }),
+      ...(presumed[0] && { presumed }),
+    };
     return { slot, value: given, base: makeDiff(base, given), ...notes };
   }
 

@@ -84,6 +84,8 @@ export interface SlotWrite extends SlotValue {
   returned?: string[];
   /** What the formula of a sum or a set gave, if the base had other writes in it. It is never sent. */
   start?: SlotValue["value"];
+  /** The hidden ids at which the pending writes on show had guessed. */
+  presumed?: string[];
 }
 
 /** A record that an op's record is below, by a link or by a reference that cascades. */

@@ -60,7 +60,8 @@ function without(
 
 function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
   // What a write to plain members hides depends on which they are.
-  const isAlike = ({ slot, value, base, returned }: SlotWrite) =>
+  const isAlike = ({ slot, value, base, guessed, returned }: SlotWrite) =>
+    !guessed &&
     !returned &&
     (!Array.isArray(value) || !!idOf(value[0])) &&
     later.op.writes.some(
@@ -80,6 +81,15 @@ function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
 /** Returns how far a record is current, if that is not its space's cursor. One that is only pending goes by its create. */
 export const cursorOf = ({ cursor, create }: Basis): Cursor | undefined =>
   create ? create.op.seen.cursor : cursor;
+
+/** Returns the items at which the pending writes on show have guessed, in some slots. Those writes may yet be rejected. */
+export function guessesIn(basis: Basis | undefined, slots: Iterable<Slot>): string[] {
+  const [wanted, ids] = [new Set(slots), new Set<string>()];
+  for (let laid = basis?.top; laid; laid = laid.under)
+    for (const { slot, guessed } of laid.part.op.writes)
+      if (wanted.has(slot)) guessed?.forEach((id) => ids.add(id));
+  return [...ids];
+}
 
 /** Works out the sight of one op. */
 export class SightBuilder {

@@ -65,15 +65,17 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
   if (!isSameCursor(confirmed, START)) w.field(CONFIRMED, () => writeCursor(w, confirmed));
 }
 
-function writeNotes(w: Writer, { increment, fill, guessed, returned }: SlotWrite, index: number) {
+function writeNotes(w: Writer, write: SlotWrite, index: number) {
+  const { increment, fill, guessed, returned, presumed } = write;
   if (increment) w.field(INCREMENT, () => w.number(index));
   if (fill) w.field(FILL, () => w.number(index));
-  if (guessed || returned)
+  if (guessed || returned || presumed)
     w.field(ITEMS, () =>
       w
         .number(index)
         .list(guessed ?? [], writeText)
-        .list(returned ?? [], writeText),
+        .list(returned ?? [], writeText)
+        .list(presumed ?? [], writeText),
     );
 }
 
