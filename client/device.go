@@ -154,8 +154,8 @@ func (d *device) Change(change *wire.Change) error {
 		c.dropStaged(s) // the server chose the log after all
 		c.saveNews(s, &news)
 		c.takeNotices(s.name, &news)
-		c.recognise(s, news.Applied)
-		if change.Author == "" { // records may have moved in
+		// A listed retry has the same ops as an edit that the device has forgotten. A change with no author may move records in.
+		if hasForgotten := c.recognise(s, news.Applied); hasForgotten || change.Author == "" {
 			c.findReapplied(s)
 		}
 		if s.shown().Copy().Records == s.replica.State {
@@ -169,11 +169,12 @@ func (d *device) Change(change *wire.Change) error {
 }
 
 // recognise takes the device's own edits in the log of a space for their verdicts. A rejected edit that an admin
-// has applied is known by its ops.
-func (c *Client) recognise(s *Space, applied []replica.Applied) {
+// has applied is known by its ops. It reports whether the device has forgotten any of them.
+func (c *Client) recognise(s *Space, applied []replica.Applied) (hasForgotten bool) {
 	for _, a := range applied {
 		for _, key := range [...]lens.OpKey{a.Op, a.First} {
 			e := c.edits[stamp{cmp.Or(a.Via, s.name), key.Writer, key.Seq}]
+			hasForgotten = hasForgotten || e == nil && key == a.Op
 			if e != nil && c.identity.Subjects[e.notes.User] == a.Subject && (key == a.Op || e.isRejected()) {
 				v := wire.Verdict{At: lens.Cursor{Epoch: a.Epoch, Position: a.Position}, Stray: a.Stray}
 				if s.name != e.Space {
@@ -183,6 +184,7 @@ func (c *Client) recognise(s *Space, applied []replica.Applied) {
 			}
 		}
 	}
+	return hasForgotten
 }
 
 func (d *device) Snapshot(step *wire.Snapshot) error {

@@ -261,6 +261,9 @@ func (c *Client) decide(e *Edit, v wire.Verdict) {
 	c.saveVerdict(e)
 	if v.Code != "" {
 		c.hide(e)
+		for _, s := range c.spaces { // it may be the retry of an edit that has been applied
+			c.markIfApplied(e, s)
+		}
 	} else if old != nil {
 		c.show(e)
 	}

@@ -24,13 +24,18 @@ func (c *Client) setReapplied(e *Edit, is bool) {
 	}
 }
 
-// findReapplied marks the rejected edits that a space's records hold. It is for copies that have come whole, and not by the log.
+// findReapplied marks the rejected edits that a space's records hold. It is for copies that have come whole, and ops that are logged under another number.
 func (c *Client) findReapplied(s *Space) {
 	for _, e := range c.edits {
-		for i := 0; i < len(e.edit.Ops) && e.isFinallyRejected(); i++ {
-			if r := s.replica.Record(e.edit.Ops[i].Table, e.edit.Ops[i].ID); r != nil && r.Writers.HasRepeated(e.edit.Key(i)) {
-				c.setReapplied(e, true)
-			}
+		c.markIfApplied(e, s)
+	}
+}
+
+// markIfApplied marks a rejected edit if a space has one of its ops. A copy from before a restore proves nothing.
+func (c *Client) markIfApplied(e *Edit, s *Space) {
+	for i := 0; i < len(e.edit.Ops) && e.isFinallyRejected() && s.former == nil; i++ {
+		if r := s.replica.Record(e.edit.Ops[i].Table, e.edit.Ops[i].ID); r != nil && r.Writers.HasRepeated(e.edit.Key(i)) {
+			c.setReapplied(e, true)
 		}
 	}
 }

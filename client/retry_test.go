@@ -93,6 +93,25 @@ func TestARetryMergesAsTheEditWouldHave(t *testing.T) {
 			})
 		}
 	}
+	run("a rejected retry is marked once the first edit is applied", 1, 1, func(c *crew) {
+		c.refuse(update(fields{"used": 12.0}))
+		c.sync(c.ana)
+		retry := must.Get(c.ana.Retry(c.ana.Rejected()[0]))
+		c.relent()
+		operator := admin.New(c.url, "")
+		kept := must.Get(operator.Rejections(c.ctx, c.space, "")).Rejections
+		must.Get(operator.Reapply(c.ctx, c.space, min(kept[0].Position, kept[1].Position), model.Reapply{}))
+		if c.sync(c.ana); !retry.Reapplied() {
+			c.Error("the retry is still listed as having had no effect")
+		}
+		must.Get(operator.EraseRecord(c.ctx, c.space, jobs, "k", 1, model.Erase{}))
+		retry = must.Get(c.ana.Retry(retry))
+		if c.sync(c.ana); !retry.Reapplied() {
+			c.Error("a retry that is rejected afterwards is not marked")
+		}
+		must.Do(c.T, c.ana.Dismiss(retry))
+		c.ends(fields{"used": 12})
+	})
 	run("one that cannot be saved leaves the rejection", 1, 1, func(c *crew) {
 		disk := &refusingStorage{Storage: c.storage}
 		c.storage = disk

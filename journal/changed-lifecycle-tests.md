@@ -62,3 +62,13 @@ These two changes came with that.
 
 The dispatcher's rule was too loose. It also excused a 404 if the overlapping move had brought the job *into* that space, where it must be found. Now that move must have taken it elsewhere.
 The test of a first read is as strict as it was. `lab/upgrade/travels.test.mjs` is stricter: it wants an erasure both in the answer and in all four logs, and no conflict over a sum after the end of a push.
+
+## An applied edit that was listed as refused
+
+The short game once found a Go device that listed an op as `rule_refused` although it counted. That run kept no story, but this one gives the same symptom. A backup has an edit as held. It is then refused and retried, and the retry is refused too. After the restore, other rules release the first edit. The device had forgotten that one, so it did not mark the retry. Both clients now look up their rejected ops in the records when the log has such an edit. They also do so at a rejection: the new rule below at once found, in seeds 25621 and 25721, a retry that was rejected after an admin had applied its first edit. These changes have had no second reader.
+
+| The game's judge, before | Now | Why |
+|---|---|---|
+| A listed op may count only if an admin applied it | Or if it is older than a restored backup, and a rule could have held it | Its author was told that it was refused, and may have typed it again. So it stays listed, as `reapplied`, just as after an admin |
+| The mark was not read | A listed op that counts must have it, if the device shows its record | That is the bug, and an admin's edits had it too |
+| A Go device's listed edit with no code was not judged | It is | An applied edit has no code there |

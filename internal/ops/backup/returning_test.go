@@ -155,3 +155,28 @@ func TestAnEditThatWasHeldBeforeTheBackupUndoesNoLostEditThatCameAfterIt(t *test
 		t.Errorf("the job is %v", job)
 	}
 }
+
+func TestARefusedRetryIsMarkedIfARestoreLetsItsFirstEditBeReleased(t *testing.T) {
+	old, storages, ana, _ := withRecord(t)
+	allow := func(s *site, condition string) {
+		source := `{version: 1, rules: [{name: title, collection: inspections, on: [update], allow: "` + condition + `"}]}`
+		must.Get(admin.Post[any](s.ctx, s.Client, "/v1/admin/rules/publish", fields{"file": fields{"name": "rules.yaml", "source": source}}))
+	}
+	allow(old, "1 / size(after.title) > 0")
+	old.retitle(ana, "")
+	b := old.backUp()
+	for allow(old, "false"); must.Get(ana.Rejected()[0].Wait(old.ctx)).Code != "rule_refused"; {
+		old.sync(ana)
+	}
+	must.Get(ana.Retry(ana.Rejected()[0]))
+	old.sync(ana)
+
+	fresh, tablets := old.replace(b, clones(storages, 0)...)
+	fresh.sync(tablets[0])
+	for allow(fresh, "true"); titles(tablets[0])[0] != ""; {
+		fresh.sync(tablets[0])
+	}
+	if listed := tablets[0].Rejected(); len(listed) != 1 || !listed[0].Reapplied() {
+		t.Errorf("%d edits are listed, and should be one that is marked", len(listed))
+	}
+}

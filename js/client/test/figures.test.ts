@@ -8,7 +8,16 @@ import { hasPassed, listOp } from "../src/wire/writers.js";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
-import { close, CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
+import {
+  close,
+  CREATE,
+  effects,
+  pass,
+  recordOf,
+  scripted,
+  UPDATE,
+  verdicts,
+} from "./support/script.js";
 import { encodePage } from "./support/wire.js";
 
 const OTHER = "south:depot";
@@ -160,6 +169,24 @@ test.each([
   expect(db.rejected.map((edit) => !!edit.reapplied)).toEqual([isApplied]);
   await db.rejected[0].retry();
   expect(jobs.get("a").hours).toBe(figure);
+});
+
+test("a rejected retry is marked once the first edit is applied", async () => {
+  const { db, line, schema, hours } = await adding();
+  const [run] = line.runs;
+  await line.say(verdicts([REFUSAL]));
+  await db.rejected[0].retry();
+  await pass(1000);
+  await line.say(verdicts([{ rejections: [{ ...REFUSAL.rejections[0], seq: line.runs[0].seq }] }]));
+  expect(db.rejected.map((edit) => edit.reapplied)).toEqual([undefined]);
+  const again = { key: { writer: run.writer, seq: 1, index: 0 } };
+  const { edits } = logged(schema, 3, [{ ...hours(18), again }]);
+  await line.say(line.echo({ ...run, edits }, 3, "ana"));
+  expect(db.rejected.map((edit) => edit.reapplied)).toEqual([true]);
+  await db.rejected[0].retry();
+  await pass(1000);
+  await line.say(verdicts([{ rejections: [{ ...REFUSAL.rejections[0], seq: line.runs[0].seq }] }]));
+  expect(db.rejected.map((edit) => edit.reapplied)).toEqual([true]);
 });
 
 test("a job that comes back tells that an admin has applied an edit, until a restore may have lost that", async () => {

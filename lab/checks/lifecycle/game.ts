@@ -97,11 +97,13 @@ class Game {
     for (let i = 0; i < this.setting.restores; i++) {
       this.ledger.lately.clear();
       const backup = this.moment().then(() => this.backUp());
-      await this.round(backup);
+      const made = backup.then(() => [...this.ledger.additions.values()]);
+      await this.round(made);
       const theft = this.random.pick(this.technicians).loseToken();
       await Promise.all([theft, this.office.erase(this.random.pick(SPACES))]);
       await this.round();
       await this.restore(await backup);
+      for (const op of await made) op.isInBackup = true;
     }
     await this.round();
     return this.finish();

@@ -77,6 +77,10 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
   const counts = (op: Addition) => timesCounted(op, totals.get(op.address) ?? 0) > 0;
   const isIn = (jobs: Set<string>, op: Addition) =>
     ledger.family(op.address).some((x) => jobs.has(x));
+  // A restore can have an edit held again that was later rejected, and other rules can then release it.
+  const isRisky = (address: string) => ledger.on(address).some(({ tag }) => tag.endsWith(RISKY));
+  const mayBeReleased = (op: Addition) =>
+    op.isInBackup && op.edit.some(({ address }) => ledger.family(address).some(isRisky));
   const [kept, anywhere] = [ending.kept, JSON.stringify(ending)].map((x) => new Set(tagsIn(x)));
 
   for (const screen of ending.screens) {
@@ -85,7 +89,7 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
         ledger.find("a device differs from the server", `${screen.user}, in ${space}`);
 
     const grounds: Record<string, (op: Addition) => boolean> = {
-      rule_refused: (op) => ledger.on(op.address).some(({ tag }) => tag.endsWith(RISKY)),
+      rule_refused: (op) => isRisky(op.address),
       record_erased: (op) => ledger.isErased(op.address),
       id_taken: (op) => op.creates && ledger.moved.has(idOf(op)),
       forbidden: (op) =>
@@ -96,13 +100,18 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
           .some((each) => ledger.on(each).some((x) => x.creates && !counts(x))),
     };
     const codes = codesOf(screen);
+    const unmarked = codesOf({ ...screen, rejected: screen.rejected.filter((x) => !x.reapplied) });
+    const shown = new Map(rowsOf(screen.spaces));
     for (const op of ledger.additions.values()) {
       if (op.user !== screen.user) continue;
       const code = codes.get(op.tag);
       if (ledger.isErased(op.address)) {
         if (anywhere.has(op.tag)) ledger.find("an erased value stays", name(op));
       } else if (counts(op)) {
-        if (code && !op.reapplied) ledger.find("a rejected op counts", `${name(op)}, ${code}`);
+        if (codes.has(op.tag) && !op.reapplied && !mayBeReleased(op))
+          ledger.find("a rejected op counts", `${name(op)}, ${code}`);
+        if (unmarked.has(op.tag) && shown.has(op.address))
+          ledger.find("an applied op is not marked as such", `${name(op)}, ${code}`);
       } else if (!code || op.reapplied === "surely") {
         ledger.find("an op is lost", name(op));
       } else if (!op.edit.some((each) => grounds[code]?.(each))) {

@@ -19,6 +19,8 @@ export interface Addition {
   edit: Addition[];
   /** An admin has asked to apply it, or has done so since the last restore. */
   reapplied?: "perhaps" | "surely";
+  /** It was made before the end of a backup that has been restored, which may have it as held. */
+  isInBackup?: boolean;
 }
 
 export const addressOf = (collection: string, row: Row) => `${collection} ${row.id} of ${row.home}`;

@@ -38,6 +38,7 @@ export interface Edit {
 export interface Rejection extends Edit {
   code: string;
   reason: string;
+  reapplied?: boolean;
 }
 
 export interface Side {

@@ -31,7 +31,13 @@ interface Database {
   status: string;
   details: { reason?: string };
   pending: { key: string; ops: unknown }[];
-  rejected: (Listed & { ops: unknown; code: string; reason: string; retry(): Promise<unknown> })[];
+  rejected: (Listed & {
+    ops: unknown;
+    code: string;
+    reason: string;
+    reapplied?: boolean;
+    retry(): Promise<unknown>;
+  })[];
   setAside: unknown[];
   conflicts: (Listed & Conflict & { keep(side: string): Promise<unknown> })[];
   space(name: string): Record<string, Collection>;
@@ -109,6 +115,7 @@ export class SdkDevice implements Device {
       ...named(edit),
       code: edit.code,
       reason: edit.reason,
+      ...(edit.reapplied && { reapplied: true }),
     }));
   }
 

@@ -15,10 +15,11 @@ type device struct {
 
 // An editReport is the Edit or the Rejection of ../devices/device.ts.
 type editReport struct {
-	Key    string `json:"key"`
-	Ops    string `json:"ops"`
-	Code   any    `json:"code,omitempty"`
-	Reason string `json:"reason,omitempty"`
+	Key       string `json:"key"`
+	Ops       string `json:"ops"`
+	Code      any    `json:"code,omitempty"`
+	Reason    string `json:"reason,omitempty"`
+	Reapplied bool   `json:"reapplied,omitempty"`
 }
 
 func (d *device) obey(c command) (any, error) {
@@ -110,7 +111,7 @@ func (d *device) rejected() ([]editReport, error) {
 			return nil, err
 		}
 		r := report(e)
-		r.Code, r.Reason = verdict.Code, verdict.Reason
+		r.Code, r.Reason, r.Reapplied = verdict.Code, verdict.Reason, e.Reapplied()
 		all = append(all, r)
 	}
 	return all, nil

@@ -119,14 +119,16 @@ function markReapplied(tx: Transaction, key: string, edit: StoredRejection): voi
   tx.put(REJECTED, key, { ...edit, awaitsAccess: false, reapplied: true });
 }
 
-/** Marks the rejected edits that a space's records hold. It is for copies that have come whole, and not by the log. */
+/** Marks the rejected edits that a space's records hold. It is for copies that have come whole, and ops that are logged under another number. */
 export function findReapplied(tx: Transaction, space: string): void {
-  for (const [key, edit] of tx.all(REJECTED)) {
-    const isListed = (op: Op, i: number) =>
-      hasRepeated(decodeHead(tx.records.peek(space, op)), keyOfOp(edit, op, i));
-    if (!edit.reapplied && edit.code !== "rule_undecided" && edit.ops.some(isListed))
-      markReapplied(tx, key, edit);
-  }
+  for (const [key, edit] of tx.all(REJECTED)) markIfApplied(tx, key, edit, space);
+}
+
+function markIfApplied(tx: Transaction, key: string, edit: StoredRejection, space: string): void {
+  const isListed = (op: Op, i: number) =>
+    hasRepeated(decodeHead(tx.records.peek(space, op)), keyOfOp(edit, op, i));
+  if (!edit.reapplied && edit.code !== "rule_undecided" && edit.ops.some(isListed))
+    markReapplied(tx, key, edit);
 }
 
 /** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
@@ -163,6 +165,11 @@ export function reject(
       ...(held && { held }),
       ...(awaitsAccess && { awaitsAccess }),
     });
+  // It may be the retry of an edit that has been applied. A copy from before a restore proves nothing.
+  const retry = edit.ops[0]?.again && tx.get(REJECTED, key);
+  if (retry)
+    for (const [space, { epoch }] of tx.all(SPACES))
+      if (epoch === device(tx).epoch) markIfApplied(tx, key, retry, space);
   tx.delete(QUEUE, key);
   return { ...edit, code, held };
 }

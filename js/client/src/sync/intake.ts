@@ -256,6 +256,7 @@ export class Intake {
       tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
       apply(key, edit, index);
     }
+    findReapplied(tx, space); // the device may list a retry in its place
     askAboutHeld(tx, by.user);
   }
 }
