@@ -23,7 +23,7 @@ A move leaves such a row anyway. A space that keeps a rejected edit to a strange
 An erasure costs one lookup in each space that has ever had a move, and cannot finish while a shard is down. That has not been measured on a large cluster.
 
 The list is therefore spread over the spaces. It outlives a restore as revocations do: each backup carries a copy, and a restore applies the union of those that it can find.
-It does that just after the cluster opens, since a shard that is being restored takes no transaction. A device that connects in between is sent the values, and then the erasure.
+It does that just after the shards open, since a shard that is being restored takes no transaction. [Devices wait meanwhile](outliving-a-restore.md#devices-wait-for-the-erasures).
 
 ## One search for everything that is late
 

@@ -30,9 +30,20 @@ At first a list under five minutes old counted as complete, so that a planned mo
 
 - A backup of 0.1 keeps its tokens, as it did in that release. No store has its lists, so otherwise every upgrade by restore would sign the whole fleet out. A token that was revoked after such a backup works again, unless `--since` is given.
 - A store cannot know that a later cluster has run on another. The operator must name that one.
-- The erasures are applied just after the cluster opens, so a device may be sent the values and then their erasure.
 
 ## Setting edits aside
 
 `--set-aside` compared epochs as numbers. But a standby that was founded before the old cluster's last recovery has the lower one, so lost edits were applied. To take the time of the restore instead would not do either, since a recovery's epoch can be minutes ahead of its clock.
 The lineage now decides for the epochs that it has. An epoch that was lost whole is set aside unless it is over an hour later than the restore. That errs towards handing an edit back, which keeps it.
+
+## Devices wait for the erasures
+
+At first the cluster opened, and the command then repeated the erasures. We thought that an early device would only be sent the values and then their erasure. But it also writes. In `make lifecycle SEED=25152` an erased job had a note that the list lacked, so its erasure was refused and the job was back for everybody. The game gives no note a second parent, so a returning device must have sent it in between.
+
+| Option | Outcome |
+|---|---|
+| Erase any child that came after the restore | Not built. A late edit that gave an old child to the job would have that child erased, where it should only be rejected. The values would still be served for a moment |
+| Erase while the shards are closed | Not built. They take no transaction then |
+| Open the shards, and keep devices and programs waiting at the edge | Chosen. It is one more step in the directory's list of a restore, so an interrupted command leaves the cluster closed until it is run again |
+
+A node reads that list until the restore is over, and never again. An erasure that fails keeps nobody out, since the cure is an edit that gives the child another parent. An admin's routes, such as the export and the feed of all spaces, do not wait.

@@ -190,7 +190,8 @@ func Start(config Config) (*Node, error) {
 	n.Handler = api.LimitUnreadBodies(n.closedWhileUpgrading(mux))
 
 	n.run(
-		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores,
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, n.Shards.LearnRestored, revoked.Run,
+		sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores,
 		func(ctx context.Context) { n.Files.Collect(ctx, cmp.Or(config.Retention, expiry.DefaultRetention)) },
 		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { state.Run(ctx, leader) },

@@ -107,7 +107,7 @@ func (s *Server) beginRestore(c *call) error {
 	if err != nil {
 		return restoreProblem(err)
 	}
-	return c.reply(model.Restore{Backup: r.Backup, Parts: r.Parts, Imported: r.Imported, Finished: r.Finished})
+	return c.reply(model.Restore{Backup: r.Backup, Parts: r.Parts, Imported: r.Imported, Finished: r.Finished && !r.Erasing, Erasing: r.Erasing})
 }
 
 func (s *Server) restorePart(c *call) error {
@@ -167,7 +167,8 @@ func (s *Server) finishRestore(c *call) error {
 	if in.RevokeAll && c.grant.HasToken() {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, c.grant)
 	}
-	if err := s.Shards.FinishRestore(ctx, in.Backup, t, decide.SetAside(in.LastSetAside), func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
+	revoke := func() error { return s.Revocations.Adopt(ctx, in.Revoked) }
+	if err := s.Shards.FinishRestore(ctx, in.Backup, t, decide.SetAside(in.LastSetAside), in.Erasing, revoke); err != nil {
 		return restoreProblem(err)
 	}
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)

@@ -915,6 +915,7 @@ paths:
                 format: { type: integer, description: The backup's. The default is 18. }
                 imported: { type: array, readOnly: true, items: { type: integer } }
                 finished: { type: boolean, readOnly: true }
+                erasing: { type: boolean, readOnly: true }
       responses:
         "200":
           description: Until the restore is finished, edits and reads get 503.
@@ -985,6 +986,7 @@ paths:
                 setAside: { type: boolean, description: Hand the edits that the backup lacks back to their devices. }
                 lastSetAside: *lastSetAside
                 revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
+                erasing: { type: boolean, description: Keep devices and programs waiting until this is sent again without it. }
       responses: *restored
 
   /v1/admin/cluster:

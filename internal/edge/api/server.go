@@ -163,20 +163,20 @@ func (s *Server) routes() []route {
 
 		{get, "/v1/catalog", signedIn, s.formed(s.catalog)},
 		// Access to the space is judged by the shard, which first looks for an earlier verdict.
-		{post, "/v1/spaces/{space}/edits", signedIn, s.formed(s.edits)},
-		{get, "/v1/spaces/{space}/records/{collection}", reader, s.formed(s.records)},
-		{get, "/v1/spaces/{space}/records/{collection}/{id}", reader, s.formed(s.record)},
-		{get, "/v1/spaces/{space}/records/{collection}/{id}/history", reader, s.formed(s.history)},
-		{post, "/v1/spaces/{space}/records/{collection}/{id}/move", reader, s.formed(s.move)},
+		{post, "/v1/spaces/{space}/edits", signedIn, s.opened(s.edits)},
+		{get, "/v1/spaces/{space}/records/{collection}", reader, s.opened(s.records)},
+		{get, "/v1/spaces/{space}/records/{collection}/{id}", reader, s.opened(s.record)},
+		{get, "/v1/spaces/{space}/records/{collection}/{id}/history", reader, s.opened(s.history)},
+		{post, "/v1/spaces/{space}/records/{collection}/{id}/move", reader, s.opened(s.move)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/erase", operator, s.formed(s.erase)},
-		{post, "/v1/spaces/{space}/known/{collection}", reader, s.formed(s.known)},
-		{get, "/v1/spaces/{space}/changes", reader, s.formed(s.changes)},
-		{get, "/v1/spaces/{space}/conflicts", reader, s.formed(s.conflicts)},
-		{get, "/v1/spaces/{space}/rejections", reader, s.formed(s.rejections)},
-		{get, "/v1/spaces/{space}/untranslated", reader, s.formed(s.untranslated)},
-		{get, "/v1/spaces/{space}/log", reader, s.formed(s.log)},
-		{get, "/v1/spaces/{space}/files/{hash}", reader, s.formed(s.file)},
-		{post, "/v1/spaces/{space}/files/{hash}/upload", reader, s.formed(s.uploadFile)},
+		{post, "/v1/spaces/{space}/known/{collection}", reader, s.opened(s.known)},
+		{get, "/v1/spaces/{space}/changes", reader, s.opened(s.changes)},
+		{get, "/v1/spaces/{space}/conflicts", reader, s.opened(s.conflicts)},
+		{get, "/v1/spaces/{space}/rejections", reader, s.opened(s.rejections)},
+		{get, "/v1/spaces/{space}/untranslated", reader, s.opened(s.untranslated)},
+		{get, "/v1/spaces/{space}/log", reader, s.opened(s.log)},
+		{get, "/v1/spaces/{space}/files/{hash}", reader, s.opened(s.file)},
+		{post, "/v1/spaces/{space}/files/{hash}/upload", reader, s.opened(s.uploadFile)},
 
 		{post, "/v1/admin/catalog/check", checker, s.formed(s.check)},
 		{post, "/v1/admin/catalog/publish", operator, s.formed(s.publish)},
@@ -291,6 +291,18 @@ func (s *Server) formed(handle func(*call) error) func(*call) error {
 			return model.Unavailable.With("this node has not found its cluster yet")
 		}
 	}
+}
+
+// opened also holds a handler back during a restore, which has yet to repeat the latest erasures when its shards open.
+func (s *Server) opened(handle func(*call) error) func(*call) error {
+	return s.formed(func(c *call) error {
+		ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
+		defer cancel()
+		if err := s.Shards.CheckOpen(ctx); err != nil {
+			return err
+		}
+		return handle(c)
+	})
 }
 
 // unavailable returns the delay that stands for an error.

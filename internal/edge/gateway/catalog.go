@@ -26,7 +26,7 @@ func (c *conn) learnCatalog() error {
 
 func (g *Gateway) clusterID() uint64 { return g.Shards.Translator().Catalog().Cluster() }
 
-// checkCluster returns the Close for a device whose data is from another cluster. It comes before the
+// checkCluster returns the Close for a device whose data is from another cluster, or that must wait for a restore. It comes before the
 // check of the epoch, which would have the device replace its records and send its queue here.
 func (c *conn) checkCluster(theirs uint64) error {
 	g := c.gateway
@@ -35,13 +35,22 @@ func (c *conn) checkCluster(theirs uint64) error {
 	}
 	switch ours := g.clusterID(); {
 	case theirs == 0 || theirs == ours:
-		return nil
+		return c.checkOpen()
 	case ours == 0:
 		return held("the device's data is from cluster %x, and this one is empty: "+
 			"it may have the wrong data directory, or be waiting for a restore", theirs)
 	default:
 		return differentCluster("the device's data is from cluster %x, and this is cluster %x", theirs, ours)
 	}
+}
+
+func (c *conn) checkOpen() error {
+	ctx, cancel := context.WithTimeout(c.ctx, shardTimeout)
+	defer cancel()
+	if err := c.gateway.Shards.CheckOpen(ctx); err != nil {
+		return busy(err.Error())
+	}
+	return nil
 }
 
 // checkCatalog returns the Close for a device that holds entries which a lone node has lost. It comes

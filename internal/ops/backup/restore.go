@@ -36,6 +36,8 @@ type Backup struct {
 	KeepTokens bool
 	// SetAside has a restore hand the edits that the backup lacks back to their devices, instead of applying them again.
 	SetAside bool
+	// Erase, unless it is nil, is called once all is in, to repeat later erasures. Devices and programs wait until it has succeeded.
+	Erase func() error
 	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
 	dir, parts string
 }
@@ -129,8 +131,25 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	} else if state.Finished {
 		return ErrRestored
 	}
-	err = eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
-		if slices.Contains(state.Imported, part) {
+	if !state.Erasing { // or else some of the files may have been erased by now
+		if err := b.send(ctx, client, state.Imported, report); err != nil {
+			return err
+		}
+	}
+	if b.Erase != nil {
+		if err := b.finish(ctx, client, true); err != nil {
+			return err
+		} else if err := b.Erase(); err != nil {
+			return err
+		}
+	}
+	return b.finish(ctx, client, false)
+}
+
+// send gives a cluster the files, and the parts that it has not imported.
+func (b *Backup) send(ctx context.Context, client *admin.Client, imported []int, report func(Progress)) error {
+	err := eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
+		if slices.Contains(imported, part) {
 			return nil
 		}
 		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, PartPath(b.parts, part)) })
@@ -138,9 +157,12 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	if err != nil {
 		return err
 	}
-	if err := b.restoreFiles(ctx, client); err != nil {
-		return err
+	return b.restoreFiles(ctx, client)
+}
+
+func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool) error {
+	end := model.RestoreEnd{
+		Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, LastSetAside: b.LastSetAside, RevokeAll: b.RevokesAll(), Erasing: erasing,
 	}
-	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, LastSetAside: b.LastSetAside, RevokeAll: b.RevokesAll()}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }

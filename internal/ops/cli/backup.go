@@ -103,9 +103,19 @@ revokes every token but yours, unless you give --keep-tokens or the backup is of
 					return err
 				}
 			}
+			var unerased []error // these keep nobody out, since it may take an edit to mend them
+			b.Erase = func() (err error) {
+				unerased, err = eraseSinceBackup(cmd.Context(), client, b)
+				return err
+			}
 			err = b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored"))
-			if err == nil || errors.Is(err, backup.ErrRestored) { // the command may have been interrupted just after that
-				err = errors.Join(err, eraseSinceBackup(cmd, client, b))
+			if errors.Is(err, backup.ErrRestored) { // the operator may have seen to an erasure that was refused
+				if failure := b.Erase(); failure != nil {
+					return errors.Join(err, failure)
+				}
+			}
+			if err == nil || errors.Is(err, backup.ErrRestored) {
+				err = errors.Join(err, reportErasures(cmd, b, unerased))
 			}
 			if err != nil {
 				return err
@@ -149,12 +159,17 @@ func fateOfTokens(b *backup.Backup) string {
 	}
 }
 
-// eraseSinceBackup applies the erasures that the backup is known to lack.
-func eraseSinceBackup(cmd *cobra.Command, client *admin.Client, b *backup.Backup) error {
-	due, err := b.Unerased(cmd.Context(), client)
+// eraseSinceBackup applies the erasures that the backup is known to lack, and returns an error for each that has failed.
+func eraseSinceBackup(ctx context.Context, client *admin.Client, b *backup.Backup) (failures []error, _ error) {
+	due, err := b.Unerased(ctx, client)
 	if err != nil {
-		return err
-	} else if failures := EraseAgain(cmd.Context(), client, due); len(failures) > 0 {
+		return nil, err
+	}
+	return EraseAgain(ctx, client, due), nil
+}
+
+func reportErasures(cmd *cobra.Command, b *backup.Backup, failures []error) error {
+	if len(failures) > 0 {
 		return fmt.Errorf("the backup is restored, but these erasures are not in force; see to them, and run the command again:\n%w", errors.Join(failures...))
 	} else if b.HasAllErased {
 		fmt.Fprintln(cmd.ErrOrStderr(), "What was erased stays erased, so there is no need for `shapeshift erase again`.")

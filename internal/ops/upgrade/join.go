@@ -223,7 +223,7 @@ func (p *Pending) finish(ctx context.Context, member *cluster.Node, shards *rout
 	if err != nil {
 		return err
 	}
-	return shards.FinishRestore(ctx, id, t, decide.SetAside{}, func() error {
+	return shards.FinishRestore(ctx, id, t, decide.SetAside{}, false, func() error {
 		for _, name := range slices.Sorted(maps.Keys(p.Lists)) {
 			for i := 0; i < len(p.Lists[name]) && name != oldCatalogList && name != oldRestoreList; i++ {
 				if err := member.Append(ctx, name, uint64(i), p.Lists[name][i]); err != nil {

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -24,6 +26,8 @@ import (
 const (
 	// restoreList is the directory's list of the steps of a restore that are done.
 	restoreList = "restore"
+	// restorePoll is how often a node asks whether a restore is over, until it knows.
+	restorePoll = 100 * time.Millisecond
 	// maxImportingBytes is how much of one part may wait in memory for its shards.
 	maxImportingBytes = 16 << 20
 )
@@ -42,20 +46,26 @@ type Restore struct {
 	Parts    int    // how many it has
 	Imported []int  // those that are wholly in the shards
 	Finished bool
-	Epochs   []uint64 // the lineage of those parts
+	// Erasing says that it is finished, but that devices and programs must wait until later erasures have been repeated.
+	Erasing bool
+	Epochs  []uint64 // the lineage of those parts
 	// SetAside is this restore or an earlier one, if that had lost edits handed back to their devices.
 	SetAside decide.SetAside
 
 	steps uint64
 }
 
-// A restoreStep has one of: the backup and its number of parts, a part with its lineage, or the end.
+func (r Restore) isOver() bool { return r.Finished && !r.Erasing }
+
+// A restoreStep has one of: the backup and its number of parts, a part with its lineage, or the end. An end that is
+// Erasing is followed by one that is not.
 type restoreStep struct {
 	Backup   string          `json:"backup,omitempty"`
 	Parts    int             `json:"parts,omitempty"`
 	Imported []int           `json:"imported,omitempty"`
 	Epochs   []uint64        `json:"epochs,omitempty"`
 	Finished bool            `json:"finished,omitempty"`
+	Erasing  bool            `json:"erasing,omitempty"`
 	SetAside decide.SetAside `json:"setAside,omitzero"`
 }
 
@@ -74,7 +84,7 @@ func (c *Client) restore(ctx context.Context) (r Restore, err error) {
 			r.Epochs, step.Epochs = step.Epochs, r.Epochs
 		}
 		r.Epochs = machine.Lineage(r.Epochs, step.Epochs)
-		r.SetAside = step.SetAside
+		r.SetAside, r.Erasing = step.SetAside, step.Erasing
 		r.steps++
 	}
 	return r, err
@@ -85,7 +95,7 @@ func (c *Client) record(ctx context.Context, step restoreStep, done func(Restore
 	item, err := json.Marshal(step)
 	for err == nil {
 		var r Restore
-		if r, err = c.restore(ctx); err != nil || r.Finished || done(r) {
+		if r, err = c.restore(ctx); err != nil || r.isOver() || done(r) {
 			break
 		}
 		if err = c.node.Append(ctx, restoreList, r.steps, item); !errors.Is(err, cluster.ErrConflict) {
@@ -103,10 +113,28 @@ func (c *Client) Restored(ctx context.Context) (Restore, error) {
 	}
 	hasCatalog := c.Revision() > 0 // after which no restore begins
 	r, err := c.restore(ctx)
-	if err == nil && (r.Finished || r.Backup == "" && hasCatalog) {
+	if err == nil && (r.isOver() || r.Backup == "" && hasCatalog) {
 		c.restored.Store(&r)
 	}
 	return r, err
+}
+
+// CheckOpen returns nil if devices and programs may be served, and [space.ErrRestoring] during a restore.
+func (c *Client) CheckOpen(ctx context.Context) error {
+	r, err := c.Restored(ctx)
+	if err == nil && r.Backup != "" && !r.isOver() {
+		return space.ErrRestoring
+	}
+	return err
+}
+
+// LearnRestored returns once [Client.CheckOpen] no longer needs the directory, so that the node can go on serving without that.
+func (c *Client) LearnRestored(ctx context.Context) {
+	for more := true; more && c.restored.Load() == nil; more = pause.For(ctx, restorePoll) {
+		if c.Revision() > 0 {
+			_, _ = c.Restored(ctx) // it is tried again
+		}
+	}
 }
 
 // SetAside is for [decide.Config]. It does not wait for the directory, but has that read.
@@ -179,8 +207,8 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 }
 
 // FinishRestore brings in the catalog, once every part is in, and opens the shards. It calls beforeOpening
-// only if the cluster is ready for that.
-func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, setAside decide.SetAside, beforeOpening func() error) error {
+// only if the cluster is ready for that. With erasing, [Client.CheckOpen] goes on refusing until it is called again without.
+func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, setAside decide.SetAside, erasing bool, beforeOpening func() error) error {
 	r, err := c.restore(ctx)
 	switch {
 	case err != nil:
@@ -188,7 +216,7 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 	case r.Backup != backup || len(r.Imported) < r.Parts:
 		return ErrOutOfOrder
 	case r.Finished:
-		return nil
+		return c.record(ctx, restoreStep{Finished: true, SetAside: r.SetAside}, func(Restore) bool { return erasing })
 	}
 	commands, err := c.restoreCatalog(ctx, catalog.Catalog().Entries())
 	if err == nil {
@@ -202,7 +230,7 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 	if err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Finished: true, SetAside: setAside}, func(Restore) bool { return false })
+	return c.record(ctx, restoreStep{Finished: true, Erasing: erasing, SetAside: setAside}, func(Restore) bool { return false })
 }
 
 // restoreCatalog puts entries in the directory, and returns the commands that put them in a shard.

@@ -175,7 +175,7 @@ func TestABackupIsRestoredIntoOtherShardsAndANewEpoch(t *testing.T) {
 	for i, part := range parts {
 		must.Do(t, into.RestorePart(t.Context(), "monday", i, part))
 	}
-	must.Do(t, into.FinishRestore(t.Context(), "monday", old[0].Shards.Translator(), decide.SetAside{}, func() error { return nil }))
+	must.Do(t, into.FinishRestore(t.Context(), "monday", old[0].Shards.Translator(), decide.SetAside{}, false, func() error { return nil }))
 	c.writeDuring(t, fresh, 1, func() {})
 	c.verify(t, fresh)
 	want := []uint64{old[0].Cluster.Identity().Epoch, fresh[0].Cluster.Identity().Epoch}

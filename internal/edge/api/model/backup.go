@@ -56,6 +56,8 @@ type Restore struct {
 	Format   int    `json:"format,omitempty"`
 	Imported []int  `json:"imported,omitempty"`
 	Finished bool   `json:"finished,omitempty"`
+	// Erasing is that of the last [RestoreEnd].
+	Erasing bool `json:"erasing,omitempty"`
 }
 
 // A RestoreEnd finishes a restore.
@@ -68,6 +70,8 @@ type RestoreEnd struct {
 	LastSetAside SetAside `json:"lastSetAside,omitzero"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
+	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.
+	Erasing bool `json:"erasing,omitempty"`
 }
 
 // Hold is a request to hold moves back for a few seconds, or to let them go on, and also its answer.
