@@ -62,6 +62,8 @@ Only the last of these options was built.
 | The device goes by the order of its queue: a copy that holds a later op has passed the earlier ones | The later op leaves the queue once it is applied, so the device would have to keep it, or store a mark. A device that is put back to an old copy lacks it altogether. And an edit that was set aside is decided after later ones |
 | **List every launch that an op names, in one pass** | It removes a rule. A rejected op is now listed just as an applied one is, and only the bound on the whole list applies to either |
 
+A rejected retry had the same symptom after a single launch, since later ops named only its first key. They now name its own number too.
+
 One op can now fill the list, where that took 32. It pays for each entry with its own bytes.
 An op that its author had not seen, as one of another tab, is not named. It covers a later value until its verdict, as any pending write covers a colleague's.
 

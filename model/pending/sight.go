@@ -15,7 +15,7 @@ type sight struct {
 	// cursor would say too much, since the record may be in another space, whose log has other entries at those positions.
 	cursor  lens.Cursor
 	hasCopy bool
-	// mine has, for each writer of the device, its last edit that lies on the record. The latest come first, since a record lists only a few.
+	// mine has, for each writer of the device, its last edit that lies on the record. The latest come first, as they do among a record's writers.
 	mine []lens.Numbered
 	// covers have a slot and a cursor for each epoch, where a pending write hides what arrives under it.
 	covers []lens.Exception
@@ -49,7 +49,8 @@ func (s *Space) lookAt(key lens.Key) sight {
 // cover notes that an op lies on one of its records.
 func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 	op, key := q.op(), q.Key(q.index)
-	look.mine = withMine(withMine([]lens.Numbered{{Writer: key.Writer, Seq: key.Seq}}, look.mine...), op.Seen.Mine...)
+	own := withMine([]lens.Numbered{{Writer: q.Writer, Seq: q.Seq}}, lens.Numbered{Writer: key.Writer, Seq: key.Seq}) // they differ for a retry
+	look.mine = withMine(withMine(own, look.mine...), op.Seen.Mine...)
 	if op.Create {
 		if look.needs = key; !look.hasCopy {
 			look.cursor = op.Seen.Cursor

@@ -267,3 +267,15 @@ func TestARejectedAdditionLeavesASumThatFollowsAFormula(t *testing.T) {
 	w.Decide(first, wire.Verdict{Code: lens.RuleRefused})
 	w.shows(w.job()["spare"], `61`)
 }
+
+func TestAnUndecidedRetryLeavesTheShowUnderAnEditOfALaterLaunch(t *testing.T) {
+	w := newWorld(t)
+	first := w.save(addFive)
+	w.Decide(first, wire.Verdict{Code: lens.RuleRefused})
+	retry := w.newEdit()
+	retry.Space, retry.Ops = "a", first.Retry()[0]
+	w.Add(retry)
+	w.writer++
+	w.log(w.save(update(`{"note": "x"}`)))
+	w.expect(w.job()["count"], 0.0)
+}

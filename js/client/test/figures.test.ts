@@ -127,22 +127,19 @@ test.each([1, 40])(
   },
 );
 
-test.fails(
-  "a retry whose rejection a download has passed over does not cover an edit of a later launch",
-  async () => {
-    const { db, line, schema, storage, server, download } = await adding();
-    await line.say(verdicts([REFUSAL]));
-    await db.rejected[0].retry();
-    await line.say(download(44));
-    await db.close();
-    const offline = await launch(1, { schema, storage, token: tokenFor("ana") });
-    await offline.jobs.increment("a", "hours", 1);
-    await offline.db.close();
-    const next = await connected(server, schema, storage, "ana");
-    await next.line.say(next.line.echo(next.line.runs.at(-1), 10, "ana"));
-    expect(next.jobs.get("a").hours).toBe(50);
-  },
-);
+test("a retry whose rejection a download has passed over does not cover an edit of a later launch", async () => {
+  const { db, line, schema, storage, server, download } = await adding();
+  await line.say(verdicts([REFUSAL]));
+  await db.rejected[0].retry();
+  await line.say(download(44));
+  await db.close();
+  const offline = await launch(1, { schema, storage, token: tokenFor("ana") });
+  await offline.jobs.increment("a", "hours", 1);
+  await offline.db.close();
+  const next = await connected(server, schema, storage, "ana");
+  await next.line.say(next.line.echo(next.line.runs.at(-1), 10, "ana"));
+  expect(next.jobs.get("a").hours).toBe(50);
+});
 
 test.each([
   ["a later edit", 2, false, 49],

@@ -58,7 +58,7 @@ function without(
   return under === laid.under ? laid : { ...laid, under };
 }
 
-function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
+function isRepeated({ op, stamp, layer }: PendingOp, later: PendingOp): boolean {
   // What a write to plain members hides depends on which they are.
   const isAlike = ({ slot, value, base, guessed, returned }: SlotWrite) =>
     !guessed &&
@@ -68,6 +68,7 @@ function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
       (w) => w.slot === slot && !w.base === !base && (w.value === null) === (value === null),
     );
   return (
+    layer.writer === later.layer.writer &&
     stamp.op.writer === later.stamp.op.writer &&
     stamp.op.seq <= later.stamp.op.seq &&
     !op.move &&
@@ -115,8 +116,9 @@ export class SightBuilder {
     if (cursor) this.except(record, 0, cursor);
     const wanted = writes && new Set(writes.flatMap(({ slot }) => this.marks(slot)));
     for (let laid = top; laid; laid = laid.under) {
-      const { op, stamp } = laid.part;
-      this.name(stamp.op);
+      const { op, stamp, layer } = laid.part;
+      this.name(layer);
+      this.name(stamp.op); // A retry has the key of an earlier edit.
       for (const each of op.seen.mine ?? []) this.name(each);
       const isOlder = op.seen.except || !isSameCursor(op.seen.cursor, this.cursor);
       if (!writes && kindOf(op) === "delete") this.sawOnlyBefore(op.seen.cursor, record);
