@@ -53,7 +53,11 @@ None of those lost an item or a value. The other four are below, with one from s
 ## Second reading
 
 A model that wrote none of these rules read those for ordinary use, and changed none. Each is tied to a cause in the history, and its planted errors are found.
-It read those of `TestLaws` with [the other array laws](changed-array-laws.md), and did not read the two for clashes.
+It read those of `TestLaws` with [the other array laws](changed-array-laws.md), and read the two for clashes without running them. Three rules have slack:
+
+- That for 23234.4 accepts any later change to the list, and not only a removal of the item. The narrower rule found no other loss in 16 kept seasons. The wider stays, since the first remover was told either way.
+- That for 23254.1 knows a conflict only by job, list and sync, so to decide against one of two such removals excuses both.
+- In clashes, a move that waits in a conflict may also have been made.
 
 ## The last five
 
@@ -66,6 +70,6 @@ These came after the second reading.
 
 | Judge | Old rule | New rule | Why |
 |---|---|---|---|
-| Ordinary use, 31017.3 | A user who dismissed a conflict while the job was deleted was told only if it was an overwrite with her value | Also if it offered her item against its remover, who had not deleted the job | She had that conflict at steps 53 and 55 |
+| Ordinary use, 31017.3 and 31020.1 | A user who dismissed a conflict while the job was deleted was told only if it was an overwrite with her value | Also if it offered her item against its remover, who had not deleted the job | Both traces show that conflict on her device |
 | Ordinary use, 31018.4 | Every `keep` brings the work back, unless the server refuses it | That of an item's move need not, if the client refused it with a reason and one of its jobs has changed space | No item moves between spaces. The history did not tell the judge of the refusal |
 | `TestLaws` | A change to a present item never conflicts with itself without a guess | It may if its author saw a text that the item has never held | The third fix above |

@@ -111,8 +111,8 @@ test("a conflict that a restore opens again tells of the work that was done afte
 });
 
 test("a user may dismiss the conflict about a removal while the job is deleted", () => {
-  const story = (marker: string) => {
-    const removal = conflict("ana", "bo", "checks", { kind: "delete", markers: [marker] });
+  const story = (kind: string, marker: string) => {
+    const removal = conflict("ana", "bo", "checks", { kind, markers: [marker] });
     const deletion = conflict("bo", "ana", "checks", { kind: "delete" });
     return new Story()
       .save("ana", [tick("k2")])
@@ -125,8 +125,10 @@ test("a user may dismiss the conflict about a removal while the job is deleted",
       .sync("bo", { deleted: false, ...list("k3") })
       .sync("ana");
   };
-  story("k2").finds();
-  story("k3").finds("untold");
+  for (const kind of ["delete", "overwrite"]) {
+    story(kind, "k2").finds();
+    story(kind, "k3").finds("untold");
+  }
 });
 
 test("a client may refuse to keep a move only if a job has gone to another space", () => {

@@ -222,12 +222,11 @@ export class Losses {
     this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
   }
 
-  /** Reports whether a conflict offers the item with which a value went, against its remover. A version that has rows calls that a delete. */
-  private isAboutRemoval({ kind, won, markers }: Notice, { entry, hiddenWith }: Loss): boolean {
+  /** Reports whether a conflict offers the item with which a value went, against its remover. Its kind depends on the version. */
+  private isAboutRemoval({ won, markers }: Notice, { entry, hiddenWith }: Loss): boolean {
     const isByWinner = (other: Entry) => other.user === won && mayBeApplied(other);
     return (
       hiddenWith === "item" &&
-      kind === "delete" &&
       markers.includes(entry.item!) &&
       this.ledger.on(entry.item).some((other) => other.verb === "remove" && isByWinner(other)) &&
       !this.ledger.deletesOver(entry).some(isByWinner)
