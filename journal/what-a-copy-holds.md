@@ -73,6 +73,18 @@ An op that its author had not seen, as one of another tab, is not named. It cove
 - Records of release 0.1 have no full list, and a restore can fill a list with repeated ops. So a download after either waits for the backlog's verdicts.
 - An entry has no subject. A colleague who may write a record could use another device's writer, and so keep that device's edits to it off the show until they are decided. No edit is lost by that.
 
+## What a copy cannot say
+
+The checks of restores then found two wrong views that no list of writers explains.
+
+**A second create stood in for a job.** The job had moved, and its device had created the id again at its home. A restore undid the move. Once the job's last space had been downloaded, the device had no copy, forgot the move, and laid its create on nothing.
+We could have laid it as a second create, but the job would still have lacked all that was in its copy. We could have kept the old copy on show, but a space would then hold records of two epochs.
+Instead the device remembers the move until it has downloaded the home too. The job shows nowhere meanwhile, as on any device that has no such create.
+
+**A sum that followed a formula kept a rejected addition.** A write to such a sum shows as it was written, since its base stands for the formula's value. That is wrong once the base has a rejected or lost write in it.
+To evaluate the formula at each showing would disagree with the server whenever a colleague has changed an input, and would make one record's cells depend on other records.
+So a write that is made on top of others notes the formula's value. If an input changes as well, that note is out of date until the copy has the write. Arrays with items note nothing, since that would store each twice.
+
 ## Wrong guesses
 
 - We took the last number of each writer to be enough. But an op of an earlier launch, whose rejection a download has passed over, would then lie on the same user's later, applied value. An op already names the other writers' edits that it was made on, so those are listed with it.

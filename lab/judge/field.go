@@ -106,7 +106,10 @@ func (r *record) judgeValue(writes []change) {
 
 // isLeftEmpty reports whether a change is a create's fill of null that its author never chose, and so cannot lose.
 func (r *record) isLeftEmpty(c change) bool {
-	chose := func(o *op) bool { w := o.Find(c.slot.ID); return w != nil && !w.Fill && w.Value == value.Null }
+	chose := func(o *op) bool {
+		w := o.Find(c.slot.ID)
+		return w != nil && (!w.Fill || w.Retyped) && w.Value == value.Null
+	}
 	return c.value == value.Null && !chose(c.by) && !slices.ContainsFunc(r.rejectedBefore(c.by, r.key), chose)
 }
 

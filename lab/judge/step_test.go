@@ -111,6 +111,7 @@ func TestAFillOfNullNeedsAConflictOnlyIfItsAuthorHadChosenIt(t *testing.T) {
 		tap := set{"title": "Tap", "fax": nil}
 		refused, create := edit(ana, 1, "create", "tap", tap), edit(ana, 1, "create", "tap", tap)
 		refused.Ops[0].Find(r.set("fax", "").Slot).Fill, create.Ops[0].Find(r.set("fax", "").Slot).Fill = !isChosen, true
+		create.Ops[0].Find(r.set("fax", "").Slot).Retyped = isChosen
 		r.send(ana, refused, lens.RuleRefused)
 		r.send(ana, create, "")
 		r.send(bo, edit(bo, 1, "update", "tap", set{"fax": "0113"}), "", dropConflicts)

@@ -137,7 +137,7 @@ func installResolved(r *Record, s *Step, e *Effect) {
 		}
 		for i := range op.Writes {
 			if w := &op.Writes[i]; !slices.Contains(e.Omitted, w.Slot) {
-				r.Cells = append(r.Cells, Cell{Stamp: s.Stamp, Set: w.Set, Fill: w.Fill})
+				r.Cells = append(r.Cells, Cell{Stamp: s.Stamp, Set: w.Set, Fill: w.Fill && !w.Retyped})
 			}
 		}
 	}

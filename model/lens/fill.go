@@ -28,8 +28,8 @@ func (s *Slot) fills() bool {
 	return s.amendable && !s.IsStarted()
 }
 
-// IsChosen reports whether a cell has a value that its author gave. A fill can, since a create of a record on show sends the values
-// that it repeats as fills. Those become cells if the create that had put the record on show is rejected.
+// IsChosen reports whether a cell has a value that its author gave. A fill can, since an edit of release 0.1
+// does not say which of its fills are [Write.Retyped].
 func (t *Translator) IsChosen(c *Cell) bool {
 	if !c.Fill {
 		return true

@@ -28,7 +28,7 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 		r.Home, r.Born = op.Home, stamp.Position*MaxOps+uint64(stamp.Op.Index)
 	}
 	for i := range writes {
-		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill}, &writes[i]
+		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill && !writes[i].Retyped}, &writes[i]
 		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
 			c.Set, c.Wide = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
 		}

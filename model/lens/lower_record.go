@@ -158,7 +158,7 @@ func (b *builder) write(g given) error {
 		clears := b.kind == Delete // a part loses even what shows as clear, which may be all that this version can show of a value
 		if !standsIn && !clears && !(b.asksForZeros() && (base == nil || !isShown)) {
 			if b.repeats = true; b.op.Create {
-				b.op.Writes = append(b.op.Writes, Write{Set: w.Set, Fill: true})
+				b.op.Writes = append(b.op.Writes, Write{Set: w.Set, Fill: true, Retyped: true})
 			}
 			return nil
 		}

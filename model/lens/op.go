@@ -126,6 +126,8 @@ type Write struct {
 	Increment bool
 	// Fill says that the author left the field out of a create, and that the value is its default, or else that the value was on show.
 	Fill bool
+	// Retyped says that a fill's author gave its value, which was on show. It counts as chosen if the create turns out to be the first.
+	Retyped bool
 	// Items is nil unless the value has items of which there is more to say.
 	Items *ItemNotes
 	// Start is what the formula of a sum or a set gave, if Base had other writes in it. Only the write's device has it.

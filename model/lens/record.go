@@ -41,7 +41,7 @@ func (s Stamp) Of(op *Op, index int) Stamp {
 type Cell struct {
 	Stamp
 	Set
-	// Fill is the [Write.Fill] of the write that it came from.
+	// Fill says that it came from a [Write.Fill] that was not retyped.
 	Fill bool
 	// Wide is nil unless the cell sets further slots, or has untranslated ones. It is never changed in place.
 	Wide *Wide

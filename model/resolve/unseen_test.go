@@ -205,3 +205,13 @@ func TestACreateHasSeenItsAuthorsWordsBesideAColleagues(t *testing.T) {
 		}
 	}
 }
+
+func TestANullThatIsTypedAgainAfterARejectedCreateIsItsAuthors(t *testing.T) {
+	s := newJobs()
+	ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+	refused, second := draftJob(ana, "create", values{"title": nil}), draftJob(ana, "create", values{"title": nil})
+	ana.Send(refused, lens.RuleRefused)
+	ana.Send(second, "")
+	saveJob(bo, 1, "create", values{"title": "Valve"})
+	needLoser(t, s, "ana")
+}

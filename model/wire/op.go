@@ -20,6 +20,7 @@ const (
 	opItems
 	opThrough
 	opConfirmed
+	opRetyped
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -54,7 +55,9 @@ func appendWriteDetails(b []byte, w *lens.Write, index uint64) []byte {
 	if w.Increment {
 		b = appendField(b, opIncrement, &index, appendNumber)
 	}
-	if w.Fill {
+	if w.Retyped {
+		b = appendField(b, opRetyped, &index, appendNumber)
+	} else if w.Fill {
 		b = appendField(b, opFill, &index, appendNumber)
 	}
 	if w.Items != nil {
@@ -91,7 +94,7 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 			op.Settle = &lens.Settlement{Conflict: ReadConflictID(r), Lost: r.Bool(), In: ReadAddress(r)}
 		case opAgain:
 			op.Again = &lens.Again{Key: ReadOpKey(r), First: ReadCursor(r), Former: readCursors(r), Rejected: lens.Code(r.Text())}
-		case opIncrement, opFill, opItems:
+		case opIncrement, opFill, opRetyped, opItems:
 			readWriteDetail(op.Writes, t, r)
 		case opThrough:
 			op.Through = readSlot(r)
@@ -111,8 +114,8 @@ func readWriteDetail(writes []lens.Write, t tag, r *Reader) {
 		r.Fail()
 	case t == opIncrement:
 		writes[i].Increment = true
-	case t == opFill:
-		writes[i].Fill = true
+	case t == opFill || t == opRetyped:
+		writes[i].Fill, writes[i].Retyped = true, t == opRetyped
 	default:
 		writes[i].Items = &lens.ItemNotes{Guessed: ReadList(r, readText), Returned: ReadList(r, readText), Presumed: ReadList(r, readText)}
 	}
