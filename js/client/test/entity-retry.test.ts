@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
 import { crew } from "./support/crew.js";
-import { SPACE } from "./support/device.js";
+import { launch, SPACE } from "./support/device.js";
 
 test("a retry of a delete is rejected as record_in_use only for a reference that is still unseen", async () => {
   const { ana, newApp } = await crew(
@@ -28,3 +29,30 @@ test("a retry of a delete is rejected as record_in_use only for a reference that
   await cy.db.synced();
   expect([statuses.get("open"), cy.db.rejected.map((edit) => edit.code)]).toEqual([undefined, []]);
 });
+
+test.fails(
+  "an edit to an entity takes effect although a restore has lost the first write to it",
+  async () => {
+    const { cluster, newApp, backUp, schemaOf } = await crew(
+      { status: "open" },
+      "{extract: jobs, key: status, into: statuses, reference: status_id}, {add: statuses.colour, type: string}",
+    );
+    const [restore, cy] = [await backUp(), await newApp()];
+    await cy.db.synced();
+    await cy.db.space(SPACE).statuses.update("open", { colour: "red" });
+    await cy.db.synced();
+    await cy.db.close();
+    const app = { schema: schemaOf(2), storage: memory() };
+    let { db } = await launch(2, { ...app, url: cluster.url });
+    await db.synced();
+    db.disconnect();
+    await db.space(SPACE).statuses.update("open", { colour: "blue" });
+    await db.close();
+
+    ({ db } = await launch(2, { ...app, url: (await restore()).url }));
+    await db.synced();
+    await db.rejected[0]?.retry();
+    await db.synced();
+    expect(db.space(SPACE).statuses.get("open").colour).toBe("blue");
+  },
+);
