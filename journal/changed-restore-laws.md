@@ -37,7 +37,7 @@ The first 1,500 seeds of two laws had 14 failures, and later seeds had more. Thr
 - A held keep ranked where it was released, and so beat writes that had been held after it.
 - A field remembered only the last removal of a piece, although late ops have no one order. Keeping those that ranked later still failed on seeds 6127 and 7357. It now keeps each writer's last.
 
-The stories' server did not log a released edit as a repeat, as the real one does (seed 209). These rules of the judges changed, and have had no second reader:
+The stories' server did not log a released edit as a repeat, as the real one does (seed 209). These rules of the judges changed:
 
 | Old | New | Proof |
 |---|---|---|
@@ -47,3 +47,30 @@ The stories' server did not log a released edit as a repeat, as the real one doe
 | A returning write can give way to its author's earlier one | It never does | In 5480 Di's last word was to delete. The server's rule had changed without the judge's |
 | A keep ranks by the first position of hidden work | Work in a record below counts from its arrival | It met each delete that stood by then, so none of those is news to the keeper (4879) |
 | A sum's base has all or none of its author's pending additions | It may lack her first few that were rejected or held. This accepts more | They leave her screen with their verdicts. In 4023 she saw the true figure. The total must still be exact |
+
+### A second reading of those six
+
+| Rule | Right, and as strict? | What was tightened |
+|---|---|---|
+| A retry adds no member that its author removed | Both. It still allows one value | Nothing |
+| A second retry hides nothing | Right, but it took the device's rule on trust | When the judge thinks that no edit shows, the screen must equal the bare copy |
+| Nor does a held edit that is sent again | The same | The same |
+| A returning write stands against its author's earlier one | Both | Nothing |
+| Work in a record below counts from its arrival | Right for a new keep. The server also applied it to a returning keep, which then undid a later delete (22612) | The server was fixed. The judge already forbade that |
+| A sum's base may lack some additions | Less strict, and its proof is wrong. In 4023 the verdicts had not come: her screen had both -2 and +2, which cancel. The true ground is that an op does not say which verdicts had come, so such a base fits an innocent history. The difference that she meant is added exactly | Only edits that she had saved earlier may be left out. On seeds 20000 to 23999 it excused none of 384 unexplained bases |
+
+## Eight more seeds
+
+| Seed | Cause in the server | Fix |
+|---|---|---|
+| 3007 | A repair found only overwrites anew | It also asks each delete what it had not seen. A parent's delete is still missed, since a repair reads one record |
+| 6665 | A moved word counted as neither added nor removed | A late move of a word that has gone gives way as an addition does. To undo the move was not enough, since the merge may see the other of two swapped words as the one that moved |
+| 2523, 7032, 11333 | When any claim of an op ended, all its side effects became claims, even on colleagues' parts | Only those do that the ended value had a part in, and not if a conflict holds that whole value |
+
+These rules of the lifecycle's judge changed, and have had no second reader:
+
+| Old | New | Proof |
+|---|---|---|
+| A late addition meets only the removals since the member was last added | If the member is absent, it meets every later removal | In 4969 Cy adds, removes and adds, and Bo removes. The judge wanted Cy's first addition, which had been held, to bring the member back. So also 20357. It still allows one value |
+| A keeper may not have seen a value under her own pending write | She has seen it if it is the winning side of the conflict that she settles | The conflict shows her that very value (11028) |
+| A base that lacks some rejected additions has only those of its own form | It may have her launch's other earlier ones. This accepts more | In 7379 a stale form shows 54,986 items, with a rejected 5. A fresh one, after the verdicts, shows 54,993. Both are 4,582 boxes, with one cursor |

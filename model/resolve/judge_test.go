@@ -258,10 +258,13 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		next = j.facts[x.fact]
 	}
 	var ended, kept []claimant
-	givesWay := x.value != "" && j.facts[x.fact] == "" && slices.ContainsFunc(j.removals, func(o claimant) bool {
-		return o.fact == x.fact && !o.isCopy && o.follows(x.deed) && o.outranks(x.deed)
-	})
-	for _, o := range j.owners[x.fact] {
+	givesWay, rivals := false, slices.Clone(j.owners[x.fact])
+	for _, o := range j.removals { // a late addition gives way to every later removal
+		if o.fact == x.fact && x.value != "" && j.facts[x.fact] == "" && !slices.Contains(rivals, o) && o.outranks(x.deed) {
+			rivals = append(rivals, o)
+		}
+	}
+	for _, o := range rivals {
 		if o.holds(next) {
 			kept = append(kept, o)
 		} else if ended = append(ended, o); o.outranks(x.deed) {

@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -54,9 +55,17 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{3007, 4023, 4969, 7379, 11028} {
+	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 22612} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
+		}
+	}
+}
+
+func TestASideEffectGivesNoClaimOnAColleaguesValue(t *testing.T) {
+	for _, seed := range []int{2523, 7032, 11333} {
+		if broken := try(&trial{seed: seed}, playValues); broken != nil {
+			t.Error(seed, broken.law, broken.detail)
 		}
 	}
 }
@@ -68,7 +77,8 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playValues, 2523, conflictsAreReal}, {playValues, 7032, conflictsAreReal}, {playValues, 11333, conflictsAreReal},
+		{playLifecycle, 20882, deletesAreTold}, {playLifecycle, 23568, valuesAreRight}, {playLifecycle, 26041, valuesAreRight},
+		{playLifecycle, 26864, valuesAreRight}, {playLifecycle, 27073, valuesAreRight}, {playLifecycle, 27157, deletesAreTold}, {playLifecycle, 27559, lossesAreTold},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
@@ -91,4 +101,23 @@ func TestALateMoveBringsBackNoWordThatWasRemovedSince(t *testing.T) {
 	if broken := try(&trial{seed: 6665}, playLifecycle); broken != nil { // the move is a kept side
 		t.Error(broken.law, broken.detail)
 	}
+}
+
+func TestAReturningKeepOfAChildsWorkUndoesNoLaterDelete(t *testing.T) {
+	inAnyOrder(t, "a part", func(h *lostHistory) {
+		saveJob(h.ana, 1, "delete", nil)
+		must.Get(h.bo.Edit(1, []lens.NamedOp{{Op: "create", Collection: "jobs.parts", ID: "p", Parent: "j", Set: values{"label": "seal"}}}, false))
+		h.bo.Sync()
+		for key, r := range h.server.Public.All {
+			for _, c := range r.Conflicts {
+				must.Get(h.bo.Settle(1, key, c.ID(), true))
+			}
+		}
+		h.bo.Sync()
+		saveJob(h.cy, 1, "delete", nil)
+	}, func(t *testing.T, _, after []string) {
+		if !slices.Contains(after, "bo 1 lost to cy") {
+			t.Errorf("the conflicts are %q", after)
+		}
+	})
 }

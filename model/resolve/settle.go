@@ -21,6 +21,9 @@ func (d *decision) settle(s *step) *lens.Error {
 		if !isAboutItems(settle.Conflict) {
 			d.by.First = field.Later(lost.Made(), won.Made())
 		}
+		if c.Below != (lens.Key{}) && d.by.Kept.IsLost && d.by.Kept.Before(d.by.First) {
+			d.by.First = d.by.Kept // work in another record ranks where it has returned, but it came before this keep
+		}
 		s.note.first = d.by.First
 	} else if c.Lost.Author != d.by.Author || c.Lost.Subject != d.by.Subject {
 		s.effect.Notices = append(s.effect.Notices, c.Notice(true))

@@ -101,7 +101,7 @@ func (r *resolution) updateBook() {
 	old, reported := r.book.claims, len(r.losses)
 	kept := make([]claim, 0, len(old)+len(r.made)+4)
 	var lostPieces []pieceLoss
-	var ended []*Actor
+	var ended []*claim
 	var text *rewording
 	var textSlot uint32
 	for i := range old {
@@ -122,7 +122,7 @@ func (r *resolution) updateBook() {
 		switch slot := r.Index(c.slot); {
 		case !isEnded:
 		case c.kind == exact || c.kind == vague:
-			kept, ended = r.endValue(c, clashed, kept), append(ended, c.by)
+			kept, ended = r.endValue(c, clashed, kept), append(ended, c)
 		case !r.misses(c):
 		case c.kind > share:
 			lostPieces = addPieceLoss(lostPieces, c.by, slot, r.lostPieces(c, &r.after))
@@ -131,7 +131,7 @@ func (r *resolution) updateBook() {
 		}
 	}
 	for i := range kept { // what another lens has made of a value is now all that is left of it
-		if c := &kept[i]; c.kind == side && slices.Contains(ended, c.by) {
+		if c := &kept[i]; c.kind == side && slices.ContainsFunc(ended, func(whole *claim) bool { return r.isLeftOf(c, whole) }) {
 			c.kind = vague
 		}
 	}
@@ -142,6 +142,14 @@ func (r *resolution) updateBook() {
 	r.book.claims = kept
 	r.addClaims()
 	r.remember()
+}
+
+// isLeftOf reports whether a side effect is what remains of a claim that has ended. It is not if a conflict now holds all of that value,
+// or if the value had no part in it.
+func (r *resolution) isLeftOf(c, ended *claim) bool {
+	slot := r.Index(ended.slot)
+	return c.by == ended.by && !slices.ContainsFunc(r.losses, func(l Loss) bool { return l.Lost == Side{ended.by, slot, ended.value} }) &&
+		(ended.value == value.Null || !r.same(r.Index(c.slot), r.blot(slot), r.now))
 }
 
 // endValue ends a claim on a value. If that is a whole, its author keeps claims on the parts that stay, and loses only on a clash.
