@@ -173,6 +173,8 @@ type ItemMove struct {
 	// Order is the ids in the destination's array as the author wants them. Among them is the one that this item
 	// will have there, which is its [items.Rehome].
 	Order []string
+	// Presumed says that a pending write on show had guessed at the item.
+	Presumed bool
 }
 
 // A Settlement closes a conflict of the op's record for everybody.

@@ -108,12 +108,14 @@ func (look *sight) noteGuesses(t *lens.Translator, w *lens.Write) {
 	}
 }
 
-// presume lists in an op's writes the items that a pending guess has shown, since that may yet be rejected.
+// presume marks in an op the items that a pending guess has shown, since that may yet be rejected.
 func (look *sight) presume(op *lens.Op) {
 	for _, g := range look.guesses {
 		if w := op.Find(g.slot); w != nil {
 			w.Items = cmp.Or(w.Items, new(lens.ItemNotes))
 			w.Items.Presumed = append(w.Items.Presumed, g.id)
+		} else if m := op.Move; m != nil && g == (guess{m.Slot, m.Item}) {
+			m.Presumed = true
 		}
 	}
 }

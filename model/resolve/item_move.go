@@ -35,8 +35,13 @@ func (d *decision) move(from *step, move *lens.ItemMove) {
 		}
 		return
 	}
+	isPresumed := move.Presumed && trace.IsHere
+	if isPresumed { // the note keeps the answer, since an amendment must not change which items have moved
+		f, scene := d.sceneIn(from.key, move.Slot)
+		isPresumed = f.LacksGuess(scene, d.t.Slot(move.Slot), move)
+	}
 	noted := lens.Address{Key: move.To.Key, Home: cmp.Or(move.To.Home, d.edit.Space)} // the note may go to another space with its record
-	parcel := from.actFirst(&itemNote{slot: move.Slot, leaves: &lens.ItemMove{Item: move.Item, Value: move.Value, To: noted}})
+	parcel := from.actFirst(&itemNote{slot: move.Slot, leaves: &lens.ItemMove{Item: move.Item, Value: move.Value, To: noted, Presumed: isPresumed}})
 	if parcel == nil {
 		return
 	}
@@ -254,6 +259,7 @@ func (n *itemNote) encode() string {
 		e.Uint(itemLeaves)
 		e.Text(n.leaves.Item)
 		e.Bytes = wire.AppendString(wire.AppendKey(append(e.Bytes, n.leaves.Value...), n.leaves.To.Key), n.leaves.To.Home)
+		e.Bytes = wire.AppendBool(e.Bytes, n.leaves.Presumed)
 	case n.arrives != nil:
 		e.Uint(itemArrives)
 		n.arrives.Encode(&e)
@@ -277,7 +283,7 @@ func decodeItemNote(s string) *itemNote {
 	case itemHasLeft, itemHasEntered:
 		n.expired = &passage{d.Text(), kind == itemHasEntered}
 	case itemLeaves:
-		n.leaves = &lens.ItemMove{Item: d.Text(), Value: d.Value(), To: lens.Address{Key: wire.ReadKey(&d.Reader), Home: d.Text()}}
+		n.leaves = &lens.ItemMove{Item: d.Text(), Value: d.Value(), To: lens.Address{Key: wire.ReadKey(&d.Reader), Home: d.Text()}, Presumed: d.Bool()}
 	case itemArrives:
 		n.arrives = array.DecodeParcel(&d)
 		n.order = wire.ReadList(&d.Reader, func(id *string, in *wire.Reader) { *id = in.Text() })

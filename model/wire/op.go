@@ -140,11 +140,11 @@ func appendParent(p *lens.Parent, b []byte) []byte {
 
 func appendItemMove(m *lens.ItemMove, b []byte) []byte {
 	b = append(AppendString(AppendUint(b, m.Slot), m.Item), m.Value...)
-	return AppendList(AppendOpKey(&m.ToNeeds, AppendAddress(&m.To, b)), m.Order, appendText)
+	return AppendBool(AppendList(AppendOpKey(&m.ToNeeds, AppendAddress(&m.To, b)), m.Order, appendText), m.Presumed)
 }
 
 func readItemMove(r *Reader) *lens.ItemMove {
-	return &lens.ItemMove{Slot: readSlot(r), Item: r.Text(), Value: r.Value(), To: ReadAddress(r), ToNeeds: ReadOpKey(r), Order: ReadList(r, readText)}
+	return &lens.ItemMove{Slot: readSlot(r), Item: r.Text(), Value: r.Value(), To: ReadAddress(r), ToNeeds: ReadOpKey(r), Order: ReadList(r, readText), Presumed: r.Bool()}
 }
 
 func appendSettlement(s *lens.Settlement, b []byte) []byte {

@@ -353,6 +353,38 @@ test.each([true, false])("a tick on top of a guess, which is rejected: %s", asyn
   ]);
 });
 
+test("a move on top of a rejected guess takes no other item", async () => {
+  const { old, sync, cluster, dir } = await pair(
+    "{create: jobs, fields: {steps: {type: array, of: {text: string}}}}",
+    "{extract: jobs.steps, into: steps, parent: job}",
+  );
+  await old.jobs.create({ id: "j", steps: [{ text: "Seal" }] });
+  await old.jobs.create({ id: "k" });
+  await sync();
+  const storage = memory();
+  const open = async (n: number) =>
+    (await launch(n, { schema: generate(n, dir), url: cluster.url, storage })).db;
+  const before = await open(1);
+  const { jobs } = before.space(SPACE);
+  await before.synced();
+  before.disconnect();
+  expect(jobs.list()).toHaveLength(2);
+  await before.transact(SPACE, ({ jobs }) => {
+    doom(jobs);
+    jobs.update("j", { steps: [{ text: "Pump" }] });
+  });
+  await before.close();
+  const after = await open(2);
+  after.disconnect();
+  const { steps } = after.space(SPACE);
+  expect(steps.list()).toMatchObject([{ text: "Pump" }]);
+  await steps.update(steps.list()[0].id, { job: "k" });
+  after.connect();
+  await after.synced();
+  expect(steps.list()).toMatchObject([{ text: "Seal", job: "j" }]);
+  expect(after.conflicts).toHaveLength(1);
+});
+
 /** Has two new apps and an old one go offline, with one part in the first of three jobs. */
 async function depot() {
   const { v1, v2, old, now, another } = await pair(

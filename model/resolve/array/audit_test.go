@@ -153,6 +153,16 @@ func TestAChangeOnTopOfAGuess(t *testing.T) {
 			})
 		}
 	}
+	for isRejected, want := range map[bool][]any{false: {"Valve, Meter", "Pump", ""}, true: {"Valve, Seal, Meter", "", "stray"}} {
+		t.Run(fmt.Sprint("move, rejected: ", isRejected), func(t *testing.T) {
+			w := newWorld(t, three, true)
+			ana := w.tablet(1).edit(set(1, "text", "Pump"))
+			ana.risk()
+			w.isStrict = isRejected
+			ana.send("Pump", "j", "k").sync()
+			w.expect(w.list("j"), w.list("k"), w.told())(want...)
+		})
+	}
 	t.Run("an older guess at the item does not stand for a rejected one", func(t *testing.T) {
 		w := newWorld(t, three, true)
 		ana := w.tablet(1).edit(set(1, "text", "Gasket")).sync()

@@ -43,15 +43,20 @@ func (r *resolution) checkPresumed(st *site, p path) {
 		return
 	}
 	delete(r.presumed, p.last().key)
-	n, item := r.node(r.form, p), r.at(st.before[r.form], p)
+	if r.lacksGuess(st.before, p, r.at(r.base, p)) {
+		r.doubt(r.by, p)
+	}
+}
+
+// lacksGuess reports whether the record lacks the guess by which the author had an item on show.
+func (r *resolution) lacksGuess(state forms, p path, shown any) bool {
+	n, item := r.node(r.form, p), r.at(state[r.form], p)
 	if item == nil {
 		item = r.at(r.load(n.ghost)[r.form], p)
 	}
 	hasGuessed := slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == guessed && !c.by.IsColleague(r.by) })
-	// A claim may be that of an older guess. The base then has a value that the item never had.
-	if !hasGuessed || !n.hasHeld(*holderType(r.typeOf(r.form), p).Of, item, r.at(r.base, p)) {
-		r.doubt(r.by, p)
-	}
+	// A claim may be that of an older guess. She then saw a value that the item never had.
+	return !hasGuessed || !n.hasHeld(*holderType(r.typeOf(r.form), p).Of, item, shown)
 }
 
 // hiddenFields returns the names, in any form, of an item's values that the author's form does not determine.
@@ -129,7 +134,9 @@ func (l *listing) doubtStranger(p path, old, new, item any) {
 	}
 	isText := func(v any) bool { text, _ := v.(string); return text != "" }
 	isUnheardOf := func(name string) bool {
-		return isText(object(old)[name]) && isText(object(item)[name]) && !l.mayHaveHeld(p, name, object(old)[name])
+		// A text that a lens computes proves nothing, since an amendment changes it with no trace.
+		isWritten := slices.ContainsFunc(l.node(l.form, p).claims, func(c claim) bool { return c.kind == wrote && c.field == name })
+		return isWritten && isText(object(old)[name]) && isText(object(item)[name]) && !l.mayHaveHeld(p, name, object(old)[name])
 	}
 	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) || !isWork(*l.t.Of, old, new) {
 		return

@@ -97,6 +97,16 @@ func (e *edit) presume(id string, shown any) {
 	}
 }
 
+// movesOnMissingGuess reports whether a move is a stray for want of the guess under it. It may be one if its item is not as it was shown.
+func (e *edit) movesOnMissingGuess(id string) bool {
+	if e.op.Move == nil || !e.op.Move.Presumed {
+		return false
+	}
+	present := (&edit{trial: e.trial, version: rows}).render(id)
+	return !slices.ContainsFunc(e.truths[id].owners["guessed"], func(o owner) bool { return o.author == e.by.author }) ||
+		!maps.Equal(facts(e.op.Move.Value.Decode()), facts(present)) && slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Kind == lens.Stray && c.Lost.Op == e.by.key })
+}
+
 // neighboursOf returns the items that may be beside one. No list shows where it is if it has arrived in this very step.
 func (e *edit) neighboursOf(id string) (all []*truth) {
 	for _, list := range e.now.lists {

@@ -76,12 +76,19 @@ func (r *resolution) unalias(id string) string {
 	return id
 }
 
-// Take takes the item of a move out of its record. If the record does not have it, the move is a stray and there is no parcel.
+// LacksGuess reports whether a move rests on a guess at its item which the record lacks.
+func (f *Field) LacksGuess(scene *Scene, slot *lens.Slot, move *lens.ItemMove) bool {
+	r := f.resolutionIn(scene, slot)
+	return r.lacksGuess(r.before, path{{key: r.unalias(move.Item)}}, move.Value.Decode())
+}
+
+// Take takes the item of a move out of its record. If the record does not have it, or it is still only presumed, the move is a stray
+// and there is no parcel.
 func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result, *Parcel) {
 	r := f.resolutionIn(scene, slot)
 	id := r.unalias(move.Item)
 	p, after := path{{key: id}}, r.before
-	if !r.hasItem(r.before, r.form, p) || r.missesArrival(p) {
+	if !r.hasItem(r.before, r.form, p) || r.missesArrival(p) || move.Presumed {
 		r.stray(p, move.Value.Decode(), move.Value.Decode(), move.To)
 		r.report(after)
 		return r.finish(r.Family, after, r.form, true, nil), nil

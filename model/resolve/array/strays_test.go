@@ -151,7 +151,7 @@ func (t *trial) move(by *actor, from, id, to string) {
 				t.dues = append(t.dues, due{law: "a move of a removed item is silent", lost: by.author, won: remover.key})
 			}
 		}
-	case x == nil || x.job != from:
+	case x == nil || x.job != from || e.movesOnMissingGuess(id):
 		t.moves[by.key] = to
 		e.must(due{law: "a move vanishes in silence", lost: by.author, won: by.key, item: id}, by.key)
 	default:

@@ -17,6 +17,7 @@ import {
 } from "../lens/items/index.js";
 import { withMember, type Item } from "../lens/items/index.js";
 import { formsOf } from "../replica/lay.js";
+import { guessesIn } from "../replica/sight.js";
 import { rowsByFields } from "../view/composed.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
@@ -226,9 +227,9 @@ export class RowWriter {
     const carries = slots.flatMap((each, i) =>
       items[i] ? { slot: each, value: moved(nodes.get(each)!.def.type, items[i], from, to) } : [],
     );
-    this.write([
-      { shape: source, id: from, writes: [], move: { slot, item: id, value, to, order, carries } },
-    ]);
+    const presumed = guessesIn(view.record(source.slot, from).basis, slots).includes(id);
+    const move = { slot, item: id, value, to, order, carries, ...(presumed && { presumed }) };
+    this.write([{ shape: source, id: from, writes: [], move }]);
   }
 
   /** Returns an item with some of a row's values. Those that say where it is are not its own. */

@@ -106,6 +106,8 @@ export interface ItemMove {
   toNeeds?: OpKey;
   /** The hidden ids in the destination's array as the author wants them. */
   order: string[];
+  /** A pending write on show had guessed at the item. */
+  presumed?: boolean;
 }
 
 /** Tells a conflict from the others of its record, through moves, amendments and restores. */

@@ -49,7 +49,7 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
   if (move)
     w.field(MOVE, () => {
       writeAddress(w.number(move.slot).text(move.item).value(move.value), move.to);
-      writeOpKey(w, move.toNeeds).list(move.order, writeText);
+      writeOpKey(w, move.toNeeds).list(move.order, writeText).flag(!!move.presumed);
     });
   if (settle)
     w.field(SETTLE, () =>
