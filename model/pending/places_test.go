@@ -61,3 +61,15 @@ func TestASecondCreateDoesNotStandInForARecordWhoseMoveIsUndone(t *testing.T) {
 	download("a") // the restore has lost the first job, so the id is free
 	w.expect(len(w.a.List(1, "jobs")), 1)
 }
+
+func TestASecondCreateDoesNotShowOnARecordThatHasMoved(t *testing.T) {
+	w := newWorld(t)
+	b := w.follow("b")
+	w.moveJob(w.a, b, 20)
+	w.a.Copy().Records.Put(w.key("j"), nil)
+	w.a.Advance(at(21), w.key("j"))
+	before := b.List(1, "jobs")
+	w.save(`{"op": "create", "collection": "jobs", "id": "j", "set": {"note": "another job"}}`)
+	w.expect(b.List(1, "jobs"), before)
+	w.expect(len(w.a.List(1, "jobs")), 0)
+}

@@ -219,7 +219,8 @@ func (d *Device) lay(q queued) {
 	op, address := q.op(), q.address()
 	s := cmp.Or(d.placeOf(address, 0), d.Space(q.Space))
 	r := s.stored(op.Key)
-	isAnother := s.homeOf(op.Key) != address.Home || d.t.Crosses(q.Version, op, r)
+	isTaken := op.Create && r != nil && r.Arrived != 0 // the id of a record that has moved is taken for ever
+	isAnother := isTaken || s.homeOf(op.Key) != address.Home || d.t.Crosses(q.Version, op, r)
 	if isAnother || s.lists(q, r) ||
 		q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
 		return
