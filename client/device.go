@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -208,6 +209,10 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		}
 		if err != nil {
 			return err
+		} else if s.former != nil && s.shown().HasOvertaken(s.replica.State, step.Cursor) {
+			old.Download = replica.Download{}
+			*s.replica, s.download = old, old.Download
+			return errors.New("the download must be made again, since it lacks a record that has come back after a restore")
 		}
 		c.shown.NotePlaces(func(key lens.Key, in string) bool { return in == s.name || s.replica.Record(key.Table, key.ID) != nil }) // the old records are still on show
 		c.saveState(s.name, old.State, false)

@@ -12,11 +12,20 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// Pending returns the user's edits that have no verdict, oldest first.
+// Pending returns the user's edits that have no verdict, oldest first. An applied edit stays among them
+// while a feed has yet to bring its record, as after a restore, so that the work is never out of sight.
 func (c *Client) Pending() []*Edit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.isSendable(e) || e.notes.Rejection != nil })
+	edits := slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.isSendable(e) || e.notes.Rejection != nil })
+	for _, applied := range c.shown.Unshown() {
+		e, s := c.edits[stamp{applied.Space, applied.Writer, applied.Seq}], c.spaces[cmp.Or(applied.Verdict.Space, applied.Space)]
+		if e != nil && s != nil && s.followed && s.denied == "" {
+			edits = append(edits, e)
+		}
+	}
+	slices.SortFunc(edits, byID)
+	return edits
 }
 
 // Rejected returns the user's rejected edits, oldest first. They are kept until they are dismissed or retried, even

@@ -7,12 +7,18 @@
 | `lab/promises/restores` | No device retried a delete that was rejected as `record_in_use`, and any order of that customer was ground for one | Devices retry it, and it must succeed in the end. The ground must be an earlier order that the retry had not seen | The check accepted the rejection too freely |
 | The same | A device's own edit may show without its record only while it has no verdict, or after a retry. A contested create is excused only while it has none | Also between a restore and the next sync, if no sync has finished since it was saved | Verdicts come before the downloads. The view is the one that the check accepted while the edit was pending. This accepts more than the old rule |
 | The same | An edit is on a namesake unless its job has the `initial` that its author saw | If its author saw a job that two creates had made, the `initial` of either | They are one record, and a second restore can lose the second create until its device returns (seed 22103) |
-| The same | A device shows or queues each of its edits at every read | Except a retried one whose job the device does not show, until a sync that began after the retry has finished | The verdict can come before the feed brings back the job, so there is nothing to show the edit on (seeds 22116 and 21604). This accepts more than the old rule, and has had no second reader |
 | The same | An edit that shows, and is not yet saved, counted as having a verdict in that rule | It counts as pending, as in the rule beside it | It has no verdict (seed 22107) |
 | The same | A record with a pending create in a partition is not judged | Nor is one with a pending create through a filter | Either may be bound for `id_taken`, and then does not show (seed 22104) |
 | The same | A view must have each item that any of its edits changes | It must have each that one of them adds | A change that returns before the addition is a stray conflict (seed 22107). This accepts more |
 
 The judge still requires one exact value for each field, and a conflict for each loser whom the winner had not seen.
+
+## An excuse that was taken back
+
+The check requires a device to show or list each of its edits at every read. It briefly excused a retry whose job the device lacked (seeds 22116 and 21604). Two more seeds then failed with no retry, and the fault was the device's:
+
+- In 21607 the device had no copy of the job, and the verdict took the edit off the pending list before the download came. The edit now stays listed until its record has come.
+- In 21606 the job was on show with the applied edit, and then went for two seconds. The trace fits a download that had ended before a colleague sent the job again. Such a download is now discarded, which costs a second one. To carry the old record into the new copy was not tried, since it would show parts of edits from the lost history.
 
 ## A second reading
 

@@ -206,6 +206,36 @@ func (d *Device) Absorbed() (edits []*Edit) {
 	return edits
 }
 
+// Unshown returns the applied edits that have an op whose record is not on show. A feed has yet to bring it.
+func (d *Device) Unshown() (edits []*Edit) {
+	for _, e := range d.applied {
+		for i := 0; e.order != 0 && e.Verdict != nil && i < len(e.Ops); i++ {
+			if s := d.placeOf(queued{e, i}.address(), 0); !e.Ops[i].IsBare() && (s == nil || s.name == away) {
+				edits = append(edits, e)
+				break
+			}
+		}
+	}
+	return edits
+}
+
+// HasOvertaken reports whether a download, which ends at a position, lacks a record of the present copy
+// to which one of the device's edits has since been applied.
+func (s *Space) HasOvertaken(download *lens.State, position uint64) bool {
+	return slices.ContainsFunc(s.device.applied, func(e *Edit) bool {
+		if e.order == 0 || e.Verdict == nil || cmp.Or(e.Verdict.Space, e.Space) != s.name {
+			return false
+		}
+		for i := range e.Ops {
+			key := e.Ops[i].Key
+			if (queued{e, i}).appliedAt().Position > position && s.stored(key).Exists() && !download.Record(key.Table, key.ID).Exists() {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func (d *Device) hasReached(e *Edit) bool {
 	for i := range e.Ops {
 		if !d.hasVerdictOf(queued{e, i}) {

@@ -203,13 +203,8 @@ export function check(record) {
         );
     if (x.setAside.length) wrong("D78", "a lost edit waits to be sent again", where);
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
-    // A retry can have its verdict before the feed has brought back its job. The next sync must bring both.
-    const awaitsJob = (key) =>
-      edits.get(key).c === "jobs" &&
-      x.jobs?.includes(edits.get(key).id) === false &&
-      of("retry").some((y) => y.keys.includes(key) && y.t < x.t && y.t > taken);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
-      if (!mobile(key) && !mayBeLost(key, x.t) && !awaitsJob(key))
+      if (!mobile(key) && !mayBeLost(key, x.t))
         wrong("P6", "a device neither shows nor holds its edit", `${where}: ${key}`);
   }
 

@@ -61,7 +61,6 @@ function read(more) {
     ...queues(),
     ...more,
     marks: all.flatMap(([, x]) => x.marks.map((m) => m.id).filter((id) => id.startsWith(`${a}-`))),
-    jobs: all.flatMap(([, x]) => x.jobs.map((job) => job.id)),
     wrongs: all.flatMap(([space, x]) => judge(v, x).map((wrong) => [...wrong, space])),
   });
 }

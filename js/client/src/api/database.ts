@@ -83,7 +83,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
         this.notify();
       },
     });
-    this.ledger = new Ledger(store, this.views, this.user, this.editor);
+    const follows = (space: string) => this.followed.includes(space);
+    this.ledger = new Ledger(store, this.views, this.user, this.editor, follows);
     this.link = new Link({
       store,
       credentials,

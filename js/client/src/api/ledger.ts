@@ -18,6 +18,7 @@ import {
 } from "../store/layout.js";
 import type { QueuedEdit, StoredRejection, WrittenEdit } from "../store/layout.js";
 import { dismiss, dropSetAside, isOwn, isPending, setEditAside } from "../store/queue.js";
+import { mayRead } from "../store/readers.js";
 import type { Store } from "../store/store.js";
 import { describe, translate } from "../view/describe.js";
 import type { Views } from "../view/views.js";
@@ -77,6 +78,7 @@ export class Ledger {
     private readonly views: Views,
     private user: string,
     private readonly editor: Editor,
+    private readonly follows: (space: string) => boolean,
   ) {
     this.forgotten = device(store.rows).forgotten;
     this.pending = new Listing(store, QUEUE, (key, row) => this.presentPending(key, row));
@@ -158,12 +160,19 @@ export class Ledger {
     };
   }
 
+  /** An applied edit stays listed while a feed has yet to bring its record, so that the work is never out of sight. */
+  private awaitsRecord(key: string, { applied, space }: QueuedEdit): boolean {
+    const decider = applied?.space ?? space;
+    if (!applied || !this.follows(decider)) return false;
+    return mayRead(this.store.rows, decider, this.user) && this.views.replica.lacksRecordFor(key);
+  }
+
   private presentPending(key: string, edit: QueuedEdit): PendingEdit | undefined {
     if (!isOwn(edit, this.user, this.store.rows.tab)) return undefined;
-    if (!isPending(edit) || edit.quiet) return undefined;
+    if (edit.quiet || !(isPending(edit) || this.awaitsRecord(key, edit))) return undefined;
     return {
       ...this.presentEdit(key, edit),
-      verdict: this.verdict(key),
+      verdict: edit.applied ? Promise.resolve({ status: "applied" }) : this.verdict(key),
       unpublished: !this.views.lenses.isPublished(edit),
       setAside: async () => {
         if (this.views.lenses.isPublished(edit)) {

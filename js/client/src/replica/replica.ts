@@ -126,6 +126,16 @@ export class Replica {
         yield arrival.id;
   }
 
+  /** Reports whether a queued edit has an op that cannot show, since the device has neither a copy of its record nor a create. */
+  lacksRecordFor(key: string): boolean {
+    return !!this.queued.get(key)?.parts.some(({ address }) => {
+      const [place, { table, id }] = [placeOf(this.rows, address), address];
+      if (this.stored(place, table).get(id)) return false;
+      const create = this.createOf(address);
+      return !create || !this.showsIn(create);
+    });
+  }
+
   /** Starts an edit, to which the caller adds ops. It ends with `saved` or `discard`. */
   begin(edit: Pick<Layer, "space" | "version" | "writer" | "seq">): { layer: Layer } {
     const unsaved = {

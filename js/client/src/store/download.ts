@@ -14,6 +14,7 @@ import {
   noteErasure,
   numbered,
   pieces,
+  QUEUE,
   SPACES,
   type Download,
 } from "./layout.js";
@@ -86,8 +87,24 @@ export function getStaged(tx: Transaction, space: string, table: Slot, id: strin
   return tx.records.getStaged(space, table, id, since);
 }
 
+/** Reports whether a download after a restore lacks a record on show, to which one of the device's edits has since been applied. */
+function isOvertaken(tx: Transaction, space: string, cursor: number): boolean {
+  if (!tx.get(FORMER, space)) return false;
+  return [...tx.all(QUEUE)].some(
+    ([, { applied, ops, space: sentTo }]) =>
+      applied &&
+      (applied.space ?? sentTo) === space &&
+      ops.some(
+        (op, i) =>
+          applied.at[i].position > cursor &&
+          tx.records.peek(space, op) &&
+          !getStaged(tx, space, op.table, op.id),
+      ),
+  );
+}
+
 /**
- * Makes the new copy the one that the app reads, and reports whether it could. If the device's own
+ * Makes the new copy the one that the app reads, and reports whether it could. If it is overtaken, or the device's own
  * storage has damaged it, the feed now stops short, and the next connection downloads the space again.
  */
 export function install(tx: Transaction, { space, cursor, time }: Snapshot): boolean {
@@ -102,7 +119,7 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   for (const { table, id, chunk } of tx.records.stagedBefore(space, contested, mayBeCovered)) {
     if (chunk < (spanOf(spans, { table, id })?.chunk ?? "")) tx.records.stage(space, table, id);
   }
-  if (spoiled || tx.records.isSpoiled(space)) {
+  if (spoiled || tx.records.isSpoiled(space) || isOvertaken(tx, space, cursor)) {
     rewind(tx, space);
     return false;
   }
