@@ -76,7 +76,7 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
 		n := decodeNote(e.note)
-		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: n.first, held: n.held, items: expireItemNote(n.items)}).encode()}
+		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: n.first, held: e.actor().Kept, items: expireItemNote(n.items)}).encode()}
 		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != ""
 	})
 	for _, u := range resolved {

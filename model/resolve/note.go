@@ -13,7 +13,7 @@ import (
 type note struct {
 	// first is the op's first position, if the op does not say it: it was held, or it settles a conflict.
 	first field.Rank
-	// held is where a settlement that keeps the lost side was held.
+	// held is where a settlement that keeps the lost side was held. Once only its key is left, it is its own rank in any case.
 	held field.Rank
 	// writes are those by which a settlement brings back the lost side.
 	writes []lens.Write

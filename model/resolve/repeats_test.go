@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
 func TestARetryAddsNoMemberThatItsAuthorRemovedInALaterLaunch(t *testing.T) {
@@ -55,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 22612} {
+	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 22612, 26041, 26864, 27073} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -77,8 +78,8 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 20882, deletesAreTold}, {playLifecycle, 23568, valuesAreRight}, {playLifecycle, 26041, valuesAreRight},
-		{playLifecycle, 26864, valuesAreRight}, {playLifecycle, 27073, valuesAreRight}, {playLifecycle, 27157, deletesAreTold}, {playLifecycle, 27559, lossesAreTold},
+		{playLifecycle, 20882, deletesAreTold}, {playLifecycle, 23568, valuesAreRight},
+		{playLifecycle, 27157, deletesAreTold}, {playLifecycle, 27559, lossesAreTold},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
@@ -120,4 +121,21 @@ func TestAReturningKeepOfAChildsWorkUndoesNoLaterDelete(t *testing.T) {
 			t.Errorf("the conflicts are %q", after)
 		}
 	})
+}
+
+func TestAKeepThatGaveWayCanBeKeptAfterTheHistoryIsTrimmed(t *testing.T) {
+	h := newLostHistory()
+	for _, d := range []*story.Device{h.ana, h.bo, h.cy} {
+		saveJob(d, 1, "update", values{"status": d.Name})
+	}
+	key := h.server.Keys()[0]
+	for range 3 { // Bo's value is kept, then Ana's, which gives way, and then Ana's again
+		open := h.server.Public.Record(key.Table, key.ID).Conflicts
+		must.Get(h.cy.Settle(1, key, open[len(open)-1].ID(), true))
+		h.cy.Sync()
+		h.server.Trim(h.server.Head().Position)
+	}
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "ana" {
+		t.Errorf("the status is %v, and the conflicts are %q", job["status"], h.conflicts())
+	}
 }
