@@ -97,6 +97,7 @@ Of the first 11 long runs on new seeds, 9 failed. Not each of those was traced, 
 | 26202 | A new entry stayed behind when its job moved | The Go client went by the entry's first create alone, which had been made while the job was elsewhere | The product's |
 | 26500 | A new entry lost its position after a relaunch | The Go client left an op from before the entry's create in the space that the job had left | The product's |
 | 26702 | A rejected write covered later values until its verdict | A record listed only eight of the earlier launches that an op names, and this was the tenth. It now [lists them all](what-a-copy-holds.md#rejected-ops-of-earlier-launches) | The product's |
+| 26801 | A new entry stayed behind on the server when its job moved | Its author lacked the job, and so gave the wrong home. The leader looked for a freeze by the address, and made the link by the id. It now goes by the id for both | The product's |
 | 23204, five reads | A device seemed to hide its own write | The checker tried only ten undecided edits both on and off the show. Taking off the ops that the copy had passed explained all five | The checker's |
 | 26205 | A job showed in no space | The device had followed it through a second space, and rightly hid its old copy in the first | The checker's |
 | 26206 | A program's edit was `record_missing` | It named an entry that reached its space only 14 s later. The checker had looked at the whole run | The checker's |

@@ -3,6 +3,7 @@ package decide
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -30,9 +31,14 @@ func (w *work) referencesOf(op *lens.Op) (parents []lens.Parent) {
 	return parents
 }
 
-// refersToFrozen reports whether an op would put its record below one that is leaving without it.
+// refersToFrozen reports whether an op would put its record below one that is leaving without it. It goes by the id, as the
+// link will, since an author who lacks the parent cannot give its home.
 func (w *work) refersToFrozen(op *lens.Op) bool {
-	return slices.ContainsFunc(w.referencesOf(op), func(p lens.Parent) bool { return w.seatOf(p.Address).Frozen != 0 })
+	isFrozen := func(p lens.Parent) bool {
+		return p.ID != "" && slices.ContainsFunc(w.seats.Read(w.tx.View, p.Key), func(s seat.Seat) bool { return s.Frozen != 0 })
+	}
+	parent, _ := w.parentOf(op)
+	return isFrozen(parent) || slices.ContainsFunc(w.referencesOf(op), isFrozen)
 }
 
 // checkReferences rejects an op that would leave its record behind a parent or with none, or put it below a stranger that has its parent's id.

@@ -103,10 +103,24 @@ func TestNoRecordComesBelowAFrozenOne(t *testing.T) {
 	n.waits(bo, named("update", "readings", "r", `"job": "k"`))
 }
 
+// Cy lacks the job, so her op gives it the wrong home. A link holds only an id, and would reach the job all the same.
+func TestNoRecordComesBelowAFrozenOneThatItsAuthorLacks(t *testing.T) {
+	for name, op := range map[string]string{"entry": newPhoto("p", "j"), "reference": named("create", "readings", "r", `"job": "j"`)} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := withJobs(t)
+			cy, di := n.tablet("cy", b), n.tablet("di", b)
+			n.moveJob("j", a, b)
+			n.do(b, func(tx *lead.Tx) { move.Freeze(tx, move.Move{To: c}, []lens.Address{{Key: n.key("j"), Home: a}}) })
+			n.waits(cy, op)
+			n.expect(di.push(di.edit(create("other", ""), newPhoto("q", "other"))), "ok")
+		})
+	}
+}
+
 func (n *node) waits(d *tablet, op string) {
 	n.Helper()
 	request := decide.Request{Caller: decide.Caller{Subject: d.Subject, Author: d.Author}, AppVersion: 1, Runs: []routing.Run{d.run(d.edit(op))}}
-	n.expect(must.Get(decide.DecodeReply(must.Get(n.leader.Call(n.Context(), n.Of(a), decide.Method, request.Encode())))).Stop, decide.Moving)
+	n.expect(must.Get(decide.DecodeReply(must.Get(n.leader.Call(n.Context(), n.Of(d.space), decide.Method, request.Encode())))).Stop, decide.Moving)
 }
 
 func TestARejectedCreateOfAChildDoesNotKeepItsJobFromMovingBack(t *testing.T) {
