@@ -122,7 +122,7 @@ func (r *record) judgeConflict(c *conflict) {
 		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) {
 			r.fail("P12", "%v is said to hide %v unseen, and does not", won, lost)
 		}
-	case !r.mayClash(lost, won):
+	case !r.mayClash(lost, won) && !(c.Kind == lens.Hidden && r.undoesReturn(won, lost, c.Item)):
 		r.fail("P12", "%v is said to have replaced %v unseen, and has not", won, lost)
 	}
 }
