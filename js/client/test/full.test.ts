@@ -3,6 +3,7 @@
 import { describe, expect, test } from "vitest";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { quota } from "./support/quota.js";
+import { fernhollow } from "./support/schemas.js";
 import { close, page, pass, scripted, verdicts, type Line } from "./support/script.js";
 
 const deleted = { seq: 1, code: "record_deleted", reason: "gone" } as const;
@@ -32,6 +33,29 @@ async function applyAll(line: Line) {
   }
   return edits;
 }
+
+test("a migration that finds no room beside a download stops no edit, and arrives once there is room", async () => {
+  const [server, storage] = [scripted(), quota(Infinity)];
+  const { db, inspections } = await launch(1, { storage, ...server.options });
+  const first = await server.accept();
+  await first.welcome({ schema: fernhollow(4) });
+  await first.say(page({ a: "Valve" }, { resume: "1" }));
+  db.disconnect();
+  await inspections.create({ title: "Pump" });
+  storage.limit = 0;
+  db.connect();
+  const second = await server.accept();
+  await second.welcome();
+  expect([await applyAll(second), db.details.storage?.kind]).toEqual([1, "full"]);
+
+  storage.limit = Infinity;
+  const third = await server.accept();
+  await third.welcome();
+  expect([third.hello.revision, third.sent("follow")[0].resume]).toEqual([4, "1"]);
+  db.disconnect();
+  db.connect();
+  expect((await server.accept()).hello.revision).toBe(5);
+});
 
 describe("a device whose storage can record nothing sends all its edits", () => {
   async function sendsAll(line: Line, subject = "") {
