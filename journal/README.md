@@ -140,6 +140,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? *Partly replaced by [the fault suite's judge](judging-the-fault-suite.md).* |
 | [The time that `make test` takes](test-time.md) | Where do ten minutes on two cores go? |
 | [The judge of items](changed-judge-of-items.md) | Which of the judge's rules were wrong about edits to single items? |
+| [The judge of items that came back](changed-judge-of-returns.md) | May an edit remove work unseen although its cursor has passed it? |
+| [Resent pushes on a slow disk](resent-pushes-on-a-slow-disk.md) | Why did a device on short connections never hear its verdicts? |
 | [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? *Partly replaced by [the fleet's judge](fleet-judge.md).* |
 | [Absences](absences.md) | How does a simulated device miss two weeks of edits, and what did that cost the old server? |
 | [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |

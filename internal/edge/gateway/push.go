@@ -20,6 +20,8 @@ type pushQueue struct {
 	pushes   []*push // the first is being decided
 	halted   bool    // pushes are ignored until the device rewinds
 	arriving *arrival
+	// hasProposed says that a push has had no known outcome, so those behind it are new too. Only the decider uses it, with no lock.
+	hasProposed bool
 }
 
 // A push is a Push that has been weighed, or the place of one that cannot be decided.
@@ -291,22 +293,23 @@ func (c *conn) awaitTurn(p *push) (done func(), _ error) {
 	return c.subject.account.Turn(ctx, budget.Writes(c.gateway.Shards.Of(p.Runs[0].Space)), p.Price())
 }
 
-// manyRuns is how many runs a push may have and still be proposed again when it is repeated.
-const manyRuns = 8
-
 var errPartlyDecided = errors.New("an earlier connection has had only a part of the push decided")
 
-// repeated returns what is known already of a push of many runs, or of late edits. To propose those again one after another could take
+// repeated returns what is known already of a push that an earlier connection may have sent. To propose even one run again could take
 // longer than the device's connections last, and it would then never get a verdict (P13).
 func (c *conn) repeated(p *push) []wire.Outcome {
 	if p.grant.Revoked() != nil {
 		return nil
-	} else if outcomes := c.gateway.unheard.find(c.epoch, &p.Submission); len(outcomes) > 0 || len(p.Runs) <= manyRuns {
+	} else if outcomes := c.gateway.unheard.find(c.epoch, &p.Submission); len(outcomes) > 0 || c.hasProposed {
 		return outcomes
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
 	defer cancel()
 	outcomes, _ := c.gateway.Shards.Repeated(ctx, p.Submission) // to propose them is right whatever went wrong
+	known := routing.Submission{Runs: p.Runs[:len(outcomes)]}   // these count against the subject's limit like any edits
+	if c.hasProposed = len(outcomes) == 0; c.hasProposed || p.Account.Pace(ctx, known.Price()) != nil {
+		return nil
+	}
 	return outcomes
 }
 

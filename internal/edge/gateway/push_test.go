@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
@@ -280,6 +282,23 @@ func TestAPushOfManyRunsIsNotProposedAgain(t *testing.T) {
 	same := func(a, b wire.Outcome) bool { return a.Status == b.Status && reflect.DeepEqual(a.Verdicts, b.Verdicts) }
 	if len(first) != len(runs) || !slices.EqualFunc(first, again.Outcomes, same) || s.head(t, spaces[2]) != 0 {
 		t.Fatalf("the outcomes were %+v, and then %+v", first, again)
+	}
+}
+
+// On a slow disk even one commit can outlast a connection (P13). Here none can begin, since the subject's turn is taken.
+func TestAResentPushOfAnySizeIsAnsweredWithoutACommit(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	runs := []wire.Run{backlogRun(crew, 1, 1), backlogRun("north:crew-9", 1, 100), backlogRun(crew, 2, 1)}
+	s.dial(t, hello("ana:north", 1)).push(runs...)
+	account := s.Gateway.Budget.Open("ana")
+	defer account.Close()
+	defer must.Get(account.Turn(t.Context(), budget.Writes(s.Shards.Of(crew)), time.Second/10))()
+	d := s.dial(t, hello("ana:north", 1), pushOf(runs[:2]...), pushOf(runs[2]))
+	for _, want := range []int{2, 1} {
+		if got := await[*wire.Verdicts](d).Outcomes; len(got) != want || got[want-1].Status != wire.Decided {
+			t.Fatalf("a push of %d runs has the outcomes %+v", want, got)
+		}
 	}
 }
 
