@@ -72,7 +72,7 @@ The stories' server did not log a released edit as a repeat, as the real one doe
 | 3007 | A repair found only overwrites anew | It also asks each delete what it had not seen. A parent's delete is still missed, since a repair reads one record |
 | 6665 | A moved word counted as neither added nor removed | A late move of a word that has gone gives way as an addition does. To undo the move was not enough, since the merge may see the other of two swapped words as the one that moved |
 | 2523, 7032, 11333 | When any claim of an op ended, all its side effects became claims, even on colleagues' parts | Only those do that the ended value had a part in, and not if a conflict holds that whole value |
-| 26041, 27073, found later | A writer's removal from a stale form displaced her earlier one, which had read further and alone kept a returning addition out | Both are remembered |
+| 26041, 27073, found later | A writer's removal from a stale form displaced her earlier one, which had read further and alone kept a returning addition out | Both are remembered, as are two that rank in different epochs (40527) |
 | 26864, found later | A trimmed keep lost its own rank, so a later keep gave way to its own conflict's winner | The key that stays has that rank |
 
 These rules of the lifecycle's judge changed, and have had no second reader:

@@ -74,13 +74,15 @@ const (
 
 func (r removal) key() uint64 { return r.hash }
 
-// lastRemovals returns, in order, each writer's last removals of a piece: the one that was applied last, and any that rank later or had read further.
+// lastRemovals returns, in order, each writer's last removals of a piece: the one that was applied last, and any that rank later
+// or in another epoch, or had read further.
 // Late ops have no one order, so an addition may have to give way to any of them.
 func (b Book) lastRemovals(hash uint64) (removals []removal) {
 	for _, place := range slices.Backward(b.removed.find(hash)) {
 		r := b.removed.list[place]
 		outdates := func(next removal) bool {
-			return next.by.Op.Writer == r.by.Op.Writer && !next.by.Made().Before(r.by.Made()) && compareCursors(next.by.Seen.Cursor, r.by.Seen.Cursor) >= 0
+			return next.by.Op.Writer == r.by.Op.Writer && !next.by.Made().Before(r.by.Made()) &&
+				next.by.Made().Epoch == r.by.Made().Epoch && compareCursors(next.by.Seen.Cursor, r.by.Seen.Cursor) >= 0
 		}
 		if slices.ContainsFunc(removals, outdates) {
 			continue
