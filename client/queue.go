@@ -61,6 +61,7 @@ func (c *Client) isSendable(e *Edit) bool { return c.own(e) && !e.notes.Aside }
 // takes effect only once, even if an admin applies it too. To pass its [Edit.Ops] to [Space.Edit] would make a second change.
 //
 // An edit that was rejected as [lens.Parted] becomes one edit for each of its ops, and Retry returns the last.
+// If a restore has lost the first write to an entity that it changes, an edit that creates the entity goes ahead of it.
 func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 	defer c.session.Wake()
 	err = c.update(func() error {

@@ -10,6 +10,7 @@
 | The same | An edit that shows, and is not yet saved, counted as having a verdict in that rule | It counts as pending, as in the rule beside it | It has no verdict (seed 22107) |
 | The same | A record with a pending create in a partition is not judged | Nor is one with a pending create through a filter | Either may be bound for `id_taken`, and then does not show (seed 22104) |
 | The same | A view must have each item that any of its edits changes | It must have each that one of them adds | A change that returns before the addition is a stray conflict (seed 22107). This accepts more |
+| The same | Each pending edit has a mark | One with no mark is left out of the list | A retry on an entity whose first write is lost now follows an edit that only creates the entity (seed 21602). The retry itself is judged as before. This has had no second reader |
 
 The judge still requires one exact value for each field, and a conflict for each loser whom the winner had not seen.
 

@@ -89,7 +89,28 @@ func (s *Space) Retry(e *Edit) [][]lens.Op {
 			op.Confirmed = s.copy.Cursor
 		}
 	}
+	if e.Verdict != nil && e.Verdict.Code == lens.RecordMissing {
+		if creates := s.lostEntities(e); creates != nil {
+			return slices.Insert(edits, 0, creates)
+		}
+	}
 	return edits
+}
+
+// lostEntities returns a create that sets nothing for each entity that an edit needs, and whose first write a restore has lost.
+func (s *Space) lostEntities(e *Edit) (creates []lens.Op) {
+	version, created := s.device.t.Catalog().Version(e.Version), map[lens.Key]bool{}
+	for _, op := range e.Ops {
+		created[op.Key] = created[op.Key] || op.Create
+	}
+	for _, op := range e.Ops {
+		isEntity := version != nil && version.IsEntity(op.Table)
+		if isEntity && op.Home == "" && op.Needs.IsZero() && !op.IsBare() && !created[op.Key] && !s.Record(op.Table, op.ID).Exists() {
+			created[op.Key] = true
+			creates = append(creates, lens.Op{Address: op.Address, Create: true, Seen: lens.Sight{Cursor: s.copy.Cursor}})
+		}
+	}
+	return creates
 }
 
 // Resend takes back the verdict of an edit, because the cluster has been restored from a backup. The edit is to be sent again

@@ -49,7 +49,8 @@ const keyOf = (edit) => edit.ops.find((op) => op.collection === "marks")?.id,
       ]),
     ),
   queues = () => ({
-    pending: db.pending.map(keyOf),
+    // The create that goes ahead of a retry on a lost entity has no mark.
+    pending: db.pending.flatMap((edit) => keyOf(edit) ?? []),
     setAside: db.setAside.map(keyOf),
     rejected: db.rejected.map((x) => [keyOf(x), x.code]),
     restores: db.details.restores,

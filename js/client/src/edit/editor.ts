@@ -7,7 +7,14 @@
 import { entry, equal } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
-import { keyOfOp, kindOf, MAX_OPS, type Numbered, type SlotWrite } from "../lens/index.js";
+import {
+  keyOfOp,
+  kindOf,
+  MAX_OPS,
+  nameOfKey,
+  type Numbered,
+  type SlotWrite,
+} from "../lens/index.js";
 import type { Layer } from "../replica/pending.js";
 import { disowned } from "../store/copies.js";
 import { heldUpTo, QUEUE, UNKNOWN_EPOCH, type OwnOp, type WrittenEdit } from "../store/layout.js";
@@ -128,9 +135,11 @@ export class Editor {
       if (rejected.code === "record_in_use")
         for (const op of edit.ops) if (kindOf(op) === "delete") op.confirmed = edit.made;
       const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
-      return parts.map((ops) =>
-        enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq }),
-      );
+      const queue = (ops: readonly OwnOp[]) =>
+        enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq });
+      const lost = rejected.code === "record_missing" ? lostEntities(this.options.views, edit) : [];
+      if (lost.length > 0) queue(lost);
+      return parts.map(queue);
     };
     await this.commit(take, (keys) => (verdicts = keys.map(this.options.verdict)));
     return {
@@ -274,6 +283,19 @@ function again(tx: Transaction, edit: WrittenEdit): WrittenEdit {
   }));
   // With a new time, the server can tell it from any edit that it has had and forgotten.
   return { ...asWritten(edit), ops, time: Date.now(), made: heldUpTo(tx, edit.space) };
+}
+
+/** Returns a create that sets nothing for each entity that an edit needs, and whose first write a restore has lost. */
+function lostEntities({ lenses, replica }: Views, edit: WrittenEdit): OwnOp[] {
+  const created = new Set(edit.ops.filter((op) => op.create).map(nameOfKey));
+  return edit.ops.flatMap(({ table, id, home, needs, erased }) => {
+    const isEntity = lenses.writer(edit)?.shape(edit.version, table)?.source?.kind === "entity";
+    const name = nameOfKey({ table, id });
+    if (!isEntity || home || needs || erased || created.has(name)) return [];
+    if (replica.look(edit.space, table, id).born) return [];
+    created.add(name);
+    return { table, id, create: true, writes: [], seen: { cursor: edit.made } };
+  });
 }
 
 const fits = (edit: WrittenEdit) => encodeEdit(edit).length <= MAX_EDIT_BYTES;
