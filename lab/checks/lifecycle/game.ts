@@ -96,14 +96,15 @@ class Game {
     await this.round();
     for (let i = 0; i < this.setting.restores; i++) {
       this.ledger.lately.clear();
+      const began = performance.now();
       const backup = this.moment().then(() => this.backUp());
-      const made = backup.then(() => [...this.ledger.additions.values()]);
-      await this.round(made);
+      const held = backup.then(() => this.ledger.mayBeHeldSince(began));
+      await this.round(held);
       const theft = this.random.pick(this.technicians).loseToken();
       await Promise.all([theft, this.office.erase(this.random.pick(SPACES))]);
       await this.round();
       await this.restore(await backup);
-      for (const op of await made) op.isInBackup = true;
+      for (const op of await held) op.mayBeHeldAgain = true;
     }
     await this.round();
     return this.finish();

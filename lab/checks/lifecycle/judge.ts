@@ -2,15 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 import type { Records, Rejection, Row } from "../../harness/devices/device.ts";
-import {
-  addressOf,
-  RISKY,
-  tagsIn,
-  tagsOf,
-  timesCounted,
-  type Addition,
-  type Ledger,
-} from "./ledger.ts";
+import { addressOf, tagsIn, tagsOf, timesCounted, type Addition, type Ledger } from "./ledger.ts";
 
 export type Spaces = Record<string, Records>;
 
@@ -77,10 +69,6 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
   const counts = (op: Addition) => timesCounted(op, totals.get(op.address) ?? 0) > 0;
   const isIn = (jobs: Set<string>, op: Addition) =>
     ledger.family(op.address).some((x) => jobs.has(x));
-  // A restore can have an edit held again that was later rejected, and other rules can then release it.
-  const isRisky = (address: string) => ledger.on(address).some(({ tag }) => tag.endsWith(RISKY));
-  const mayBeReleased = (op: Addition) =>
-    op.isInBackup && op.edit.some(({ address }) => ledger.family(address).some(isRisky));
   const [kept, anywhere] = [ending.kept, JSON.stringify(ending)].map((x) => new Set(tagsIn(x)));
 
   for (const screen of ending.screens) {
@@ -89,7 +77,7 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
         ledger.find("a device differs from the server", `${screen.user}, in ${space}`);
 
     const grounds: Record<string, (op: Addition) => boolean> = {
-      rule_refused: (op) => isRisky(op.address),
+      rule_refused: (op) => ledger.isRisky(op.address),
       record_erased: (op) => ledger.isErased(op.address),
       id_taken: (op) => op.creates && ledger.moved.has(idOf(op)),
       forbidden: (op) =>
@@ -108,7 +96,8 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
       if (ledger.isErased(op.address)) {
         if (anywhere.has(op.tag)) ledger.find("an erased value stays", name(op));
       } else if (counts(op)) {
-        if (codes.has(op.tag) && !op.reapplied && !mayBeReleased(op))
+        // A restore can have an edit held again that was later rejected, and other rules can then release it.
+        if (codes.has(op.tag) && !op.reapplied && !op.mayBeHeldAgain)
           ledger.find("a rejected op counts", `${name(op)}, ${code}`);
         if (unmarked.has(op.tag) && shown.has(op.address))
           ledger.find("an applied op is not marked as such", `${name(op)}, ${code}`);

@@ -19,8 +19,10 @@ export interface Addition {
   edit: Addition[];
   /** An admin has asked to apply it, or has done so since the last restore. */
   reapplied?: "perhaps" | "surely";
-  /** It was made before the end of a backup that has been restored, which may have it as held. */
-  isInBackup?: boolean;
+  /** When its author heard that it was rejected, unless she has retried it since. */
+  rejectedAt?: number;
+  /** A backup that has been restored may have it as held. */
+  mayBeHeldAgain?: boolean;
 }
 
 export const addressOf = (collection: string, row: Row) => `${collection} ${row.id} of ${row.home}`;
@@ -74,6 +76,19 @@ export class Ledger {
 
   isErased(address: string): boolean {
     return this.family(address).some((each) => this.erased.has(each));
+  }
+
+  /** Returns the ops that a rule may have held between a time and now. */
+  mayBeHeldSince(time: number): Addition[] {
+    return [...this.additions.values()].filter(
+      ({ rejectedAt = Infinity, edit }) =>
+        rejectedAt > time &&
+        edit.some(({ address }) => this.family(address).some((each) => this.isRisky(each))),
+    );
+  }
+
+  isRisky(address: string): boolean {
+    return this.on(address).some(({ tag }) => tag.endsWith(RISKY));
   }
 
   note(what: string, detail = ""): void {

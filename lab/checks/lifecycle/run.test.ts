@@ -26,6 +26,11 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
     }
   };
   const everyTag = [...ledger.additions.keys()].join();
+  const listAllAsRefused = (copy: Ending) => {
+    const ops = JSON.stringify([...ledger.additions.keys()].map((tag) => ({ set: { tag } })));
+    for (const { rejected } of copy.screens)
+      rejected.push({ key: "", code: "rule_refused", reason: "", ops });
+  };
   const ways: Record<string, (copy: Ending) => unknown> = {
     "an op is lost": recount(-1),
     "an op counts twice": recount(1),
@@ -35,6 +40,8 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
     "the server has not kept a rejected op": (copy) => (copy.kept = ""),
     "a rejection has no ground": (copy) =>
       copy.screens.flatMap(({ rejected }) => rejected).forEach((edit) => (edit.code = "parted")),
+    "a rejected op counts": listAllAsRefused,
+    "an applied op is not marked as such": listAllAsRefused,
     "an erased value stays": (copy) => {
       ledger.erased.add(addressOf("jobs", jobsOf(copy)[0]));
       copy.traces = everyTag;

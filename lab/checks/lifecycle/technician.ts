@@ -48,14 +48,22 @@ export class Technician {
     judgeScreen(this.ledger, screen);
     for (const { key, code, reason, ops } of rejected)
       if (!this.heard.has(key + code)) this.ledger.note(code, `${tagsOf(ops)}, ${key}: ${reason}`);
+    for (const { ops } of rejected.filter(({ code }) => code !== "rule_undecided"))
+      for (const op of this.additionsOf(ops)) op.rejectedAt ??= performance.now();
     this.heard = new Set(rejected.map(({ key, code }) => key + code));
     return screen;
   }
 
   async retry(isWanted: (code: string) => boolean): Promise<void> {
-    for (const { key, code, ops } of await this.device.rejected())
-      if (isWanted(code) && (await this.device.retry(key)))
-        this.ledger.note("retries", `${tagsOf(ops)}`);
+    for (const { key, code, ops } of await this.device.rejected()) {
+      if (!isWanted(code)) continue;
+      for (const op of this.additionsOf(ops)) op.rejectedAt = undefined;
+      if (await this.device.retry(key)) this.ledger.note("retries", `${tagsOf(ops)}`);
+    }
+  }
+
+  private additionsOf(ops: string): Addition[] {
+    return tagsOf(ops).map((tag) => this.ledger.additions.get(tag)!);
   }
 
   /** Its token is revoked while it has an edit to send, and it signs in again. */

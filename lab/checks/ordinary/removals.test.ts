@@ -1,6 +1,7 @@
 // Histories of removals and placements, each done right and with an error planted.
 
 import { test } from "node:test";
+import type { Event } from "./history.ts";
 import { add, conflict, deleteJob, item, job, onItem, remove } from "./story.ts";
 import { status, Story, tick, ticked, told } from "./story.ts";
 
@@ -111,11 +112,11 @@ test("a conflict that a restore opens again tells of the work that was done afte
 });
 
 test("a user may dismiss the conflict about a removal while the job is deleted", () => {
-  const story = (kind: string, marker: string) => {
-    const removal = conflict("ana", "bo", "checks", { kind, markers: [marker] });
+  const story = (kind: string, markers: string[], work = tick("k2")) => {
+    const removal = conflict("ana", "bo", "checks", { kind, markers });
     const deletion = conflict("bo", "ana", "checks", { kind: "delete" });
     return new Story()
-      .save("ana", [tick("k2")])
+      .save("ana", [work])
       .save("ana", [deleteJob])
       .save("bo", [remove("k2")])
       .sync("ana", { deleted: true })
@@ -126,25 +127,32 @@ test("a user may dismiss the conflict about a removal while the job is deleted",
       .sync("ana");
   };
   for (const kind of ["delete", "overwrite"]) {
-    story(kind, "k2").finds();
-    story(kind, "k3").finds("untold");
+    story(kind, ["k2"]).finds();
+    story(kind, ["k3"]).finds("untold");
+    const remark = onItem("remark", "k2", "remark", "k4");
+    story(kind, ["k2", "k4"], remark).finds();
+    story(kind, ["k2"], remark).finds("untold");
   }
 });
 
-test("a client may refuse to keep a move only if a job has gone to another space", () => {
+test("a client may refuse to keep a move only while its jobs are in different spaces", () => {
   const stray = conflict("ana", "bo", "checks");
-  const story = (hasMoved: boolean, refused: string[]) => {
-    const story = new Story()
+  const story = (events: Event[], refused: string[]) => {
+    const story = new Story();
+    for (const event of events) story.add(event);
+    return story
       .save("ana", [onItem("move-item", "k2", "holder", "job2")])
       .save("bo", [onItem("move-item", "k2", "holder", job)])
       .sync("bo")
-      .sync("ana", {}, told(stray));
-    if (hasMoved) story.add({ type: "move-job", job });
-    return story
+      .sync("ana", {}, told(stray))
       .add({ type: "keep", user: "ana", side: "lost", conflicts: [stray], refused })
       .sync("ana");
   };
-  story(true, [stray.key]).finds();
-  story(true, []).finds("keep");
-  story(false, [stray.key]).finds("keep");
+  const move: Event = { type: "move-job", job };
+  story([move], [stray.key]).finds();
+  story([move], []).finds("keep");
+  story([], [stray.key]).finds("keep");
+  story([move, move], [stray.key]).finds("keep");
+  story([move, { ...move, job: "job2" }], [stray.key]).finds("keep");
+  story([{ type: "backup" }, move, { type: "restore" }], [stray.key]).finds("keep");
 });

@@ -48,6 +48,9 @@ class Judge {
   /** For the two sides of each conflict, the step after which its ground must have been delivered. */
   private readonly firstSince = new Map<string, number>();
   private readonly movedJobs = new Set<string>();
+  /** The jobs that are in the second of the crew's two spaces, and those that the backup has there. */
+  private away = new Set<string>();
+  private awayInBackup = new Set<string>();
   /** Each `keep` so far, with the save that stands for it. */
   private readonly keeps: { hidden: HiddenKeep; delivery: Delivery }[] = [];
   private step = 0;
@@ -64,7 +67,7 @@ class Judge {
         return void this.person(event.user).outbox.push(this.ledger.delivery(event.save)!);
       case "keep":
         this.person(event.user).keep = event;
-        return this.losses.keep(event, this.movedJobs);
+        return this.losses.keep(event, this.away);
       case "sync":
         return this.sync(event);
       case "move-job":
@@ -75,8 +78,10 @@ class Judge {
         return void (event.isTold || this.findings.push({ kind: "untold", ...finding }));
       }
       case "backup":
+        this.awayInBackup = new Set(this.away);
         return void (this.backupStep = this.step);
       case "restore":
+        this.away = new Set(this.awayInBackup);
         return this.restore();
     }
   }
@@ -105,7 +110,10 @@ class Judge {
   }
 
   private moveJob(job: string, refusal?: string): void {
-    if (!refusal) return void this.movedJobs.add(job);
+    if (!refusal) {
+      if (!this.away.delete(job)) this.away.add(job);
+      return void this.movedJobs.add(job);
+    }
     const [step, expected] = [this.step, `${job} moves`];
     this.findings.push({
       kind: "needless-rejection",

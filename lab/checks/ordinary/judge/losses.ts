@@ -1,7 +1,7 @@
 // Follows each action that was applied. It must stay on show until somebody replaces it on purpose.
 // Otherwise its author must be given a conflict, and to keep her side of that must bring it back.
 
-import { DISPATCHER, fact, type Keep, type ShownConflict } from "../history.ts";
+import { DISPATCHER, fact, YES, type Keep, type ShownConflict } from "../history.ts";
 import type { Kind } from "./findings.ts";
 import { hasHolder, isInSight } from "./keeps.ts";
 import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
@@ -108,7 +108,7 @@ export class Losses {
     }
   }
 
-  keep({ user, side, conflicts, refused }: Keep, movedJobs: ReadonlySet<string>): void {
+  keep({ user, side, conflicts, refused }: Keep, away: ReadonlySet<string>): void {
     for (const loss of this.losses.values()) {
       const { entry, keys } = loss;
       const kept = conflicts.filter((c) => c.lost === entry.user && this.ledger.concerns(c, entry));
@@ -120,7 +120,7 @@ export class Losses {
       const isParted =
         entry.verb === "move-item" &&
         keys.some((key) => refused?.includes(key)) &&
-        this.ledger.jobsOf(entry).some((job) => movedJobs.has(job));
+        this.ledger.jobsOf(entry).some((job) => away.has(job) !== away.has(entry.job));
       loss.state =
         isAsked && isWhole && !isParted && !this.hasBeenTouched(loss) ? "asked" : "closed";
     }
@@ -222,12 +222,13 @@ export class Losses {
     this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
   }
 
-  /** Reports whether a conflict offers the item with which a value went, against its remover. Its kind depends on the version. */
+  /** Reports whether a conflict offers a value in the item with which it went, against its remover. Its kind depends on the version. */
   private isAboutRemoval({ won, markers }: Notice, { entry, hiddenWith }: Loss): boolean {
     const isByWinner = (other: Entry) => other.user === won && mayBeApplied(other);
     return (
       hiddenWith === "item" &&
       markers.includes(entry.item!) &&
+      (entry.order !== undefined || !entry.value || [YES, ...markers].includes(entry.value)) &&
       this.ledger.on(entry.item).some((other) => other.verb === "remove" && isByWinner(other)) &&
       !this.ledger.deletesOver(entry).some(isByWinner)
     );
