@@ -135,3 +135,8 @@ A technician who drags an item in a list that nobody else has touched must get h
 
 We planted a server that refuses every such reordering with a conflict. Of 40 seeds, 1 failed before, on another law, and 28 fail now. The real server passes seeds 1 to 800, and those that had failed.
 The other rules are unchanged. That of 908601 is wide, but it can hide only a needless conflict.
+
+Another model read the three later rules: those of 933922 and 941538, and the one about a missing guess. The first two stand, since in each every value is on show or was written again by somebody who had seen the guess.
+The third accepted any conflict of the op, even one about another item. It must now be about that item or its whole list. Seeds 41000 to 41399 pass, though they reach that rule only 6 times.
+
+That rule also trusts the device's own list of presumed items. We planted a device that lists none: the default seeds of `TestLaws` passed, and `TestAChangeOnTopOfAGuess` failed.

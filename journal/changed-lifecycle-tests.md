@@ -65,10 +65,16 @@ The test of a first read is as strict as it was. `lab/upgrade/travels.test.mjs` 
 
 ## An applied edit that was listed as refused
 
-The short game once found a Go device that listed an op as `rule_refused` although it counted. That run kept no story, but this one gives the same symptom. A backup has an edit as held. It is then refused and retried, and the retry is refused too. After the restore, other rules release the first edit. The device had forgotten that one, so it did not mark the retry. Both clients now look up their rejected ops in the records when the log has such an edit. They also do so at a rejection: the new rule below at once found, in seeds 25621 and 25721, a retry that was rejected after an admin had applied its first edit. These changes have had no second reader.
+The short game once found a Go device that listed an op as `rule_refused` although it counted. That run kept no story, but this one gives the same symptom. A backup has an edit as held. It is then refused and retried, and the retry is refused too. After the restore, other rules release the first edit. The device had forgotten that one, so it did not mark the retry. Both clients now look up their rejected ops in the records when the log has such an edit. They also do so at a rejection: the new rule below at once found, in seeds 25621 and 25721, a retry that was rejected after an admin had applied its first edit.
 
 | The game's judge, before | Now | Why |
 |---|---|---|
 | A listed op may count only if an admin applied it | Or if it is older than a restored backup, and a rule could have held it | Its author was told that it was refused, and may have typed it again. So it stays listed, as `reapplied`, just as after an admin |
 | The mark was not read | A listed op that counts must have it, if the device shows its record | That is the bug, and an admin's edits had it too |
 | A Go device's listed edit with no code was not judged | It is | An applied edit has no code there |
+
+### Second reading
+
+A model that wrote none of these rules read their diff. The last two are stricter, and the short game now spoils its ending for them. The first was too loose.
+It excused an edit that had been rejected for good long before the backup, and one whose record had its first risky op only afterwards. A restore that applied such an edit would have passed, if it marked it.
+Now the record must have had a risky op by the end of the backup. Nor is an edit excused if its author knew of its rejection before that round, and had not retried it by the backup's end.

@@ -73,3 +73,12 @@ These came after the second reading.
 | Ordinary use, 31017.3 and 31020.1 | A user who dismissed a conflict while the job was deleted was told only if it was an overwrite with her value | Also if it offered her item against its remover, who had not deleted the job | Both traces show that conflict on her device |
 | Ordinary use, 31018.4 | Every `keep` brings the work back, unless the server refuses it | That of an item's move need not, if the client refused it with a reason and one of its jobs has changed space | No item moves between spaces. The history did not tell the judge of the refusal |
 | `TestLaws` | A change to a present item never conflicts with itself without a guess | It may if its author saw a text that the item has never held | The third fix above |
+
+### Second reading
+
+A model that wrote none of these rules read their diffs. Both for ordinary use were too loose, and their tests now plant the errors that had passed.
+
+- That for 31017.3 accepted a conflict that offered the item without her remark or photo, which a `keep` could not have brought back. The lost side must now have the value. The history does not record a side's ticks, so for those the item still suffices.
+- That for 31018.4 excused any refusal once either job had ever moved. The jobs must now be in different spaces at that time, so not if both have moved, one has returned, or a restore has undone its move.
+
+That of `TestLaws` only allows a conflict, so it can hide no loss.

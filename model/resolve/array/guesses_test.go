@@ -67,7 +67,9 @@ func (e *edit) isUndone(o owner) bool {
 func (e *edit) crossGuesses(id string, x *truth) {
 	if e.presumes(id) && !e.by.isOdd && !slices.ContainsFunc(x.owners["guessed"], func(o owner) bool { return o.author == e.by.author }) {
 		e.count("changes on top of a guess that is missing")
-		law(slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Won.Op == e.by.key || c.Lost.Op == e.by.key }), "a change on top of a missing guess is silent", id)
+		law(slices.ContainsFunc(e.opened(), func(c conflict) bool {
+			return (c.Won.Op == e.by.key || c.Lost.Op == e.by.key) && (c.Item == "" || items.RowID(c.record.ID, c.Item) == topOf(id))
+		}), "a change on top of a missing guess is silent", id)
 	}
 	for _, o := range x.owners["guessed"] {
 		// The guesser may since have seen this change, before a restore, and have saved the item again.
