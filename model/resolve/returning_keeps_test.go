@@ -1,0 +1,31 @@
+package resolve_test
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+func TestAKeepThatReturnsWritesOnlyTheFieldsThatItsConflictHad(t *testing.T) {
+	h := newLostHistory()
+	must.Get(h.cy.Edit(1, update("jobs", "j", values{"status": "paused"}), false))
+	must.Get(h.ana.Edit(1, update("jobs", "j", values{"status": "done", "address": "Ash|Dover|10"}), false))
+	saveKnowingly(h.bo, "j", values{"status": "begun", "address": "Oak|Dover|10"})
+	h.cy.Sync()
+	h.ana.Sync()
+	h.bo.Sync()
+	for key, c := range h.bo.Conflicts {
+		if c.Lost.Author == "bo" && c.Won.Author == "ana" { // it has only the address, since his status had lost to Cy's
+			must.Get(h.bo.Settle(1, key, c.ID(), true))
+		}
+	}
+	h.bo.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" || job["address"] != "Oak|Dover|10" {
+		t.Fatalf("before the restore, the job is %v", job)
+	}
+	h.restore("cab")
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" {
+		must.KnownBug(t, "the status is %v, and the conflicts are %v", job["status"], h.conflicts())
+	}
+	t.Error("the bug is gone, so expect Ana's status")
+}
