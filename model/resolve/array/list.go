@@ -259,7 +259,7 @@ func (l *listing) arrange() []string {
 	if len(l.changed) > 0 {
 		order = slices.DeleteFunc(slices.Clone(order), func(id string) bool { item, ok := l.changed[id]; return ok && item == nil })
 	}
-	if len(l.reordered) > 0 && slices.Equal(among(order, l.wanted), among(l.wanted, order)) {
+	if len(l.reordered) > 0 && l.isAsWanted(order) {
 		l.reordered = nil // the order is the author's already
 	}
 	if len(l.reordered) > 0 {

@@ -8,20 +8,63 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 )
 
+// unseen returns the colleagues' claims of one kind on an item that the author had not seen.
+func (l *listing) unseen(id string, kind claimKind) (found []claim) {
+	p := l.path(id)
+	for _, c := range l.node(l.form, p).claims {
+		if c.kind == kind && c.by.IsColleague(l.by) && !l.saw(l.site, l.paths(l.form, p), &c, false) {
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+// replacers returns the later ops that have made the list differ from the author's, without knowing of hers.
+func (l *listing) replacers(order []string) (later []*field.Actor) {
+	var against []claim
+	isWanted, isReordered := setOf(l.wanted), !l.isAsWanted(order)
+	for _, id := range order {
+		if !isWanted[id] {
+			against = append(against, l.unseen(id, added)...)
+		}
+	}
+	for _, id := range l.wanted {
+		if p := l.path(id); l.item(id) == nil && l.hasGhost(p) {
+			against = append(against, l.unseen(id, removed)...)
+		} else if l.item(id) != nil && isReordered && l.peek(l.form, p) != nil {
+			against = append(append(against, l.unseen(id, placed)...), l.unseen(id, added)...)
+		}
+	}
+	for _, c := range against {
+		if l.isLater(&c) && !l.isMeant(&c) {
+			later = append(later, c.by)
+		}
+	}
+	return later
+}
+
+// isAsWanted reports whether the items that an order shares with the author's list are in her order.
+func (l *listing) isAsWanted(order []string) bool {
+	return slices.Equal(among(order, l.wanted), among(l.wanted, order))
+}
+
 // overrule undoes the additions, removals and reorderings in a plain array that the author of another had not seen.
+// A list that a later one has replaced undoes nothing, since the later one may rest on what it would undo.
 func (l *listing) overrule(order []string) []string {
-	var rivals, later []*field.Actor
+	if later := l.replacers(order); len(later) > 0 {
+		for _, rival := range later {
+			l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
+		}
+		return order
+	}
+	var rivals []*field.Actor
 	isOverruled := func(id string, kind claimKind) (found bool) {
-		p, isBlocked := l.path(id), false
-		for _, c := range l.node(l.form, p).claims {
-			switch {
-			case c.kind != kind || !c.by.IsColleague(l.by) || l.saw(l.site, l.paths(l.form, p), &c, false):
-			case !l.isLater(&c):
-				found, rivals = true, append(rivals, c.by)
-			case l.isMeant(&c):
+		isBlocked := false
+		for _, c := range l.unseen(id, kind) {
+			if l.isLater(&c) {
 				isBlocked = true
-			default:
-				isBlocked, later = true, append(later, c.by)
+			} else {
+				found, rivals = true, append(rivals, c.by)
 			}
 		}
 		return found && !isBlocked
@@ -43,7 +86,7 @@ func (l *listing) overrule(order []string) []string {
 			}
 		}
 	}
-	isReordered, relisters := !slices.Equal(among(order, l.wanted), among(l.wanted, order)), len(rivals)
+	isReordered, relisters := !l.isAsWanted(order), len(rivals)
 	for _, id := range l.wanted {
 		if p := l.path(id); l.item(id) != nil && isReordered && l.peek(l.form, p) != nil && (isOverruled(id, placed) || isOverruled(id, added)) {
 			l.node(l.form, p).drop(placed)
@@ -57,9 +100,6 @@ func (l *listing) overrule(order []string) []string {
 			theirs = l.earlier
 		}
 		l.loseList(lens.Relisted, rival, l.by, func(now any) any { return l.pick(theirs, now, l.present) })
-	}
-	for _, rival := range later {
-		l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
 	}
 	isGone := func(id string) bool { return l.item(id) == nil }
 	return items.Place(slices.DeleteFunc(slices.Clone(order), isGone), slices.DeleteFunc(slices.Clone(placing), isGone), l.wanted)
