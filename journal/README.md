@@ -225,6 +225,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
 | [What a copy holds](what-a-copy-holds.md) | How does a device know whether a downloaded or moved record has its undecided edit? |
 | [The audits' rules that changed](changed-audit-checks.md) | Which mistakes did the second audit and the promise check make, and what replaced those rules? |
+| [Four rare histories, and the rule of the judge that changed](changed-lifecycle-judge.md) | Which were bugs, and why is a delete that was undone before an amendment excused? |
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 

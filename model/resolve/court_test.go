@@ -15,6 +15,9 @@ type court struct {
 	judges map[string]*jobJudge
 	// public is the space just before the op that is being judged.
 	public *lens.State
+	// untold has each delete that says nothing of some work which the wrong lens had replaced, and that work.
+	// Only an undelete before the amendment excuses it.
+	untold [][2]*deed
 }
 
 func (c *crew) judge() {
@@ -35,6 +38,9 @@ func (c *crew) judge() {
 			}
 			court.public.Install(step)
 		}
+	}
+	for _, pair := range court.untold {
+		law(false, deletesAreTold, pair[0].key, "hides", pair[1].key, "after the amendment")
 	}
 	for id, j := range court.judges {
 		key := c.key(id)
@@ -136,6 +142,9 @@ func (c *court) hear(step *lens.Step) {
 		}
 	}
 	c.judges[d.id].apply(d, changes, &c.verdictBook)
+	if step.Stamp.Position <= c.wrongUntil && c.judges[d.id].facts["deleted"] == "" {
+		c.untold = slices.DeleteFunc(c.untold, func(pair [2]*deed) bool { return pair[0].id == d.id })
+	}
 	if deletes := slices.Contains(changes, fieldChange{name: "deleted", value: "yes"}); len(changes) > 0 && !deletes {
 		c.hearWork(d, d.id)
 		c.hearWork(d, c.parents[d.id])
@@ -164,7 +173,18 @@ func (c *court) hearDelete(d *deed) {
 			for pair, conflict := range c.hid {
 				isTold = isTold || pair[1] == d.key && conflict.Lost.Author == work.user
 			}
-			law(isTold, deletesAreTold, d.key, "hides", work.key)
+			if !isTold {
+				law(c.hasLost(work), deletesAreTold, d.key, "hides", work.key)
+				c.untold = append(c.untold, [2]*deed{d, work})
+			}
 		}
 	}
+}
+
+// hasLost reports whether an open conflict says that another write has replaced a deed's only change.
+func (c *court) hasLost(d *deed) bool {
+	return len(d.changes) == 1 && len(d.changes[0].intents()) == 1 &&
+		slices.ContainsFunc(c.public.Record(c.key(d.id).Table, d.id).Conflicts, func(open lens.Conflict) bool {
+			return open.Kind != lens.Hidden && open.Lost.Op == d.key && open.Won.Op != d.key
+		})
 }

@@ -73,6 +73,8 @@ type crew struct {
 	firsts map[uint64]uint64
 	// ends has the last position before each restore.
 	ends []uint64
+	// wrongUntil is the last position before the amendment.
+	wrongUntil uint64
 }
 
 type worker struct {
@@ -353,7 +355,7 @@ func (c *crew) release(w *worker) {
 func (c *crew) amend() {
 	if c.isWrong {
 		c.tell("amend")
-		c.isWrong = false
+		c.isWrong, c.wrongUntil = false, c.server.Head().Position
 		must.Get(0, c.server.Migrate(entryOf(migration.Amend(c.server.Translator().Catalog(), migrationFile(2, 1, secondJobs)))))
 	}
 }

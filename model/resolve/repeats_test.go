@@ -56,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 22612, 26041, 26864, 27073, 40527} {
+	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -78,9 +78,8 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 20882, deletesAreTold}, {playLifecycle, 23568, valuesAreRight},
-		{playLifecycle, 27157, deletesAreTold}, {playLifecycle, 27559, lossesAreTold},
 		{playLifecycle, 41186, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal},
+		{playLifecycle, 60258, valuesAreRight}, {playLifecycle, 62749, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)

@@ -201,3 +201,58 @@ func TestAnItemWhoseVerdictWasNeverHeardDoesNotComeBackInSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalThatReturnsBeforeBothCopiesOfAWordKeepsOutOnlyItsOwn(t *testing.T) {
+	for _, left := range []string{"seal is tight and hose was not safe", "seal is not tight and hose was safe"} {
+		inAnyOrder(t, left, func(h *lostHistory) {
+			saveKnowingly(h.cy, "j", values{"notes": "seal is tight and hose was safe"})
+			h.backup = h.server.BackUp()
+			saveKnowingly(h.ana, "j", values{"notes": "seal is not tight and hose was safe"})
+			saveKnowingly(h.cy, "j", values{"notes": "seal is not tight and hose was not safe"})
+			saveKnowingly(h.bo, "j", values{"notes": left})
+		}, func(*testing.T, []string, []string) {})
+	}
+}
+
+// Ana's first edit was held in the lost history, so Bo saw only her second.
+func TestADeleteThatSawOnlyTheSecondOfTwoReturningChangesIsAConflict(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.ana, "j", values{"crew": []any{"Di"}})
+	h.backup = h.server.BackUp()
+	first := must.Get(h.ana.Edit(1, update("jobs", "j", values{"crew": []any{}}), false))
+	must.Get(h.ana.Edit(1, update("jobs", "j", values{"crew": []any{"Ed"}}), false))
+	h.ana.Send(first, lens.RuleUndecided)
+	h.ana.Sync()
+	h.bo.Sync()
+	must.Get(h.bo.Edit(1, []lens.NamedOp{{Op: "delete", Collection: "jobs", ID: "j"}}, false))
+	h.restore("ab")
+	needSameConflicts(t, []string{"ana 2 lost to bo"}, h.conflicts())
+}
+
+func TestAValueThatIsTypedAgainAfterARestoreStillOutranksWhatItHadReplaced(t *testing.T) {
+	h := newLostHistory()
+	h.saveUnheard(h.ana, "update", "j", values{"status": "unsafe"})
+	saveKnowingly(h.bo, "j", values{"status": "done"})
+	h.restore("b")
+	again := must.Get(h.bo.Edit(1, update("jobs", "j", values{"status": "stale"}), false))
+	again.Ops[0].Writes = h.bo.Edits[0].Ops[0].Writes // as from a form that did not show his first edit
+	h.bo.Sync()
+	h.ana.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" {
+		t.Errorf("the status is %v, and the conflicts are %q", job["status"], h.conflicts())
+	}
+}
+
+// This is expected to fail. docs/known-issues.md describes it.
+func TestBothCopiesOfAWordInOneReturningEditAreStillKeptOut(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.ana, "j", values{"notes": "valve not tight and not safe"})
+	saveKnowingly(h.bo, "j", values{"notes": "valve tight and not safe"})
+	h.restore("ba")
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["notes"] != "valve tight and safe" {
+		t.Errorf("the notes are now %q: update this test and the known issues", job["notes"])
+	}
+	if !slices.Contains(h.conflicts(), "ana 1 lost to bo") {
+		t.Errorf("Ana is not told: the conflicts are %q", h.conflicts())
+	}
+}

@@ -62,6 +62,12 @@ func (l Lineage) Reaches(cursor lens.Cursor, stamp *lens.Stamp) bool {
 	return stamp.Epoch == cursor.Epoch || slices.Index(l, stamp.Epoch) < slices.Index(l, cursor.Epoch)
 }
 
+// shows reports whether a device that had read up to a cursor had read an op, in this history or in a lost one.
+func (l Lineage) shows(cursor lens.Cursor, op *Actor) bool {
+	return l.Reaches(cursor, &op.Stamp) ||
+		slices.ContainsFunc(op.Former, func(f lens.Cursor) bool { return f.Epoch == cursor.Epoch && f.Position <= cursor.Position })
+}
+
 // A View is what the author of an op had seen of one thing, such as a slot.
 type View struct {
 	by      *Actor
@@ -106,10 +112,7 @@ func (v *View) made(other *Actor) bool {
 
 // hadRead reports whether every cursor of the view had reached another op.
 func (v *View) hadRead(other *Actor) bool {
-	misses := func(cursor lens.Cursor) bool {
-		return !v.lineage.Reaches(cursor, &other.Stamp) &&
-			!slices.ContainsFunc(other.Former, func(f lens.Cursor) bool { return f.Epoch == cursor.Epoch && f.Position <= cursor.Position })
-	}
+	misses := func(cursor lens.Cursor) bool { return !v.lineage.shows(cursor, other) }
 	return !v.NoCursor && !misses(v.by.Seen.Cursor) && !slices.ContainsFunc(v.older, misses)
 }
 

@@ -71,6 +71,8 @@ func (r *resolution) yield(later *claim, lost Side, isGuess bool) {
 func (r *resolution) keepsOut(gone removal, c change, piece string) bool {
 	if gone.extent == presentCopy || !r.isLater(gone.by) && !(r.retriesMembers(c) && r.cameSince(gone.by)) {
 		return false
+	} else if gone.extent == absentCopy && r.spares(gone.by, c, piece) {
+		return false
 	}
 	return !r.before.has(c.slot, piece) || c.rule == schema.MergeText && (r.w.SeenBy(gone.by) || gone.extent == absentCopy && gone.by.mayRestOn(r.w.By))
 }

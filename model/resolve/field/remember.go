@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -52,7 +53,7 @@ func (r *resolution) addClaim(c claim) {
 		other := &r.book.claims[i]
 		if other.kind != c.kind || other.slot != c.slot || other.from != c.from || other.to != c.to || other.value != c.value {
 			continue
-		} else if other.by.Op.Writer == c.by.Op.Writer && other.by.Op.Seq <= c.by.Op.Seq && !c.by.First.Before(other.by.First) {
+		} else if r.supersedes(other) {
 			displaced, count, c.onRejected = i, maxClaimants, c.onRejected || other.onRejected
 			break
 		} else if count++; count == 1 {
@@ -65,12 +66,27 @@ func (r *resolution) addClaim(c claim) {
 	r.book.claims = append(r.book.claims, c)
 }
 
+// supersedes reports whether the write's claim on a thing protects it against every op that an earlier claim on it does.
+func (r *resolution) supersedes(earlier *claim) bool {
+	by, other := r.w.By, earlier.by
+	if other.Op.Writer != by.Op.Writer || other.Op.Seq > by.Op.Seq || by.First.Before(other.First) {
+		return false
+	} else if other.crossesRestore() && !by.crossesRestore() { // ops that its author may have read in the lost history give way to it alone
+		return false
+	}
+	// Two shares are different work, and a lost history may have shown the second without the first.
+	return earlier.kind != share || !slices.ContainsFunc(by.Former, func(at lens.Cursor) bool { return !r.w.View.lineage.shows(at, other) })
+}
+
 // claimPieces claims the words or members that a change adds, even if they were there already, and notes those that it removes.
 func (r *resolution) claimPieces(c change) {
 	id := r.slots[c.slot].ID
 	added, removed := difference(c)
 	for _, piece := range removed {
 		gone := removal{hashOf(id, piece), r.w.By, r.extentOf(c, piece)}
+		if gone.extent == absentCopy {
+			r.notePairs(c, piece)
+		}
 		if gone.by.mayGiveWay() { // a late op does not take the place of a later one
 			if last, ok := r.book.removed.last(gone.hash); ok && r.isLater(last.by) {
 				r.book.removed.add(gone)
