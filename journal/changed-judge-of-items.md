@@ -8,3 +8,5 @@ The national fleet edits single items of an array, on both sides of an extractio
 | A delete needs a conflict with the last write before it, if it had not seen that | In an array that merges by id, a write is passed over if it only removes or reorders items, or if its items were removed later. The write before it then needs the conflict | [Work](../spec/arrays.md#6-removed-items) is to add an item or write its fields. Somebody who removed an item loses nothing when its record is deleted |
 
 The judge also gained rules for races on such arrays, which it had only counted. `TestItemsAreJudgedOnBothSidesOfAnExtraction` plants eight faults, and each is found.
+
+These rules do not allow for an addition that was rejected. Its author's next edit to that item is a stray, which they report as a lost item. Such a run has failed already, since the fleet's edits to items are all valid.

@@ -207,7 +207,8 @@ func (j *Judge) current(tb *table, id string) version {
 	}
 	if record := j.Record(key); record.Exists() {
 		v = tb.after(v, record)
-		v.created = false
+		// A verdict must not depend on how many replaced values the caller's copy still has, which would each cost steps.
+		v.created, v.Cells = false, j.Book.t.Prune(tb.slot, v.Cells)
 	}
 	j.touched[key] = v
 	return v
