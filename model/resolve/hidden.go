@@ -99,31 +99,36 @@ func hidden(worker, deleter *field.Actor, below lens.Key, work []lens.Set) lens.
 	return c
 }
 
-// deletedAbove returns the deleted records that a record is below, nearest first. References may go round in a circle.
-func (d *decision) deletedAbove(key lens.Key, r *lens.Record) (deleted []lens.Key) {
+// deletedAbove returns the deleted records that a record is below, nearest first.
+func (d *decision) deletedAbove(key lens.Key, r *lens.Record) []lens.Key {
 	if len(d.parents[key.Table]) == 0 {
 		return nil
+	} else if d.inSight == nil && len(d.edit.Ops) > 1 {
+		d.inSight = map[lens.Key]bool{}
 	}
+	return d.deletedAncestors(key, r, d.record, d.inSight)
+}
+
+// deletedAncestors searches upwards for deleted records. References may go round in a circle.
+// It passes over the records that are known to be in sight, and adds to those unless the map is nil.
+func (res *Resolver) deletedAncestors(key lens.Key, r *lens.Record, find func(lens.Key) *Record, inSight map[lens.Key]bool) (deleted []lens.Key) {
 	visited, isCircle := map[lens.Key]bool{key: true}, false
 	for queue := []lens.Key{key}; len(queue) > 0; queue = queue[1:] {
 		if queue[0] != key {
-			r = d.Record(queue[0].Table, queue[0].ID)
+			r = find(queue[0]).Public()
 		}
-		for _, link := range d.parents[queue[0].Table] {
+		for _, link := range res.parents[queue[0].Table] {
 			parent := lens.Key{Table: link.Table, ID: r.Text(link.Slot)}
-			if isCircle = isCircle || parent == key; parent.ID == "" || visited[parent] || d.inSight[parent] {
+			if isCircle = isCircle || parent == key; parent.ID == "" || visited[parent] || inSight[parent] {
 				continue
 			}
-			if visited[parent], queue = true, append(queue, parent); d.Record(parent.Table, parent.ID).Deleted() {
+			if visited[parent], queue = true, append(queue, parent); find(parent).Public().Deleted() {
 				deleted = append(deleted, parent)
 			}
 		}
 	}
-	if delete(visited, key); len(deleted) == 0 && !isCircle && len(d.edit.Ops) > 1 {
-		if d.inSight == nil {
-			d.inSight = map[lens.Key]bool{}
-		}
-		maps.Copy(d.inSight, visited)
+	if delete(visited, key); len(deleted) == 0 && !isCircle && inSight != nil {
+		maps.Copy(inSight, visited)
 	}
 	return deleted
 }

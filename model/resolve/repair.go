@@ -84,17 +84,18 @@ func (e *entry) written() []schema.Slot {
 
 // A Repair is a record whose history has been decided again.
 type Repair struct {
-	// Effect is a [lens.Put] of the record, and Note is its ledger. They are to be logged as an entry of the server's own.
-	Effect lens.Effect
-	Note   string
-	// Visible says that the record's cells or conflicts have changed. If not, devices need not hear of the repair.
+	// Effects are to be logged as an entry of the server's own. The first is a [lens.Put] of the record, and Note is its ledger.
+	// The others open conflicts on deleted records above it.
+	Effects []lens.Effect
+	Note    string
+	// Visible says that any cells or conflicts have changed. If not, devices need not hear of the repair.
 	Visible bool
 }
 
 // Repair decides a record's history again with the present lenses, each op among the versions that were published in its time.
-// It does not change the record, and reads no other. Settled conflicts stay settled. Overwrites are found anew,
-// and work that now stands under the record's own delete gains its conflict.
-func (res *Resolver) Repair(key lens.Key, r *Record) Repair {
+// It changes no record. Settled conflicts stay settled. Overwrites are found anew, and work that now stands under a delete
+// gains its conflict. find gives the records above this one.
+func (res *Resolver) Repair(key lens.Key, r *Record, find func(lens.Key) *Record) Repair {
 	replayed := map[lens.OpKey]bool{}
 	for _, raw := range r.entries(0) {
 		if e, _ := raw.head(); e.kind == stepEntry {
@@ -127,10 +128,39 @@ func (res *Resolver) Repair(key lens.Key, r *Record) Repair {
 	slices.SortStableFunc(fresh.Conflicts, func(a, b lens.Conflict) int { return cmp.Compare(openedAt(&a), openedAt(&b)) })
 	fresh.sound, fresh.last = res.revision, r.last
 	note := res.Pack(key.Table, fresh)
-	return Repair{
-		Effect: lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}, Note: note,
-		Visible: !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts),
+	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
+	for _, above := range res.deletedAncestors(key, &fresh.Record, find, nil) {
+		opened := slices.DeleteFunc(res.unreportedWork(key, fresh, above.Table, find(above)), func(c lens.Conflict) bool { return !replayed[c.Lost.Op] })
+		if len(opened) > 0 {
+			effects = append(effects, lens.Effect{Op: len(effects), Record: lens.Address{Key: above}, Opened: opened})
+		}
 	}
+	return Repair{
+		Effects: effects, Note: note,
+		Visible: len(effects) > 1 || !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts),
+	}
+}
+
+// unreportedWork returns the conflicts between a live record's work and the deletes of an ancestor, except those that the ancestor has had.
+func (res *Resolver) unreportedWork(key lens.Key, r *Record, table schema.Slot, ancestor *Record) (conflicts []lens.Conflict) {
+	if r.Deleted() {
+		return nil
+	}
+	closed, isOpen := ancestor.indexed(ancestor.last+1).keptLost, map[lens.ConflictID]bool{}
+	for i := range ancestor.Conflicts {
+		isOpen[ancestor.Conflicts[i].ID()] = true
+	}
+	for slot, deleter := range res.claimsOf(table, ancestor).all {
+		if slot != lens.DeletedSlot {
+			continue
+		}
+		for _, c := range (&step{Resolver: res, by: deleter}).unseenWork(key.Table, r, key) {
+			if _, isClosed := closed[c.ID()]; !isClosed && !isOpen[c.ID()] {
+				isOpen[c.ID()], conflicts = true, append(conflicts, c)
+			}
+		}
+	}
+	return conflicts
 }
 
 func sameLists[T any](a, b []T) bool {

@@ -1,7 +1,6 @@
 package resolve_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -33,33 +32,36 @@ func buryBehindWrongLens(collection, id string) (h *lostHistory, amend func(isRi
 	}
 }
 
+// buriedRecords are the deleted job and its part.
+var buriedRecords = map[string]string{"jobs": "j", "jobs.parts": "p"}
+
 func TestWorkThatAnAmendmentBringsBackUnderADeleteIsAConflict(t *testing.T) {
-	h, amend := buryBehindWrongLens("jobs", "j")
-	amend(true)
-	needSameConflicts(t, []string{"ana 1 lost to cy", "bo 1 lost to cy"}, h.conflicts())
-	h.cy.Pull()
-	for key, r := range h.server.Public.All {
-		for _, c := range r.Conflicts {
-			must.Get(h.cy.Settle(1, key, c.ID(), false))
-		}
+	for collection, id := range buriedRecords {
+		t.Run(collection, func(t *testing.T) {
+			h, amend := buryBehindWrongLens(collection, id)
+			amend(true)
+			needSameConflicts(t, []string{"ana 1 lost to cy", "bo 1 lost to cy"}, h.conflicts())
+			h.cy.Pull()
+			for key, r := range h.server.Public.All {
+				for _, c := range r.Conflicts {
+					must.Get(h.cy.Settle(1, key, c.ID(), false))
+				}
+			}
+			h.cy.Sync()
+			amend(false)
+			amend(true)
+			needSameConflicts(t, nil, h.conflicts())
+		})
 	}
-	h.cy.Sync()
-	amend(false)
-	amend(true)
-	needSameConflicts(t, nil, h.conflicts())
 }
 
 func TestAnAmendmentFindsNoHiddenWorkOnceTheRecordIsUndeleted(t *testing.T) {
-	h, amend := buryBehindWrongLens("jobs", "j")
-	saveJob(h.cy, 1, "restore", nil)
-	amend(true)
-	needSameConflicts(t, nil, h.conflicts())
-}
-
-// This is expected to fail. docs/known-issues.md describes it.
-func TestWorkThatAnAmendmentBringsBackBelowADeletedParentIsStillUntold(t *testing.T) {
-	h, amend := buryBehindWrongLens("jobs.parts", "p")
-	if amend(true); !slices.Equal(h.conflicts(), []string{"ana 1 lost to cy"}) {
-		t.Errorf("the conflicts are now %q: if Bo is told, update this test and the known issues", h.conflicts())
+	for collection, id := range buriedRecords {
+		t.Run(collection, func(t *testing.T) {
+			h, amend := buryBehindWrongLens(collection, id)
+			saveJob(h.cy, 1, "restore", nil)
+			amend(true)
+			needSameConflicts(t, nil, h.conflicts())
+		})
 	}
 }

@@ -49,8 +49,12 @@ func (e *Entry) Read() *wire.Entry {
 func (e *Entry) Install(records map[lens.Key]*resolve.Record) {
 	for step := range e.Read().Steps() {
 		r, note := cmp.Or(records[step.Key], new(resolve.Record)), ""
-		if step.Index < len(e.Notes) {
-			note = e.Notes[step.Index]
+		index := step.Index
+		if step.Op == nil {
+			index = step.Effect.Op
+		}
+		if index < len(e.Notes) {
+			note = e.Notes[index]
 		}
 		resolve.Install(r, step, e.Revision, note)
 		records[step.Key] = r
@@ -112,8 +116,8 @@ func (s *Space) setResolver(t *lens.Translator) {
 	s.resolver = resolve.New(t, s.lineage)
 	for _, key := range s.Keys() {
 		if s.resolver.NeedsRepair(key.Table, s.records[key]) {
-			repair := s.resolver.Repair(key, s.records[key])
-			s.append(wire.OwnChange(repair.Effect), []string{repair.Note}).Install(s.records)
+			repair := s.resolver.Repair(key, s.records[key], func(k lens.Key) *resolve.Record { return s.records[k] })
+			s.append(wire.OwnChange(repair.Effects...), []string{repair.Note}).Install(s.records)
 		}
 	}
 }

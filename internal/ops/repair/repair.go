@@ -155,7 +155,7 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 			if !resolver.Amends(k.Table) {
 				continue
 			}
-			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record).Visible {
+			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record, v.Whole).Visible {
 				keys = append(keys, lens.Key{Table: k.Table, ID: strings.Clone(k.ID)})
 			}
 		}
@@ -192,8 +192,7 @@ func repairAll(tx *lead.Tx, keys []lens.Key) (undone error) {
 		case record.Frozen != 0:
 			undone = errFrozen
 		default:
-			repair := resolver.Repair(k, record)
-			tx.Append(new(wire.OwnChange(repair.Effect)), space.Note{Text: repair.Note})
+			tx.Repair(k)
 		}
 	}
 	return undone

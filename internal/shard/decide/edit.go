@@ -260,8 +260,7 @@ func (w *work) repair(areReadWhole bool) {
 			}
 			if record := w.marks.Record(key.Table, key.ID); w.resolver.NeedsRepair(key.Table, record) {
 				w.flush()
-				repair := w.resolver.Repair(key, record)
-				w.tx.Append(new(wire.OwnChange(repair.Effect)), space.Note{Text: repair.Note})
+				w.tx.Repair(key)
 				w.marks.CatchUp()
 			}
 		}

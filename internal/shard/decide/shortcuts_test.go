@@ -197,8 +197,7 @@ func (h *history) sweep(key lens.Key) {
 	isLazy := h.oneIn(2)
 	h.Do(crew, func(tx *lead.Tx) {
 		if resolver, record := tx.Facts().Resolver, tx.Whole(key); !isLazy && resolver.NeedsRepair(key.Table, record) {
-			repair := resolver.Repair(key, record)
-			tx.Append(new(wire.OwnChange(repair.Effect)), space.Note{Text: repair.Note})
+			tx.Repair(key)
 		} else {
 			tx.Append(new(wire.OwnChange()))
 		}

@@ -211,6 +211,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	}
 	var effects []lens.Effect
 	var notes []space.Note
+	var unrepaired []lens.Key
 	position, size := first, 0
 	for i := range parcel.Travellers {
 		t := &parcel.Travellers[i]
@@ -218,6 +219,9 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		s := seat.Seat{Home: a.Home, Stay: position, Bound: isFree[i] && (hasRecords || t.Moved || t.Erased), Moved: t.Moved, Follows: parcel.Follows}
 		if s.Erased = t.Erased || seat.Read(tx.View, a.Key).Of(a.Home).Erased; t.Record.Exists() && isFree[i] && !s.Erased {
 			record := t.settle(tx.Facts(), a, position)
+			if tx.Facts().Resolver.NeedsRepair(a.Table, record) {
+				unrepaired = append(unrepaired, a.Key)
+			}
 			notes = append(notes, space.Note{Op: len(effects), Text: tx.Facts().Resolver.Pack(a.Table, record)})
 			effects = append(effects, lens.Effect{Kind: lens.Put, Op: len(effects), Record: a, Whole: &record.Record, Space: parcel.From})
 			s.Moved, size = true, size+record.Weight()+record.LedgerBytes()
@@ -235,19 +239,19 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			effects, notes, position, size = nil, nil, position+1, 0
 		}
 	}
+	// A lens may have been amended on the way. A repair reads a record's ancestors, so it waits until they have all arrived.
+	for _, key := range unrepaired {
+		tx.Repair(key)
+	}
 	return first
 }
 
-// settle returns a traveller's record as its new space is to hold it. That space's catalog may have erased a field or amended a lens
+// settle returns a traveller's record as its new space is to hold it. That space's catalog may have erased a field
 // since the source last looked at the record.
 func (t *Traveller) settle(facts *space.Facts, a lens.Address, position uint64) *resolve.Record {
 	record, resolver := t.Record, facts.Resolver
 	if erased := facts.Translator.Catalog().Erased(); len(erased) > 0 {
 		resolver.EraseSlots(a.Table, record, erased)
-	}
-	if resolver.NeedsRepair(a.Table, record) {
-		repair := resolver.Repair(a.Key, record)
-		resolve.Install(record, &lens.Step{Key: a.Key, Effect: &repair.Effect}, facts.Revision(), repair.Note)
 	}
 	record.Home, record.Arrived, record.Frozen = a.Home, position, 0
 	return record

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -107,6 +108,12 @@ func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
 		tx.layout.LogBytes += storedSize(&e)
 	}
 	tx.head, tx.end, tx.size, tx.appended = e.Last, e.End, tx.size+len(e.Frame)+len(e.Note), append(tx.appended, e)
+}
+
+// Repair decides a record's history again after an amendment, and logs the result.
+func (tx *Tx) Repair(key lens.Key) {
+	repair := tx.facts.Resolver.Repair(key, tx.Whole(key), tx.Whole)
+	tx.Append(new(wire.OwnChange(repair.Effects...)), Note{Text: repair.Note})
 }
 
 // Finish closes the transaction, and returns what to propose, in order. changes says whether that does more than check the basis.
