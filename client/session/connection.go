@@ -45,6 +45,7 @@ type connection struct {
 
 	// These are guarded by Session.mu.
 	window       flow.Window
+	reports      reports
 	pongs        []wire.Frame // still to be sent
 	node         uint64
 	epoch        uint64
@@ -68,6 +69,8 @@ func (c *connection) run(ctx context.Context) error {
 	if err != nil {
 		return &wire.Close{Cause: wire.NeedsAuth, Reason: err.Error()}
 	}
+	dialled := time.Now()
+	c.reports = reports{dialled: dialled, counted: dialled}
 	if c.socket, c.raw, err = c.route.open(ctx); err != nil {
 		return err
 	}
@@ -81,10 +84,13 @@ func (c *connection) run(ctx context.Context) error {
 	c.queue(c.reconnect(c.window.Brief)...)
 	if c.window.Brief { // so that the token arrives, even if nothing else does
 		err = c.flush()
+	} else {
+		c.queue(c.freshReport()...)
 	}
 
+	running := ctx
 	ctx, end := context.WithCancelCause(ctx)
-	defer context.AfterFunc(ctx, func() { c.raw.Close() })()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastReportTimeout, func() { c.raw.Close() }) })() // it ends a write that is stuck
 	received := make(chan struct{})
 	go func() {
 		defer close(received)
@@ -100,6 +106,10 @@ func (c *connection) run(ctx context.Context) error {
 		}
 	}
 	end(err)
+	if running.Err() != nil && len(c.out) == 0 {
+		c.sendLastReport()
+	}
+	c.raw.Close()
 	<-received
 	_, refused := errors.AsType[*wire.Close](context.Cause(ctx))
 	c.mu.Lock()

@@ -45,6 +45,9 @@ func (c *connection) receive() error {
 		}
 		if c.countBytes(size); !c.waiting() {
 			c.inbox.Settled()
+			if c.owesReport() {
+				c.Wake()
+			}
 		}
 		c.mu.Unlock()
 	}

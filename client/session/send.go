@@ -102,6 +102,7 @@ func (c *connection) plan(now time.Time) (time.Time, error) {
 	if isDelivered := mayPush && !more && c.window.Open() && len(c.pushes.flights) == 0; isDelivered && c.refusal != "" {
 		return now, &wire.Close{Cause: wire.UpgradeRequired, Reason: c.refusal}
 	}
+	c.queue(c.dueReport(now, recountEvery)...)
 	if c.window.Pings() == 0 {
 		c.pinged = now // in case this message has a Ping
 	}

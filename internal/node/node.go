@@ -152,7 +152,7 @@ func Start(config Config) (*Node, error) {
 	shards := routing.New(member, catalog, leader)
 	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: shards.SetAside})
 	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
-	census.Serve(leader)
+	census.Serve(leader, shards.FirstCount)
 	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, upgrading: upgrading, failed: make(chan error, 1)}
 	hub := feed.NewHub(member, n.Shards)
 	sightings := presence.New(member, func(ctx context.Context, home uint32, all []census.Sighting) error {

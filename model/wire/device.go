@@ -61,9 +61,9 @@ type Brief struct {
 	Ticket bool // the Hello has [TicketOf] a token, and not the token
 }
 
-// IsPreamble reports whether a message starts with a [Brief] or a [Holding].
+// IsPreamble reports whether a message starts with a [Brief], a [Report] or a [Holding].
 func IsPreamble(message string) bool {
-	return message != "" && (message[0] == kindBrief || message[0] == kindHolding)
+	return message != "" && (message[0] == kindBrief || message[0] == kindReport || message[0] == kindHolding)
 }
 
 // TicketBytes is the length of a ticket. That much of a JWT's signature cannot be guessed.

@@ -142,6 +142,10 @@ var frames = []wire.Frame{
 	&wire.Sync{ID: 1, Spaces: []string{"n:c"}},
 	&wire.Rewind{},
 	&wire.Brief{Ticket: true},
+	&wire.Report{
+		Synced: true, Took: 1500, Pending: wire.Tally{Count: 600, Age: 86400}, Rejected: wire.Tally{Count: 1, Age: 2},
+		Files: wire.Tally{Count: 3, Age: 4}, OthersPending: wire.Tally{Count: 5, Age: 6}, OthersFiles: wire.Tally{Count: 7, Age: 8},
+	},
 	&wire.Drop{Name: name},
 	&wire.Kept{Digests: []uint64{pushed.Digest()}},
 	&wire.Cursor{Space: "n:c", Position: 300, Time: 7},

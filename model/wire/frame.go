@@ -52,6 +52,7 @@ const (
 	kindKept
 	kindCursor
 	kindBrief
+	kindReport
 )
 
 const (
@@ -88,6 +89,7 @@ var frames = map[uint64]func() Frame{
 	kindSync:        func() Frame { return new(Sync) },
 	kindPing:        func() Frame { return new(Ping) },
 	kindBrief:       func() Frame { return new(Brief) },
+	kindReport:      func() Frame { return new(Report) },
 	kindRewind:      func() Frame { return new(Rewind) },
 	kindDrop:        func() Frame { return new(Drop) },
 	kindKept:        func() Frame { return new(Kept) },

@@ -101,3 +101,18 @@ func (w *words) UnmarshalJSON(data []byte) error {
 	*w = list
 	return nil
 }
+
+// ClaimedSubject returns the subject that a token names, or "". It checks nothing, so anybody can make it say anything.
+func ClaimedSubject(token string) string {
+	var claims struct {
+		Subject string `json:"sub"`
+	}
+	if len(token) > MaxTokenBytes {
+		return ""
+	}
+	parsed, err := jwt.ParseSigned(token, algorithms)
+	if err != nil || parsed.UnsafeClaimsWithoutVerification(&claims) != nil || len(claims.Subject) > MaxSubjectBytes {
+		return ""
+	}
+	return claims.Subject
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
 	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -61,6 +63,11 @@ type conn struct {
 	cursorChecks
 	pushQueue
 	steering
+	work       census.Work // the device's last report
+	closedFor  *wire.Close // nil unless the node has closed it with a reason
+	lastSynced time.Time   // when it last said that it was synced
+
+	denial atomic.Pointer[census.Refusal] // the last use of a space that its token did not allow
 }
 
 // prefetch asks the processor for the part of c that a change touches, which ends so many bytes into c.out.
@@ -164,7 +171,7 @@ func (c *conn) readFirst() (string, error) {
 	return rest + back, err
 }
 
-// readPreamble handles the Brief and the Holdings behind a Hello. They must be known before anything is sent, since
+// readPreamble handles the Brief, the Report and the Holdings behind a Hello. They must be known before anything is sent, since
 // the catalog follows Welcome at once, and the device may hold the start of an entry.
 func (c *conn) readPreamble(message string) (_ string, ticket bool) {
 	c.mu.Lock()
@@ -178,6 +185,8 @@ func (c *conn) readPreamble(message string) (_ string, ticket bool) {
 		case *wire.Brief:
 			c.out.SetBrief()
 			ticket = frame.Ticket
+		case *wire.Report:
+			c.work = census.Work{Time: time.Now(), Report: *frame}
 		case *wire.Holding:
 			c.out.Holding(frame)
 		}
@@ -246,6 +255,8 @@ func (c *conn) handle(frame wire.Frame) error {
 		return c.sync(frame)
 	case *wire.Token:
 		return c.renew(frame.Token)
+	case *wire.Report:
+		c.report(frame)
 	case *wire.Rewind:
 		c.rewind()
 	case *wire.Begin:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 
 // maxSDKName is how many characters are kept of the name that a device gives its SDK.
 const maxSDKName = 40
+
+func sdkName(hello *wire.Hello) string { return fmt.Sprintf("%.*s", maxSDKName, hello.SDK) }
 
 // lapse returns the Close for a grant that has expired or been revoked, or else nil.
 func lapse(grant *auth.Grant, now time.Time) *wire.Close {
@@ -39,11 +42,14 @@ func (c *conn) greet(hello *wire.Hello) error {
 	}
 	grant, err := c.verify(hello.Token)
 	if err != nil {
+		c.sightUnverified(hello, cmp.Or(auth.ClaimedSubject(hello.Token), hello.Subject), err)
 		return err
 	}
 	if hello.Pinned && hello.Subject != grant.Subject {
 		reason := fmt.Sprintf("the token is for %q, and the device's edits are by %q", grant.Subject, hello.Subject)
-		return &wire.Close{Cause: wire.NeedsAuth, Reason: reason}
+		refusal := &wire.Close{Cause: wire.NeedsAuth, Reason: reason}
+		c.sightUnverified(hello, hello.Subject, refusal)
+		return refusal
 	}
 	if c.subject = g.subjects.acquire(grant, g.Budget); c.subject == nil {
 		return busy("this subject has too many connections")
@@ -56,9 +62,13 @@ func (c *conn) greet(hello *wire.Hello) error {
 	c.hello = wire.Hello{
 		Protocol: hello.Protocol, Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
-		SDK: fmt.Sprintf("%.*s", maxSDKName, hello.SDK), Can: hello.Can & wire.OurCapabilities,
+		SDK: sdkName(hello), Can: hello.Can & wire.OurCapabilities,
 	}
+	c.readOnly = !grant.Admin && len(grant.Write) == 0
 	if err := c.checkHistory(hello); err != nil {
+		if refusal, ok := errors.AsType[*wire.Close](err); ok && refusal.Cause == wire.DifferentCluster {
+			c.locked(func() { c.sightClosing(refusal) })
+		}
 		return err
 	}
 	if g.Shards.Translator().Catalog().Version(hello.Version) == nil {
@@ -72,7 +82,6 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if c.out.IsBrief() {
 		g.tickets.offer(hello.Token)
 	}
-	c.readOnly = !grant.Admin && len(grant.Write) == 0
 	c.tooOld = c.whyTooOld(g.Shards.Translator().Catalog())
 	c.sight()
 	if refusal := c.refusal(g.Shards.Translator().Catalog()); refusal != nil {
@@ -115,7 +124,7 @@ func (c *conn) verify(token string) (*auth.Grant, error) {
 	case errors.Is(err, auth.ErrUnavailable):
 		return nil, busy(err.Error())
 	case err != nil:
-		c.gateway.Trail.Note(trail.Event{Action: "connect", Refusal: err.Error()})
+		c.gateway.Trail.Note(trail.Event{Action: "connect", Claimed: auth.ClaimedSubject(token), Refusal: err.Error()})
 		return nil, &wire.Close{Cause: wire.NeedsAuth, Reason: err.Error()}
 	}
 	return grant, nil
@@ -127,6 +136,7 @@ func (c *conn) audit(grant *auth.Grant, verb, space string, allowed bool) bool {
 		event := trail.Event{Subject: grant.Subject, Action: verb + " " + space, From: c.hello.Author}
 		if !allowed {
 			event.Refusal = "the token does not allow it"
+			c.denial.Store(new(refusalNow("forbidden", "the token does not allow it to "+event.Action)))
 		}
 		c.gateway.Trail.Note(event)
 	}

@@ -15,6 +15,7 @@ type metrics struct {
 	closes                  *prometheus.CounterVec
 	applied, rejected       prometheus.Counter
 	waits, ahead            prometheus.Counter
+	toSynced                prometheus.Observer
 	liveAck, backlogAck     prometheus.Observer
 }
 
@@ -46,6 +47,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		ahead: with.NewCounter(prometheus.CounterOpts{
 			Name: "shapeshift_cursors_past_head_total",
 			Help: "Devices found to have seen changes or catalog entries that the cluster does not hold: a sign of an old copy of the data.",
+		}),
+		toSynced: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "shapeshift_device_sync_seconds", Help: "Time from dialling to being synced, as devices report it.",
+			Buckets: []float64{.1, .25, .5, 1, 2.5, 5, 10, 30, 60, 120, 300, 900},
 		}),
 		applied: edits.WithLabelValues("applied"), rejected: edits.WithLabelValues("rejected"),
 		liveAck: ack.WithLabelValues("live"), backlogAck: ack.WithLabelValues("backlog"),

@@ -192,7 +192,7 @@ func (c *conn) closeLocked(reason *wire.Close) {
 		return
 	}
 	c.gateway.metrics.closes.WithLabelValues(string(reason.Cause)).Inc()
-	c.farewell, c.refused = reason, true
+	c.farewell, c.closedFor, c.refused = reason, reason, true
 	c.startWriting()
 	c.stop()
 	// The connection may leave the gateway's sweep now, and the device may never read.

@@ -1,26 +1,33 @@
-// Package presence remembers which version of the app each device was last seen with, so that an
-// operator knows whom a retirement would shut out.
+// Package presence remembers how each device stood when it was last seen, so that an operator knows why one
+// is not syncing, and whom a retirement would shut out.
 //
 // A sighting can be made again: the device will say Hello again. So no device ever waits for one.
-// A node gathers them in memory and proposes them in batches, and drops them if it must. They are
+// A node gathers them in memory and sends them to their homes in batches, and drops them if it must. They are
 // read for reports to an operator, and to keep the files that an absent device may name (absence.go).
 package presence
 
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 )
 
 const (
-	flushEvery     = 250 * time.Millisecond
-	flushTimeout   = 5 * time.Second
-	stopTimeout    = time.Second
-	batchSightings = 2000   // in one proposal
-	maxWaiting     = 50_000 // sightings for one home, past which those of other devices are dropped
+	flushEvery   = 250 * time.Millisecond
+	flushTimeout = 5 * time.Second
+	stopTimeout  = time.Second
+	maxWaiting   = 200_000 // sightings for all homes, each of which drops those of other devices once it has its share
+
+	// A node takes only so many sightings of tokens that failed their check, since anybody can send those. A real device tries again.
+	unverifiedPerSecond = 50
+	unverifiedBurst     = 500
 )
 
 // Cluster is what a recorder needs of its node.
@@ -34,57 +41,78 @@ type Recorder struct {
 	cluster Cluster
 	store   Store
 
+	unverified *rate.Limiter
+
 	mu      sync.Mutex
 	waiting [census.MaxHomes]map[device]census.Sighting
 }
 
-type device struct{ author, subject string }
+type device struct {
+	author, subject string
+	unverified      bool
+}
 
 // New returns a recorder. It needs [Recorder.Run].
 func New(cluster Cluster, store Store) *Recorder {
-	r := &Recorder{cluster: cluster, store: store}
+	r := &Recorder{cluster: cluster, store: store, unverified: rate.NewLimiter(unverifiedPerSecond, unverifiedBurst)}
 	for home := range r.waiting {
 		r.waiting[home] = map[device]census.Sighting{}
 	}
 	return r
 }
 
+func (r *Recorder) homes() uint32 { return census.Homes(r.cluster.Identity().FirstShards) }
+
 // Saw queues a sighting. It does not wait. The cluster must have formed.
 func (r *Recorder) Saw(s census.Sighting) {
-	home := s.Home(r.cluster.Identity().FirstShards)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.keep(home, s)
+	if !s.Unverified || r.unverified.Allow() {
+		r.keep(s.Home(r.cluster.Identity().FirstShards), s)
+	}
 }
 
-// keep queues a sighting, unless a later one of its device is waiting. The caller holds r.mu.
+// keep queues a sighting, or joins it with the one of its device that is waiting.
 func (r *Recorder) keep(home uint32, s census.Sighting) {
-	waiting, d := r.waiting[home], device{s.Author, s.Subject}
-	if other, ok := waiting[d]; ok && !other.Time.After(s.Time) || !ok && len(waiting) < maxWaiting {
+	room := maxWaiting / int(r.homes())
+	if s.Unverified {
+		room /= 4 // so that they cannot crowd out the others while a home is down
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting, d := r.waiting[home], device{s.Author, s.Subject, s.Unverified}
+	if other, ok := waiting[d]; ok || len(waiting) < room {
+		if other.Time.After(s.Time) {
+			s, other = other, s
+		}
 		s.Inherit(&other)
 		waiting[d] = s
 	}
 }
 
-// Run proposes sightings until ctx ends, and then those that are left. A home that is down holds up no other.
+// Run sends sightings to their homes until ctx ends, and then those that are left. A home that is down holds up no other.
 func (r *Recorder) Run(ctx context.Context) {
 	var flushers sync.WaitGroup
-	for home := range census.Homes(r.cluster.Identity().FirstShards) {
-		flushers.Go(func() {
-			for tick := time.Tick(flushEvery); ctx.Err() == nil; {
-				select {
-				case <-ctx.Done():
-				case <-tick:
+	var flushing [census.MaxHomes]atomic.Bool
+	homes := r.homes()
+	flushAll := func(ctx context.Context) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for home := range homes {
+			if len(r.waiting[home]) > 0 && !flushing[home].Swap(true) {
+				flushers.Go(func() {
+					defer flushing[home].Store(false)
 					for r.flush(ctx, home) {
 					}
-				}
+				})
 			}
-			stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
-			defer cancel()
-			for r.flush(stopping, home) {
-			}
-		})
+		}
 	}
+	for pause.For(ctx, flushEvery) {
+		flushAll(ctx)
+	}
+	flushers.Wait()
+	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	defer cancel()
+	flushAll(stopping)
 	flushers.Wait()
 }
 
@@ -97,10 +125,8 @@ func (r *Recorder) flush(ctx context.Context, home uint32) (again bool) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	if err := r.store(ctx, home, batch); err == nil {
-		return len(batch) == batchSightings
+		return len(batch) == census.BatchSightings
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	for _, s := range batch {
 		r.keep(home, s)
 	}
@@ -112,7 +138,7 @@ func (r *Recorder) take(home uint32) (batch []census.Sighting) {
 	defer r.mu.Unlock()
 	for d, s := range r.waiting[home] {
 		delete(r.waiting[home], d)
-		if batch = append(batch, s); len(batch) == batchSightings {
+		if batch = append(batch, s); len(batch) == census.BatchSightings {
 			break
 		}
 	}

@@ -26,6 +26,7 @@ const (
 // An Event is one thing that a caller asked for.
 type Event struct {
 	Subject string // empty if the caller has shown no valid token
+	Claimed string // the subject that a token names, if it failed its check
 	Action  string // such as "GET /v1/admin/export" or "follow north:crew-12"
 	From    string // the caller's address, or a device's id
 	Refusal string // why it was refused, or "" if it was allowed
@@ -48,11 +49,13 @@ func New(logger *slog.Logger) *Trail {
 
 // Note adds an event to the trail.
 func (t *Trail) Note(e Event) {
-	e = Event{clip(e.Subject), clip(e.Action), clip(e.From), clip(e.Refusal)}
+	e = Event{clip(e.Subject), clip(e.Claimed), clip(e.Action), clip(e.From), clip(e.Refusal)}
 	switch due, skipped := t.due(e); {
 	case !due:
 	case e.Refusal == "":
 		t.logger.Info("audit", "subject", e.Subject, "action", e.Action, "from", e.From)
+	case e.Claimed != "":
+		t.logger.Info("audit", "subject", e.Subject, "action", e.Action, "from", e.From, "refused", e.Refusal, "skipped", skipped, "unverified_subject", e.Claimed)
 	default:
 		t.logger.Info("audit", "subject", e.Subject, "action", e.Action, "from", e.From, "refused", e.Refusal, "skipped", skipped)
 	}

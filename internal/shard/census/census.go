@@ -1,18 +1,15 @@
-// Package census remembers when each device was last heard of, and on which version. That is kept in the own rows of a few shards.
+// Package census remembers when each device was last heard of, on which version, and with what work unsent.
+// That is kept in the own rows of the shards that the cluster began with, which are called homes here.
 package census
 
 import (
 	"context"
 	"iter"
-	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -28,61 +25,16 @@ const method = "sightings"
 // node whose clock is years ahead cannot pin a device to a version.
 const sightingDisorder = 10 * time.Minute
 
-// newDevicesPerDay is how many devices one subject may add to one shard's part of the census in a day.
-const newDevicesPerDay = 256
+// newDevicesPerDay returns how many devices one subject may add to each home in a day. That is about a thousand in all, with
+// slack where the homes are so many that a subject's devices fall unevenly among them.
+func newDevicesPerDay(homes uint32) uint64 { return uint64(min(max(1024/homes, 16), 256)) }
 
-// MaxHomes is how many shards hold sightings. Spread over every shard, each would be a proposal
-// of its own. Changing it would count devices twice.
-const MaxHomes = 4
+// MaxHomes is the most shards that hold sightings. It spreads 600,000 devices to about 2,300 a shard, and bounds how many
+// shards a question must ask. Changing it would count devices twice.
+const MaxHomes = 256
 
 // Homes returns how many hold them in a cluster that began with so many shards.
 func Homes(firstShards int) uint32 { return uint32(min(firstShards, MaxHomes)) }
-
-// A Sighting is a device as a gateway saw it. A shard keeps the last of each author and subject.
-type Sighting struct {
-	Author, Subject string
-	Version         uint32    // of the app
-	Time            time.Time // when it was last heard
-	Refused         string    // why it was turned away, if it was
-	SDK             string    // its library and release
-	Level           uint32    // of the expression language, that the SDK runs
-	// Spaces has the [Tag] of each space that it has followed, the latest first. Its offline edits may name their files.
-	Spaces []uint32
-}
-
-// Home returns the shard that holds a device's sighting.
-func (s *Sighting) Home(firstShards int) uint32 {
-	return uint32(xxh3.HashString(s.Author)) % Homes(firstShards)
-}
-
-// Tag returns a short hash of a space's name.
-func Tag(space string) uint32 { return uint32(xxh3.HashString(space)) }
-
-// Inherit adds the spaces of an earlier sighting of the device, since a connection may end before it follows any.
-func (s *Sighting) Inherit(earlier *Sighting) {
-	for _, tag := range earlier.Spaces {
-		if len(s.Spaces) < wire.MaxFollows && !slices.Contains(s.Spaces, tag) {
-			s.Spaces = append(s.Spaces, tag)
-		}
-	}
-}
-
-func (s *Sighting) append(b []byte) []byte {
-	b = wire.AppendString(wire.AppendString(b, s.Author), s.Subject)
-	b = wire.AppendUint(wire.AppendUint(b, s.Version), uint64(min(max(s.Time.UnixMicro(), 0), value.MaxSafeInt)))
-	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, s.Refused), s.SDK), s.Level)
-	return wire.AppendList(b, s.Spaces, func(tag *uint32, b []byte) []byte { return wire.AppendUint(b, *tag) })
-}
-
-func (s *Sighting) read(r *wire.Reader) {
-	s.Author, s.Subject, s.Version = r.Text(), r.Text(), r.Uint32()
-	s.Time, s.Refused, s.SDK, s.Level = time.UnixMicro(int64(r.Uint())).UTC(), r.Text(), r.Text(), r.Uint32()
-	s.Spaces = wire.ReadList(r, func(tag *uint32, r *wire.Reader) { *tag = r.Uint32() })
-}
-
-func (s *Sighting) key() string {
-	return wire.Freeze(wire.AppendString(wire.AppendString(nil, s.Author), s.Subject))
-}
 
 // Record stores sightings of different devices in their home. It may be repeated.
 func Record(ctx context.Context, leader *lead.Leader, home uint32, sightings []Sighting) error {
@@ -90,35 +42,51 @@ func Record(ctx context.Context, leader *lead.Leader, home uint32, sightings []S
 	return err
 }
 
-// Serve has a leader take what [Record] sends.
-func Serve(leader *lead.Leader) {
-	leader.Handle(method, func(ctx context.Context, shard uint32, request []byte) ([]byte, error) {
-		in := wire.NewReader(wire.Freeze(request))
+// Serve has a leader take what [Record] and [Forget] send.
+func Serve(leader *lead.Leader, firstShards func() int) {
+	serveForget(leader)
+	gatherers := new([MaxHomes]gatherer)
+	leader.Handle(method, func(ctx context.Context, home uint32, request []byte) ([]byte, error) {
+		in := wire.NewReader(string(request)) // a batch may outlast the call
 		sightings := wire.ReadList(&in, (*Sighting).read)
+		if home >= MaxHomes {
+			in.Fail()
+		}
 		if err := in.End(); err != nil {
 			return nil, err
 		}
-		return nil, leader.Do(ctx, shard, space.Own, func(tx *lead.Tx) error {
-			for _, s := range sightings {
-				record(tx, s)
-			}
-			return nil
+		return nil, gatherers[home].add(ctx, sightings, func(ctx context.Context, all []Sighting) error {
+			perDay := newDevicesPerDay(Homes(firstShards()))
+			return leader.Do(ctx, home, space.Own, func(tx *lead.Tx) error {
+				for _, s := range all {
+					if !s.Unverified {
+						record(tx, s, perDay)
+					}
+				}
+				for _, s := range all { // these go last, since the others may make their devices known
+					if s.Unverified {
+						recordUnverified(tx, s)
+					}
+				}
+				return nil
+			})
 		})
 	})
 }
 
-func record(tx *lead.Tx, s Sighting) {
+func record(tx *lead.Tx, s Sighting, perDay uint64) {
 	var last Sighting
-	admitted := tx.Decode(sightingRows, s.key(), last.read) || admit(tx, &s)
-	if late := last.Time.Sub(s.Time); admitted && (late <= 0 || late > sightingDisorder) {
-		s.Spaces = slices.Clip(s.Spaces)
+	if tx.Decode(sightingRows, s.key(), last.read) || admit(tx, &s, perDay) {
+		if late := last.Time.Sub(s.Time); late > 0 && late <= sightingDisorder {
+			s, last = last, s
+		}
 		s.Inherit(&last)
-		tx.Put(sightingRows, s.key(), wire.Freeze(s.append(nil)))
+		Adopt(tx, s)
 	}
 }
 
 // admit reports whether a device that is new to the census may be added to it.
-func admit(tx *lead.Tx, s *Sighting) bool {
+func admit(tx *lead.Tx, s *Sighting, perDay uint64) bool {
 	if s.Subject == "" { // the node has no auth
 		return true
 	}
@@ -127,7 +95,7 @@ func admit(tx *lead.Tx, s *Sighting) bool {
 	// Two gateways' clocks differ, so around midnight the day may seem to go back by one.
 	if today := uint64(s.Time.Unix() / int64(24*time.Hour/time.Second)); today > day || today+1 < day {
 		day, devices = today, 0
-	} else if devices >= newDevicesPerDay {
+	} else if devices >= perDay {
 		return false
 	}
 	tx.Put(admissionRows, s.Subject, wire.Freeze(wire.AppendUint(wire.AppendUint(nil, day), devices+1)))
@@ -136,8 +104,12 @@ func admit(tx *lead.Tx, s *Sighting) bool {
 
 // Sightings ranges over the last sighting of each device in a shard, in a fixed order, after the device given.
 func Sightings(r *space.Reader, after Sighting) iter.Seq[Sighting] {
+	return scan(r, sightingRows, after.key()+"\x00")
+}
+
+func scan(r *space.Reader, kind space.Kind, from string) iter.Seq[Sighting] {
 	return func(yield func(Sighting) bool) {
-		for _, stored := range r.Space(space.Own).Rows(sightingRows, "", after.key()+"\x00") {
+		for _, stored := range r.Space(space.Own).Rows(kind, "", from) {
 			s, err := decode(stored)
 			if r.Unreadable(err); err != nil || !yield(s) {
 				return
@@ -161,5 +133,5 @@ func In(item command.Item) (*Sighting, error) {
 	return &s, err
 }
 
-// Adopt stores a sighting that an upgrade brings, in a transaction on a shard's own rows.
+// Adopt stores a sighting as it is, in a transaction on a shard's own rows.
 func Adopt(tx *lead.Tx, s Sighting) { tx.Put(sightingRows, s.key(), wire.Freeze(s.append(nil))) }

@@ -14,7 +14,7 @@ import (
 var noon = time.Date(2027, time.March, 1, 12, 0, 0, 0, time.UTC)
 
 func recordAndList(t *testing.T, s *shardtest.Shard, sightings ...Sighting) (all []Sighting) {
-	Serve(s.Leader)
+	Serve(s.Leader, func() int { return 1 })
 	must.Do(t, Record(t.Context(), s.Leader, shardtest.ID, sightings))
 	s.View(space.Own, func(v *space.View) { all = slices.Collect(Sightings(v.Reader, Sighting{})) })
 	return all
@@ -35,6 +35,7 @@ func TestALateSightingIsIgnoredUnlessAClockIsWrong(t *testing.T) {
 
 func TestASubjectAddsOnlySoManyDevicesInADay(t *testing.T) {
 	s := shardtest.New(t, nil, shardtest.Config{})
+	const newDevicesPerDay = 256
 	var many []Sighting
 	for i := range newDevicesPerDay + 10 {
 		many = append(many, Sighting{Author: fmt.Sprint(i), Subject: "mallory", Time: noon})

@@ -160,6 +160,8 @@ export interface Upload {
   user: string;
   /** The key in the queue of the last edit that named it. */
   edit: string;
+  /** When the first edit named it, by the device's clock. */
+  time?: number;
   /** The key of the first, and how many have named it from that one on and have not been erased since, if that is known. */
   named?: [first: string, count: number];
   /** Its edits only repeat a reference that their records had, so the file is another device's to send. */

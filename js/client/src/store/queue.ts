@@ -40,7 +40,8 @@ export function enqueue(tx: Transaction, edit: QueuedEdit): string {
     const known = tx.get(UPLOADS, key);
     const repeats = (known?.repeats ?? !known) && isNamed(tx, edit, hash);
     const [first, count = 0] = known ? (known.named ?? []) : [numbered(edits)];
-    const upload: Upload = { ref, space, user, edit: numbered(edits), repeats };
+    const time = known?.time ?? edit.time;
+    const upload: Upload = { ref, space, user, edit: numbered(edits), time, repeats };
     tx.put(UPLOADS, key, first ? { ...upload, named: [first, count + 1] } : upload);
   }
   return numbered(edits);

@@ -40,9 +40,9 @@ export class Channel {
   }
 
   /** Returns the first message. It has only what the server must know before it sends anything. */
-  open(now: number): Uint8Array {
+  open(now: number, report: DeviceFrame[] = []): Uint8Array {
     const { hello, brevity, inbox } = this;
-    const frames = [...brevity.greeting(hello), ...inbox.reconnect(brevity.brief)];
+    const frames = [...brevity.greeting(hello), ...inbox.reconnect(brevity.brief), ...report];
     return this.seal(new Writer().raw(encodeFrames(frames)), now);
   }
 

@@ -11,6 +11,7 @@ import type { DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
 import { batchLength, inPieces, restoredTo } from "./batches.js";
 import { BRIEF_BYTES } from "./brevity.js";
 import { Channel } from "./channel.js";
+import { Reporter } from "./reporter.js";
 import type { Route } from "./route.js";
 import type { Session, Want } from "./session.js";
 import { LOST, SILENT, type Ending, type Socket, type SocketClass } from "./socket.js";
@@ -40,6 +41,8 @@ export interface ConnectionOptions {
   WebSocket: SocketClass;
   route: Route;
   hello: Hello;
+  /** Its store is a copy of only part of the device's, so it reports nothing to operators. */
+  isRelay?: boolean;
   wants(): ReadonlyMap<string, Want>;
   /** Returns a new token for the same user. */
   renew(): Promise<string>;
@@ -50,6 +53,7 @@ export class Connection {
   readonly ended: Promise<Ending>;
 
   private readonly channel: Channel;
+  private readonly reporter: Reporter;
   /** The sockets that are racing to open, and then the one that won. */
   private sockets: Socket[] = [];
   private attempts = 0;
@@ -89,6 +93,7 @@ export class Connection {
     this.ended = new Promise((resolve) => (this.resolve = resolve));
     const { pushes, inbox } = session.carried;
     this.channel = new Channel(options.hello, pushes, inbox, options.route.brevity);
+    this.reporter = new Reporter(store.rows, pushes.user);
     this.channel.onMeasure = (ms) => {
       this.answered = true;
       options.route.measure(ms);
@@ -99,8 +104,9 @@ export class Connection {
 
   /** Sends whatever the store and the tabs now call for. */
   flush(): void {
-    if (this.state === "open")
-      this.attempt(() => this.send(this.session.plan(this.options.wants())));
+    if (this.state !== "open") return;
+    this.attempt(() => this.send(this.session.plan(this.options.wants())));
+    this.report();
   }
 
   /** Finds out soon whether the socket still leads anywhere, as after a change of network. */
@@ -172,8 +178,19 @@ export class Connection {
 
   private opened(): void {
     this.state = "open";
-    this.attempt(() => this.write(this.channel.open(this.now)));
+    const isQuiet = this.options.isRelay || this.options.route.brevity.brief;
+    this.attempt(() =>
+      this.write(this.channel.open(this.now, isQuiet ? [] : [this.reporter.first()])),
+    );
     this.flush();
+  }
+
+  private report(): void {
+    if (this.options.isRelay) return;
+    this.attempt(() => {
+      const due = this.reporter.due(this.now, this.session.isSynced);
+      if (due.length > 0) this.send(due);
+    });
   }
 
   private send(frames: DeviceFrame[]): void {
@@ -300,6 +317,7 @@ export class Connection {
       return this.end({ cause: SILENT, reason: this.silence, mayBeSlow: !this.answered });
     }
     if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= patienceMs / 3) this.probe();
+    this.report();
     if ((this.renewInMs -= TICK_MS) <= 0) {
       this.renewInMs = RENEW_AGAIN_MS;
       // If no token comes in time, the server closes with needs_auth, and the app hears of that.

@@ -296,6 +296,7 @@ export class Link {
     if (!relay.isDone)
       await this.connect(token, session, signal, relay.store, {
         wants: () => new Map(),
+        isRelay: true,
         onProgress,
       });
     if (store.canDiscard && relay.isFor(user, epoch)) await store.discard(relay.applied(), epoch);

@@ -177,6 +177,10 @@ export class Session {
     );
   }
 
+  get isSynced(): boolean {
+    return !this.waiting && !this.starved && !this.welcome?.refusal && this.isDelivered();
+  }
+
   get progress(): Progress {
     return {
       settled: this.passed !== undefined,

@@ -2,7 +2,7 @@
 
 import { writeEdits } from "./batch.js";
 import { Writer } from "./codec.js";
-import type { DeviceFrame, Run } from "./frames.js";
+import { TALLIES, type DeviceFrame, type Run } from "./frames.js";
 import { writeAddress } from "./names.js";
 import { checksum } from "./pages.js";
 
@@ -18,6 +18,7 @@ const DEVICE_KINDS = {
   kept: 9,
   cursor: 10,
   brief: 11,
+  report: 12,
   ping: 32,
   pong: 33,
   begin: 34,
@@ -84,6 +85,10 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
       return w.number(f.id).list(f.spaces ?? [], (_, space) => w.text(space));
     case "brief":
       return w.flag(f.ticket);
+    case "report":
+      w.flag(f.synced).number(f.took);
+      for (const name of TALLIES) w.number(f[name].count).number(f[name].age);
+      return w;
     case "drop":
       return w.opaque(f.name);
     case "kept":

@@ -48,6 +48,23 @@ export interface Hello {
   can?: number;
 }
 
+/** Some work that a device holds, with the age of the oldest in seconds. */
+export interface Tally {
+  count: number;
+  age: number;
+}
+
+/** In the order of their encoding. The last two are of the device's other users. */
+export const TALLIES = ["pending", "rejected", "files", "othersPending", "othersFiles"] as const;
+
+/** Tells operators how the device stands. */
+export interface WorkReport extends Record<(typeof TALLIES)[number], Tally> {
+  kind: "report";
+  synced: boolean;
+  /** Milliseconds from dialling to being synced, in one report of a connection, and otherwise 0. */
+  took: number;
+}
+
 /** Consecutive edits of one writer, made under one version. */
 export interface Run {
   space: string;
@@ -90,6 +107,7 @@ export type DeviceFrame =
   | LinkFrame
   | Erased
   | Hello
+  | WorkReport
   | { kind: "follow"; space: string; cursor: number; resume: string; tail: boolean; time?: number }
   | { kind: "cursor"; space: string; position: number; time: number }
   | { kind: "leave"; space: string }

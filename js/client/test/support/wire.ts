@@ -4,6 +4,7 @@ import { readEdits, writeEdits } from "../../src/wire/batch.js";
 import { Reader, Writer } from "../../src/wire/codec.js";
 import { decodeFrames, splitFrames } from "../../src/wire/decode.js";
 import { encodeFrames } from "../../src/wire/encode.js";
+import { TALLIES } from "../../src/wire/frames.js";
 import type { DeviceFrame, LinkFrame, Run, ServerFrame } from "../../src/wire/frames.js";
 import { writeAddress, writeCursor, writeKey, writeOpKey } from "../../src/wire/names.js";
 import { pack, writePacked } from "../../src/wire/packed.js";

@@ -1,0 +1,116 @@
+package census
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A Sighting is a device as a gateway saw it. A shard keeps the last of each author and subject.
+type Sighting struct {
+	Author, Subject string
+	Version         uint32    // of the app
+	Time            time.Time // when it was last heard
+	Refused         string    // why it was turned away then, if it was
+	SDK             string    // its library and release
+	Level           uint32    // of the expression language, that the SDK runs
+	// Spaces has the [Tag] of each space that it has followed, the latest first. Its offline edits may name their files.
+	Spaces []uint32
+
+	// Unverified says that its token failed the check, so that anybody could have sent all of this.
+	Unverified        bool
+	Connected, Synced time.Time // when it was last welcomed, and last known to be synced
+	Refusal           Refusal   // the last, even if it has been welcomed since
+	// Work is its last report, and Claimed the last that came with a token that failed the check.
+	Work, Claimed Work
+}
+
+// A Refusal is an occasion on which a device was turned away, or denied a space.
+type Refusal struct {
+	Time          time.Time
+	Cause, Reason string
+	Unverified    bool
+}
+
+// Work is a device's report, with the time at which it arrived.
+type Work struct {
+	Time time.Time
+	wire.Report
+}
+
+// Home returns the shard that holds a device's sighting.
+func (s *Sighting) Home(firstShards int) uint32 {
+	return uint32(xxh3.HashString(s.Author)) % Homes(firstShards)
+}
+
+// Tag returns a short hash of a space's name.
+func Tag(space string) uint32 { return uint32(xxh3.HashString(space)) }
+
+// Inherit adds what only an earlier sighting of the device knows, since a connection may end before it follows, reports or syncs.
+func (s *Sighting) Inherit(earlier *Sighting) {
+	s.Spaces = slices.Clip(s.Spaces)
+	for _, tag := range earlier.Spaces {
+		if len(s.Spaces) < wire.MaxFollows && !slices.Contains(s.Spaces, tag) {
+			s.Spaces = append(s.Spaces, tag)
+		}
+	}
+	isNewer := func(theirs, ours time.Time) bool { return theirs.After(ours) && theirs.Sub(s.Time) <= sightingDisorder }
+	if isNewer(earlier.Connected, s.Connected) {
+		s.Connected = earlier.Connected
+	}
+	if isNewer(earlier.Synced, s.Synced) {
+		s.Synced = earlier.Synced
+	}
+	if isNewer(earlier.Refusal.Time, s.Refusal.Time) {
+		s.Refusal = earlier.Refusal
+	}
+	if isNewer(earlier.Work.Time, s.Work.Time) {
+		s.Work = earlier.Work
+	}
+	if isNewer(earlier.Claimed.Time, s.Claimed.Time) {
+		s.Claimed = earlier.Claimed
+	}
+}
+
+// appendTime appends 0 for the zero time.
+func appendTime(b []byte, t time.Time) []byte {
+	return wire.AppendUint(b, uint64(min(max(t.UnixMicro(), 0), value.MaxSafeInt)))
+}
+
+func readTime(r *wire.Reader) time.Time {
+	if micros := r.Uint(); micros != 0 {
+		return time.UnixMicro(int64(micros)).UTC()
+	}
+	return time.Time{}
+}
+
+func (s *Sighting) append(b []byte) []byte {
+	b = wire.AppendString(wire.AppendString(b, s.Author), s.Subject)
+	b = appendTime(wire.AppendUint(b, s.Version), s.Time)
+	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, s.Refused), s.SDK), s.Level)
+	b = wire.AppendList(b, s.Spaces, func(tag *uint32, b []byte) []byte { return wire.AppendUint(b, *tag) })
+	b = appendTime(appendTime(wire.AppendBool(b, s.Unverified), s.Connected), s.Synced)
+	b = wire.AppendString(wire.AppendString(appendTime(b, s.Refusal.Time), s.Refusal.Cause), s.Refusal.Reason)
+	b = s.Work.Append(appendTime(wire.AppendBool(b, s.Refusal.Unverified), s.Work.Time))
+	return s.Claimed.Append(appendTime(b, s.Claimed.Time))
+}
+
+func (s *Sighting) read(r *wire.Reader) {
+	s.Author, s.Subject, s.Version = r.Text(), r.Text(), r.Uint32()
+	s.Time, s.Refused, s.SDK, s.Level = readTime(r), r.Text(), r.Text(), r.Uint32()
+	s.Spaces = wire.ReadList(r, func(tag *uint32, r *wire.Reader) { *tag = r.Uint32() })
+	s.Unverified, s.Connected, s.Synced = r.Bool(), readTime(r), readTime(r)
+	s.Refusal = Refusal{readTime(r), r.Text(), r.Text(), r.Bool()}
+	for _, work := range [...]*Work{&s.Work, &s.Claimed} {
+		work.Time = readTime(r)
+		work.Read(r)
+	}
+}
+
+func (s *Sighting) key() string {
+	return wire.Freeze(wire.AppendString(wire.AppendString(nil, s.Author), s.Subject))
+}
