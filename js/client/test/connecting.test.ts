@@ -70,7 +70,7 @@ describe("connecting", () => {
     await inspections.create({ title: "Valve" });
     db.connect();
     const line = await server.accept();
-    expect([line.messages[0], line.runs.length]).toEqual([[line.hello], 1]);
+    expect([line.messages[0], line.runs.length]).toEqual([[line.hello, line.sent("report")[0]], 1]);
   });
 
   test("a silent link is pinged and then dropped, with more patience the next time", async () => {

@@ -174,6 +174,12 @@ const READERS: Record<number, (r: Reader) => DeviceFrame> = {
   9: (r) => ({ kind: "kept", digests: r.list(() => r.number()) }),
   10: (r) => ({ kind: "cursor", space: r.text(), position: r.number(), time: r.number() }),
   11: (r) => ({ kind: "brief", ticket: r.flag() }),
+  12: (r) => ({
+    kind: "report",
+    synced: r.flag(),
+    took: r.number(),
+    ...Object.fromEntries(TALLIES.map((name) => [name, { count: r.number(), age: r.number() }])),
+  }),
   34: (r) => ({
     kind: "begin",
     name: r.opaque(),
