@@ -181,9 +181,9 @@ func (c *court) hearDelete(d *deed) {
 	}
 }
 
-// hasLost reports whether an open conflict says that another write has replaced a deed's only change.
+// hasLost reports whether an open conflict says that another write has replaced a deed's only change, in a part of the address.
 func (c *court) hasLost(d *deed) bool {
-	return len(d.changes) == 1 && len(d.changes[0].intents()) == 1 &&
+	return len(d.changes) == 1 && len(d.changes[0].intents()) == 1 && slices.Contains(parts, d.changes[0].intents()[0].fact) &&
 		slices.ContainsFunc(c.public.Record(c.key(d.id).Table, d.id).Conflicts, func(open lens.Conflict) bool {
 			return open.Kind != lens.Hidden && open.Lost.Op == d.key && open.Won.Op != d.key
 		})

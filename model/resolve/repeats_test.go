@@ -56,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527} {
+	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -78,8 +78,7 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 41186, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal},
-		{playLifecycle, 60258, valuesAreRight}, {playLifecycle, 62749, valuesAreRight},
+		{playLifecycle, 41186, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
@@ -138,4 +137,35 @@ func TestAKeepThatGaveWayCanBeKeptAfterTheHistoryIsTrimmed(t *testing.T) {
 	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "ana" {
 		t.Errorf("the status is %v, and the conflicts are %q", job["status"], h.conflicts())
 	}
+}
+
+// Ana's removal was held, so it ranks before the conflict, although it was applied after it.
+func TestAKeptOrderOfWordsBringsBackNoWordThatALateEditRemoved(t *testing.T) {
+	h := newLostHistory()
+	rejected := must.Get(h.bo.Edit(1, update("jobs", "j", values{"notes": "valve old"}), false))
+	must.Get(h.bo.Edit(1, update("jobs", "j", values{"notes": "valve worn"}), false))
+	h.bo.Send(rejected, lens.RuleRefused)
+	h.bo.Sync()
+	h.ana.Sync()
+	held := must.Get(h.ana.Edit(1, update("jobs", "j", values{"notes": "valve"}), false))
+	h.ana.Send(held, lens.RuleUndecided)
+	h.bo.Retry(rejected, 1)
+	h.bo.Sync()
+	h.server.Release("ana", held)
+	key := h.server.Keys()[0]
+	must.Get(h.bo.Settle(1, key, h.server.Public.Record(key.Table, key.ID).Conflicts[0].ID(), true))
+	h.bo.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["notes"] != "valve old" {
+		t.Errorf("the notes are %q, and the conflicts are %q", job["notes"], h.conflicts())
+	}
+}
+
+func TestAMemberThatIsAddedAgainFromAnOldFormStillOutranksAnEarlierRemoval(t *testing.T) {
+	inAnyOrder(t, "crew", func(h *lostHistory) {
+		_, _, form := h.ana.Get(1, "jobs", "j")
+		saveKnowingly(h.bo, "j", values{"crew": []any{"Ed"}})
+		saveKnowingly(h.cy, "j", values{"crew": []any{}})
+		saveKnowingly(h.ana, "j", values{"crew": []any{"Ed"}})
+		must.Get(h.ana.Edit(1, update("jobs", "j", values{"crew": []any{"Ed"}}), false, form))
+	}, func(*testing.T, []string, []string) {})
 }

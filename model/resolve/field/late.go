@@ -105,7 +105,11 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	var blocked []decided
 	var guessed []*Actor
 	for _, piece := range added {
-		if gone, ok := r.removalAgainst(c, piece); ok {
+		gone, ok := r.removalAgainst(c, piece)
+		if !ok && r.w.Keeps && slices.Contains(revived, piece) { // both sides had it, so its removal came after the conflict, whatever its rank
+			gone, ok = r.book.removed.last(hashOf(id, piece))
+		}
+		if ok {
 			if blocked = append(blocked, decided{gone.by, piece}); gone.extent == absentCopy {
 				guessed = append(guessed, gone.by)
 			}

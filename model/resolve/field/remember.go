@@ -71,7 +71,10 @@ func (r *resolution) supersedes(earlier *claim) bool {
 	by, other := r.w.By, earlier.by
 	if other.Op.Writer != by.Op.Writer || other.Op.Seq > by.Op.Seq || by.First.Before(other.First) {
 		return false
-	} else if other.crossesRestore() && !by.crossesRestore() { // ops that its author may have read in the lost history give way to it alone
+	}
+	// Across a restore, which ops give way to a claim depends on how far its author had read, and in which history.
+	read, before := by.Seen.Cursor, other.Seen.Cursor
+	if (by.crossesRestore() || other.crossesRestore()) && (read.Epoch != before.Epoch || read.Position < before.Position) {
 		return false
 	}
 	// Two shares are different work, and a lost history may have shown the second without the first.
