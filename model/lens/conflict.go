@@ -1,6 +1,10 @@
 package lens
 
-import "github.com/shapeshift-sync/shapeshift/model/value"
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
 
 // ConflictKind says what went wrong. Devices show a kind that they do not know as an overwrite.
 type ConflictKind uint8
@@ -57,6 +61,26 @@ type Side struct {
 
 // ID returns what a [Settlement] names the conflict by.
 func (c *Conflict) ID() ConflictID { return ConflictID{c.Kind, c.Lost.Op, c.Won.Op, c.Item} }
+
+// Settlement returns what keeps a side of the conflict as it now is.
+func (c *Conflict) Settlement(lost bool) *Settlement {
+	settle := &Settlement{Conflict: c.ID(), Lost: lost}
+	if c.Kind == Overwrite && c.Item == "" {
+		for _, set := range c.Lost.Sets {
+			settle.Shown = append(settle.Shown, set.Slot)
+		}
+	}
+	return settle
+}
+
+// Part returns a conflict with only those lost values which the settlement is about, and reports whether that is all of them.
+func (s *Settlement) Part(c *Conflict) (_ *Conflict, isWhole bool) {
+	part := *c
+	part.Lost.Sets = slices.DeleteFunc(slices.Clone(c.Lost.Sets), func(set Set) bool {
+		return len(s.Shown) > 0 && !slices.Contains(s.Shown, set.Slot)
+	})
+	return &part, len(part.Lost.Sets) == len(c.Lost.Sets)
+}
 
 // Position returns that of the later side, at which the conflict was opened.
 func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Position) }

@@ -220,7 +220,7 @@ func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
 	if i < 0 {
 		return
 	}
-	c := r.Conflicts[i]
+	c, _ := settle.Part(&r.Conflicts[i])
 	if r.Conflicts = slices.Concat(r.Conflicts[:i], r.Conflicts[i+1:]); !settle.Lost || c.Kind != Overwrite && c.Kind != Hidden {
 		return
 	}
@@ -241,7 +241,7 @@ func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
 		return has(set.Value.Decode()) && !has(present) // the lost side is only a part of an item that has gone
 	}
 	if !slices.ContainsFunc(c.Won.Sets, isOvertaken) {
-		r.Cells = t.withSide(r.Cells, &c, &c.Lost, stamp)
+		r.Cells = t.withSide(r.Cells, c, &c.Lost, stamp)
 	}
 }
 

@@ -184,6 +184,9 @@ type Settlement struct {
 	Lost bool
 	// In is the record in which the author now sees the item of a [Stray]. Its id is empty if there is none.
 	In Address
+	// Shown has the slots of the lost side as its author had it, since a restore or an amendment can give the same two ops more to differ in.
+	// If it is empty, the settlement is of the whole conflict.
+	Shown []schema.Slot
 }
 
 // Again describes an op that is retried, applied again by an admin, or sent again after a restore.

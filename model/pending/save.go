@@ -178,7 +178,7 @@ func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) er
 	if i < 0 || !s.isCurrent() {
 		return &lens.Error{Code: lens.ConflictClosed, Reason: "the conflict has been settled, or no longer exists"}
 	}
-	w, op := saving{s, map[lens.Key]sight{}}, lens.Op{Address: lens.Address{Key: record}, Settle: &lens.Settlement{Conflict: id, Lost: lost}}
+	w, op := saving{s, map[lens.Key]sight{}}, lens.Op{Address: lens.Address{Key: record}, Settle: conflicts[i].Settlement(lost)}
 	if id.Kind == lens.Stray && lost {
 		if holder, ok := s.device.t.HolderOf(record, id.Item, s); ok {
 			op.Settle.In, _ = w.address(nil, holder)
@@ -194,6 +194,6 @@ func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) er
 // KeepNoticed is [Space.Keep] for a conflict of which the device has only a notice. The address has its home spelled out.
 func (s *Space) KeepNoticed(e *Edit, record lens.Address, c *lens.Conflict, lost bool) error {
 	seen := lens.Sight{Cursor: lens.Cursor{Epoch: s.device.epoch, Position: c.Position()}}
-	e.Space, e.Ops = s.name, []lens.Op{{Address: relative(record, s.name), Seen: seen, Settle: &lens.Settlement{Conflict: c.ID(), Lost: lost}}}
+	e.Space, e.Ops = s.name, []lens.Op{{Address: relative(record, s.name), Seen: seen, Settle: c.Settlement(lost)}}
 	return s.device.t.Validate(e.Version, e.Ops)
 }

@@ -174,9 +174,13 @@ func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(
 	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
 	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
 	if e.op != nil && e.op.Settle != nil && e.op.Settle.Lost && !isAboutItems(e.op.Settle.Conflict) && isFoundAnew(e.op.Settle.Conflict) {
+		wrote := len(s.note.writes) > 0
 		s.note.writes = nil // with the right lens, there may have been no conflict
 		if c := s.conflict(e.op.Settle.Conflict); c != nil && len(e.effect.Closed) > 0 {
 			s.note.writes = s.undo(c)
+		} else if c != nil && wrote {
+			part, _ := e.op.Settle.Part(c)
+			s.note.writes = s.undo(part)
 		}
 	}
 	if e.op != nil && e.op.Kind() == lens.Delete {

@@ -24,8 +24,17 @@ func TestAKeepThatReturnsWritesOnlyTheFieldsThatItsConflictHad(t *testing.T) {
 		t.Fatalf("before the restore, the job is %v", job)
 	}
 	h.restore("cab")
-	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" {
-		must.KnownBug(t, "the status is %v, and the conflicts are %v", job["status"], h.conflicts())
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" || job["address"] != "Oak|Dover|10" {
+		t.Fatalf("after the restore, the job is %v", job)
 	}
-	t.Error("the bug is gone, so expect Ana's status")
+	h.bo.Sync()
+	for key, c := range h.bo.Conflicts {
+		if c.Lost.Author == "bo" && c.Won.Author == "ana" { // it is still open, since it now has his status
+			must.Get(h.bo.Settle(1, key, c.ID(), true))
+		}
+	}
+	h.bo.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "begun" || job["address"] != "Oak|Dover|10" {
+		t.Errorf("once Bo has kept the rest, the job is %v, and the conflicts are %v", job, h.conflicts())
+	}
 }

@@ -9,13 +9,23 @@ import (
 )
 
 // settle closes the conflict that the present op names, and brings back its lost side if the op asks for that.
+// A conflict that has more than its author was shown stays open.
 func (d *decision) settle(s *step) *lens.Error {
 	settle := d.op.Settle
 	c := s.conflict(settle.Conflict)
 	if c == nil {
 		return d.settleAgain()
 	}
-	if s.close(settle.Conflict); settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
+	c, isWhole := settle.Part(c)
+	switch {
+	case isWhole:
+		s.close(settle.Conflict)
+	case !settle.Lost:
+		return nil
+	case len(c.Lost.Sets) == 0:
+		return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " is now about other fields, so its lost side cannot be kept"}
+	}
+	if settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
 		lost, won := s.loggedActor(&c.Lost.Stamp), s.loggedActor(&c.Won.Stamp)
 		d.by.First = field.Later(lost.First, won.First)
 		if !isAboutItems(settle.Conflict) {

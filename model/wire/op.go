@@ -21,6 +21,7 @@ const (
 	opThrough
 	opConfirmed
 	opRetyped
+	opShown
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -47,6 +48,9 @@ func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
 	}
 	if b = appendNumberField(b, opThrough, uint64(op.Through)); op.Confirmed != (lens.Cursor{}) {
 		b = appendField(b, opConfirmed, &op.Confirmed, AppendCursor)
+	}
+	if op.Settle != nil {
+		b = appendFields(b, opShown, op.Settle.Shown, appendSlot)
 	}
 	return append(b, op.Extra...)
 }
@@ -92,6 +96,12 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 			op.Move = readItemMove(r)
 		case opSettle:
 			op.Settle = &lens.Settlement{Conflict: ReadConflictID(r), Lost: r.Bool(), In: ReadAddress(r)}
+		case opShown:
+			if op.Settle == nil {
+				r.Fail()
+			} else {
+				op.Settle.Shown = append(op.Settle.Shown, readSlot(r))
+			}
 		case opAgain:
 			op.Again = &lens.Again{Key: ReadOpKey(r), First: ReadCursor(r), Former: readCursors(r), Rejected: lens.Code(r.Text())}
 		case opIncrement, opFill, opRetyped, opItems:

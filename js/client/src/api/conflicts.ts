@@ -170,12 +170,14 @@ export class Conflicts {
           : {};
       const { epoch } = device(this.store.rows);
       const cursor = row.notice ? { epoch, position: positionOf(row) } : undefined;
+      const shown =
+        row.kind === OVERWRITE && !row.item ? row.lost.sets.map(({ slot }) => slot) : undefined;
       write([
         {
           shape: view.shape(table)!,
           id,
           writes: [],
-          settle: { conflict: idOfConflict(row), lost, home, cursor, ...effects },
+          settle: { conflict: idOfConflict(row), lost, shown, home, cursor, ...effects },
         },
       ]);
     });
