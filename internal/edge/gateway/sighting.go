@@ -35,7 +35,7 @@ func (c *conn) sightClosing(farewell *wire.Close) {
 	s := census.Sighting{Author: c.hello.Author, Subject: c.subject.name, Version: c.hello.Version, Time: c.heard}
 	s.SDK, s.Level, s.Work, s.Synced = c.hello.SDK, c.hello.Level, c.work, c.lastSynced
 	if c.grant != nil {
-		s.Connected = c.opened
+		s.Connected, s.Left = c.opened, c.ctx.Err() != nil
 	}
 	if c.work.Synced { // it would have said if that had changed
 		s.Synced = c.heard

@@ -23,6 +23,7 @@ type Sighting struct {
 
 	// Unverified says that its token failed the check, so that anybody could have sent all of this.
 	Unverified        bool
+	Left              bool      // its connection has ended
 	Connected, Synced time.Time // when it was last welcomed, and last known to be synced
 	Refusal           Refusal   // the last, even if it has been welcomed since
 	// Work is its last report, and Claimed the last that came with a token that failed the check.
@@ -88,12 +89,24 @@ func readTime(r *wire.Reader) time.Time {
 	return time.Time{}
 }
 
+const (
+	unverifiedFlag = 1 << iota
+	leftFlag
+)
+
 func (s *Sighting) append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(b, s.Author), s.Subject)
 	b = appendTime(wire.AppendUint(b, s.Version), s.Time)
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, s.Refused), s.SDK), s.Level)
 	b = wire.AppendList(b, s.Spaces, func(tag *uint32, b []byte) []byte { return wire.AppendUint(b, *tag) })
-	b = appendTime(appendTime(wire.AppendBool(b, s.Unverified), s.Connected), s.Synced)
+	var flags uint64
+	if s.Unverified {
+		flags |= unverifiedFlag
+	}
+	if s.Left {
+		flags |= leftFlag
+	}
+	b = appendTime(appendTime(wire.AppendUint(b, flags), s.Connected), s.Synced)
 	b = wire.AppendString(wire.AppendString(appendTime(b, s.Refusal.Time), s.Refusal.Cause), s.Refusal.Reason)
 	b = s.Work.Append(appendTime(wire.AppendBool(b, s.Refusal.Unverified), s.Work.Time))
 	return s.Claimed.Append(appendTime(b, s.Claimed.Time))
@@ -103,7 +116,9 @@ func (s *Sighting) read(r *wire.Reader) {
 	s.Author, s.Subject, s.Version = r.Text(), r.Text(), r.Uint32()
 	s.Time, s.Refused, s.SDK, s.Level = readTime(r), r.Text(), r.Text(), r.Uint32()
 	s.Spaces = wire.ReadList(r, func(tag *uint32, r *wire.Reader) { *tag = r.Uint32() })
-	s.Unverified, s.Connected, s.Synced = r.Bool(), readTime(r), readTime(r)
+	flags := r.Uint()
+	s.Unverified, s.Left = flags&unverifiedFlag != 0, flags&leftFlag != 0
+	s.Connected, s.Synced = readTime(r), readTime(r)
 	s.Refusal = Refusal{readTime(r), r.Text(), r.Text(), r.Bool()}
 	for _, work := range [...]*Work{&s.Work, &s.Claimed} {
 		work.Time = readTime(r)

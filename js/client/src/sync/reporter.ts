@@ -41,7 +41,8 @@ export class Reporter {
   }
 
   private count(synced: boolean): WorkReport {
-    const [{ rows, user }, now] = [this, Date.now()];
+    const { rows, user } = this;
+    const now = Date.now();
     const report = { kind: "report", synced, took: 0 } as WorkReport;
     for (const name of TALLIES) report[name] = { count: 0, age: 0 };
     const add = (tally: Tally, { time }: { time?: number }) => {
