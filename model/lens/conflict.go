@@ -1,8 +1,10 @@
 package lens
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -64,7 +66,7 @@ func (c *Conflict) ID() ConflictID { return ConflictID{c.Kind, c.Lost.Op, c.Won.
 
 // Settlement returns what keeps a side of the conflict as it now is.
 func (c *Conflict) Settlement(lost bool) *Settlement {
-	settle := &Settlement{Conflict: c.ID(), Lost: lost}
+	settle := &Settlement{Conflict: c.ID(), Lost: lost, ShownFields: c.itemFields()}
 	if c.Kind == Overwrite && c.Item == "" {
 		for _, set := range c.Lost.Sets {
 			settle.Shown = append(settle.Shown, set.Slot)
@@ -73,9 +75,25 @@ func (c *Conflict) Settlement(lost bool) *Settlement {
 	return settle
 }
 
+// itemFields returns the names of the fields in which an item has been overwritten, with that of its hidden id.
+func (c *Conflict) itemFields() (names []string) {
+	if c.Kind != Overwrite || c.Item == "" {
+		return nil
+	}
+	for _, set := range c.Lost.Sets {
+		_, item := items.Take(set.Value.Decode(), c.Item)
+		names = append(names, slices.Sorted(maps.Keys(item))...)
+	}
+	return names
+}
+
 // Part returns a conflict with only those lost values which the settlement is about, and reports whether that is all of them.
 func (s *Settlement) Part(c *Conflict) (_ *Conflict, isWhole bool) {
 	part := *c
+	if len(s.ShownFields) > 0 && slices.ContainsFunc(c.itemFields(), func(name string) bool { return !slices.Contains(s.ShownFields, name) }) {
+		part.Lost.Sets = nil // an item is one value
+		return &part, false
+	}
 	part.Lost.Sets = slices.DeleteFunc(slices.Clone(c.Lost.Sets), func(set Set) bool {
 		return len(s.Shown) > 0 && !slices.Contains(s.Shown, set.Slot)
 	})

@@ -187,6 +187,8 @@ type Settlement struct {
 	// Shown has the slots of the lost side as its author had it, since a restore or an amendment can give the same two ops more to differ in.
 	// If it is empty, the settlement is of the whole conflict.
 	Shown []schema.Slot
+	// ShownFields is the same for the fields of an item.
+	ShownFields []string
 }
 
 // Again describes an op that is retried, applied again by an admin, or sent again after a restore.

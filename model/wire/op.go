@@ -22,6 +22,7 @@ const (
 	opConfirmed
 	opRetyped
 	opShown
+	opShownField
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -51,6 +52,7 @@ func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
 	}
 	if op.Settle != nil {
 		b = appendFields(b, opShown, op.Settle.Shown, appendSlot)
+		b = appendFields(b, opShownField, op.Settle.ShownFields, appendText)
 	}
 	return append(b, op.Extra...)
 }
@@ -96,9 +98,11 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 			op.Move = readItemMove(r)
 		case opSettle:
 			op.Settle = &lens.Settlement{Conflict: ReadConflictID(r), Lost: r.Bool(), In: ReadAddress(r)}
-		case opShown:
+		case opShown, opShownField:
 			if op.Settle == nil {
 				r.Fail()
+			} else if t == opShownField {
+				op.Settle.ShownFields = append(op.Settle.ShownFields, r.Text())
 			} else {
 				op.Settle.Shown = append(op.Settle.Shown, readSlot(r))
 			}

@@ -170,14 +170,12 @@ export class Conflicts {
           : {};
       const { epoch } = device(this.store.rows);
       const cursor = row.notice ? { epoch, position: positionOf(row) } : undefined;
-      const shown =
-        row.kind === OVERWRITE && !row.item ? row.lost.sets.map(({ slot }) => slot) : undefined;
       write([
         {
           shape: view.shape(table)!,
           id,
           writes: [],
-          settle: { conflict: idOfConflict(row), lost, shown, home, cursor, ...effects },
+          settle: { conflict: idOfConflict(row), lost, home, cursor, ...extentOf(row), ...effects },
         },
       ]);
     });
@@ -185,6 +183,14 @@ export class Conflicts {
 }
 
 const isOfDelete = ({ kind, item }: Pick<ConflictId, "kind" | "item">) => kind === HIDDEN && !item;
+
+/** Says what a conflict is about now, since a restore can give its two ops more to differ in. */
+function extentOf({ kind, item, lost }: StoredConflict): Pick<Settlement, "shown" | "shownFields"> {
+  if (kind !== OVERWRITE) return {};
+  if (!item) return { shown: lost.sets.map(({ slot }) => slot) };
+  const items = lost.sets.flatMap(({ value }) => (value ?? []) as object[]);
+  return { shownFields: items.flatMap(Object.keys) };
+}
 
 const positionOf = ({ lost, won }: StoredConflict) =>
   Math.max(lost.stamp.position, won.stamp.position);

@@ -105,6 +105,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
       conflict: settle.conflict,
       lost: settle.lost,
       shown: settle.shown,
+      shownFields: settle.shownFields,
       in: settle.in ? addressOf(shape.slot, settle.in) : undefined,
     };
     op.shows = settle.shows;

@@ -128,6 +128,8 @@ export interface Settlement {
   in?: Address;
   /** The slots of the lost side as its author had it. Without them, it is of the whole conflict. */
   shown?: number[];
+  /** The same for the fields of an item. */
+  shownFields?: string[];
 }
 
 /** Describes an op that is retried, or sent again after a restore. */
