@@ -14,15 +14,29 @@ func (r *record) undoesReturn(o, work *op, item string) bool {
 	has := func(list value.Raw) bool { return items.Index(list.Decode(), item) >= 0 }
 	merges := func(s *lens.Slot) bool { return s.Def.Type.Keyed || r.t.MergeRule(s, o.version) != "" }
 	return slices.ContainsFunc(r.changesOf(o), func(c change) bool {
-		if c.base == "" || has(c.base) || has(c.value) || slices.ContainsFunc(c.slot.Field(), merges) ||
-			slices.Equal(items.IDs(c.base.Decode()), items.IDs(c.value.Decode())) {
+		if c.base == "" || has(c.base) || has(c.value) || slices.ContainsFunc(c.slot.Field(), merges) || !c.relists() {
 			return false
 		}
-		lists := func(other *op) bool {
-			return slices.ContainsFunc(r.changesOf(other), func(d change) bool { return d.field() == c.field() && has(d.value) })
+		isListed, isBack := false, false
+		for _, other := range r.life {
+			if other.position < work.position || other.position >= o.position {
+				continue
+			}
+			for _, d := range r.changesOf(other) {
+				switch {
+				case d.field() != c.field():
+				case other == work:
+					isListed = isListed || has(d.value)
+				case d.relists(): // the last such change says what the list has
+					isBack = has(d.value) && !o.saw(other, c.slot.Field()...)
+				}
+			}
 		}
-		return lists(work) && slices.ContainsFunc(r.life, func(back *op) bool {
-			return work.position < back.position && back.position < o.position && !o.saw(back, c.slot.Field()...) && lists(back)
-		})
+		return isListed && isBack
 	})
+}
+
+// relists reports whether a change adds, removes or reorders items, as one with no base may.
+func (c change) relists() bool {
+	return c.base == "" || !slices.Equal(items.IDs(c.base.Decode()), items.IDs(c.value.Decode()))
 }

@@ -14,8 +14,10 @@ import (
 
 // Ana adds a weight, and Bo removes it. Cy, who still has it, may add another, which brings Ana's back.
 // Di, whose list is empty, then adds a third. That takes Ana's weight off the list, which Di never chose.
+// It does not if Ed, who has seen the weight come back, has removed it again first.
 func TestWorkIsLostUnseenOnlyIfItsItemHadComeBackUnseen(t *testing.T) {
-	for _, comesBack := range []bool{true, false} {
+	for _, fate := range []string{"comes back", "stays away", "goes again"} {
+		comesBack := fate == "comes back"
 		r := &trial{Space: story.NewSpace(must.Get(lens.New(must.Get(migration.Catalog("../fleet/testdata/clinic")))))}
 		weigh := func(d *story.Device, op string, kilograms ...float64) lens.Op {
 			weights := []any{}
@@ -34,14 +36,17 @@ func TestWorkIsLostUnseenOnlyIfItsItemHadComeBackUnseen(t *testing.T) {
 		cy := r.device("cy")
 		weigh(r.device("bo"), "update")
 		di := r.device("di")
-		if comesBack {
+		if fate != "stays away" {
 			weigh(cy, "update", 5, 6)
+		}
+		if fate == "goes again" {
+			weigh(r.device("ed"), "update", 6)
 		}
 		wasListed := isListed()
 		weigh(di, "update", 7)
 		isTold := slices.ContainsFunc(rex().Conflicts, func(c lens.Conflict) bool { return c.Lost.Author == "ana" && c.Won.Author == "di" })
 		if wasListed != comesBack || isListed() || isTold != comesBack {
-			t.Fatalf("comes back %v: listed %v and then %v, and told %v", comesBack, wasListed, isListed(), isTold)
+			t.Fatalf("it %s: listed %v and then %v, and told %v", fate, wasListed, isListed(), isTold)
 		}
 		if !comesBack {
 			side := func(d *story.Device) lens.Side {
@@ -51,7 +56,7 @@ func TestWorkIsLostUnseenOnlyIfItsItemHadComeBackUnseen(t *testing.T) {
 		}
 		found, _ := r.judge()
 		if comesBack && len(found) > 0 || !comesBack && !strings.Contains(strings.Join(found, "\n"), "unseen, and has not") {
-			t.Errorf("comes back %v: found %q", comesBack, found)
+			t.Errorf("it %s: found %q", fate, found)
 		}
 	}
 }

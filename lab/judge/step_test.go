@@ -157,3 +157,15 @@ func TestAWordOfAReplacedMemberBelongsToWhoeverKnowinglyWroteItAgain(t *testing.
 		r.needFinding(t, c.want)
 	}
 }
+
+func TestAWordOfATextThatMergesStaysWithItsAuthor(t *testing.T) {
+	r := newWatchedTrial()
+	ana, bo := r.device("ana"), r.device("bo")
+	r.send(ana, edit(ana, 1, "update", "pump", set{"notes": "leaks"}), "")
+	bo.Pull()
+	r.send(bo, edit(bo, 1, "update", "pump", set{"notes": "leaks badly"}), "")
+	blind := edit(bo, 1, "update", "pump", set{"notes": "fine"})
+	blind.Ops[0].Seen, blind.Ops[0].Writes[0].Base = lens.Sight{}, ""
+	r.send(bo, blind, "", dropConflicts)
+	r.needFinding(t, `put "leaks"`)
+}

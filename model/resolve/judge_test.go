@@ -284,6 +284,7 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		}
 	}
 	if givesWay {
+		book.needGuessTold(x, ended)
 		return
 	}
 	for _, o := range ended {
@@ -308,6 +309,15 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 	if x.topic == "crew" && x.value == "" {
 		j.removals = append(j.removals, x)
 	}
+}
+
+// needGuessTold requires a conflict if only a guess at their order has let removals keep an addition out, and no remover had seen it.
+// An earlier removal may be the only one that outranks it.
+func (b *verdictBook) needGuessTold(x claimant, rivals []claimant) {
+	isGuess := func(o claimant) bool { return o.value == "" && o.mayKnow(x.deed) }
+	law(!slices.ContainsFunc(rivals, isGuess) || slices.ContainsFunc(rivals, func(o claimant) bool {
+		return o.outranks(x.deed) && !isGuess(o) || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || b.isTold(x.deed, o.deed)
+	}), lateIsTold, x.key, x.intent, "gave way to a guess")
 }
 
 // hasRewritten reports whether an owner has made the same change again. Only the later one is then told of its loss.

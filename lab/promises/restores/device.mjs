@@ -41,6 +41,17 @@ const { open, sqlite } = await sdk(),
     onError: crash,
   });
 const keyOf = (edit) => edit.ops.find((op) => op.collection === "marks")?.id,
+  // An edit that only creates a lost customer goes just ahead of a retry that changes that customer. It has no mark.
+  isAheadOfRetry = (edit, next) =>
+    edit.ops.length > 0 &&
+    edit.ops.every(
+      (op) =>
+        op.op === "create" &&
+        op.collection.split(".")[0] === "customers" &&
+        Object.keys(op.set ?? {}).length === 0 &&
+        next?.space === edit.space &&
+        next.ops.some((x) => x.collection === op.collection && x.id === op.id),
+    ),
   views = () =>
     Object.fromEntries(
       SPACES.map((space) => [
@@ -49,8 +60,7 @@ const keyOf = (edit) => edit.ops.find((op) => op.collection === "marks")?.id,
       ]),
     ),
   queues = () => ({
-    // The create that goes ahead of a retry on a lost entity has no mark.
-    pending: db.pending.flatMap((edit) => keyOf(edit) ?? []),
+    pending: db.pending.filter((edit, i, all) => !isAheadOfRetry(edit, all[i + 1])).map(keyOf),
     setAside: db.setAside.map(keyOf),
     rejected: db.rejected.map((x) => [keyOf(x), x.code]),
     restores: db.details.restores,
