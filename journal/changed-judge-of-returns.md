@@ -18,3 +18,12 @@ Four runs of the clinic with few records and 1,500 edits a second gave 46 violat
 Two such runs under the new rule had none, in 22,935 conflicts.
 
 The adder is told even if colleagues have since replaced all the item's values, because to add an item is work.
+
+## Second reading
+
+The reader had written neither rule.
+
+| Rule | Right, and as strict? | What was tightened |
+|---|---|---|
+| An item came back unseen | Right, but too loose. Any unseen edit that listed the item was enough, so a planted conflict passed although Ed had removed the item again before Di's edit | The unseen edit must be the last between the two to change the list's ids. The test has Ed's case. Six runs of the clinic then had no violation in 59,254 conflicts, and used the rule 12 times |
+| `takeOver` in `lab/judge/step.go`: if a text is one member of a set, its words pass to whoever knowingly writes them again | Both. A member is replaced whole, and a third writer who removes the word unseen still needs a conflict | The rule is unchanged. But the judge's tests passed with its condition about sets taken out, so a new one requires that a word of a merging text stays with its author |

@@ -10,7 +10,7 @@
 | The same | An edit that shows, and is not yet saved, counted as having a verdict in that rule | It counts as pending, as in the rule beside it | It has no verdict (seed 22107) |
 | The same | A record with a pending create in a partition is not judged | Nor is one with a pending create through a filter | Either may be bound for `id_taken`, and then does not show (seed 22104) |
 | The same | A view must have each item that any of its edits changes | It must have each that one of them adds | A change that returns before the addition is a stray conflict (seed 22107). This accepts more |
-| The same | Each pending edit has a mark | One with no mark is left out of the list | A retry on an entity whose first write is lost now follows an edit that only creates the entity (seed 21602). The retry itself is judged as before. This has had no second reader |
+| The same | Each pending edit has a mark | One with no mark is left out of the list | A retry on an entity whose first write is lost now follows an edit that only creates the entity (seed 21602). The retry itself is judged as before |
 
 The judge still requires one exact value for each field, and a conflict for each loser whom the winner had not seen.
 
@@ -76,10 +76,21 @@ The stories' server did not log a released edit as a repeat, as the real one doe
 | 26041, 27073, found later | A writer's removal from a stale form displaced her earlier one, which had read further and alone kept a returning addition out | Both are remembered, as are two that rank in different epochs (40527) |
 | 26864, found later | A trimmed keep lost its own rank, so a later keep gave way to its own conflict's winner | The key that stays has that rank |
 
-These rules of the lifecycle's judge changed, and have had no second reader:
+These rules of the lifecycle's judge changed:
 
 | Old | New | Proof |
 |---|---|---|
 | A late addition meets only the removals since the member was last added | If the member is absent, it meets every later removal | In 4969 Cy adds, removes and adds, and Bo removes. The judge wanted Cy's first addition, which had been held, to bring the member back. So also 20357. It still allows one value |
 | A keeper may not have seen a value under her own pending write | She has seen it if it is the winning side of the conflict that she settles | The conflict shows her that very value (11028) |
 | A base that lacks some rejected additions has only those of its own form | It may have her launch's other earlier ones. This accepts more | In 7379 a stale form shows 54,986 items, with a rejected 5. A fresh one, after the verdicts, shows 54,993. Both are 4,582 boxes, with one cursor |
+
+### A second reading of those three, and of edits with no mark
+
+The counts are from seeds 60000 to 63999.
+
+| Rule | Right, and as strict? | What was tightened |
+|---|---|---|
+| A late addition meets every later removal | Right, and it decided a value twice. It was less strict about conflicts: an earlier removal that only a guess put after the addition needed none | If only guesses keep an addition out, and no remover had seen it, there must be a conflict. No seed breaks that, and none reached it by an earlier removal alone |
+| A keeper has seen the winning side | Both. It needs that very conflict and that very value, and excused 27 of 34,221 unseen losses | Nothing |
+| A base may have her launch's other additions | Right, since such a base fits an innocent history, and the total must still be exact. It excused none of 462 unexplained bases | Nothing |
+| A pending edit with no mark is left out | Too loose. It hid every such edit, so an empty or invented one passed, even if it still waited at the end | The edit must only create customers, with no values, just ahead of an edit to those customers. Any other edit with no mark is a violation |

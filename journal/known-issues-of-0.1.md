@@ -28,7 +28,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 15 | A form reaches another record with its id | Gone | [the id of a job that has left is taken for ever](../js/client/test/moves.test.ts) |
 | 16 | Cents read one off | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 17 | A change on a rejected addition reaches a replacement | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
-| 18 | A retried word returns to its first place | A conflict, whose lost side has the word in its later place | [Records](../lab/bugs/late-edits-to-records.test.js) |
+| 18 | A retried word returns to its first place | Told, by a conflict whose lost side has the word in its later place | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 19 | A cleared field is filled in silence | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 20 | A correction replaces the same value in silence | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 21 | A correction of a sum counts as a difference | Told, by a conflict that offers the figure | [`correction-counts-as-a-difference`](../lab/bugs/correction-counts-as-a-difference.test.js) |
@@ -59,7 +59,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 46 | A create is rejected after three restores | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 47 | A forbidden retry is hidden | Told. It shows, and is then rejected and kept, since its own create was never applied | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 48 | An edit on a rejected create is hidden | Told. It is rejected and kept, so it is right not to show it | [Records](../lab/bugs/late-edits-to-records.test.js) |
-| 49 | A create shows on a lost record across a partition | **Open**, until the download ends | [Records](../lab/bugs/late-edits-to-records.test.js) |
+| 49 | A create shows on a lost record across a partition | Gone, after a fix | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 50 | A resent create is hidden | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 51 | A pending edit to a lost record is hidden | Gone | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 52 | A restore while the storage takes no write | Gone | [sends first the edit that it keeps](../js/client/test/full.test.ts) |
@@ -86,14 +86,14 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 73 | A change conflicts with writes to other items | Gone in a retelling. The seed cannot be replayed | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 74 | An edit ended on another record with its id | Presumed gone, since the run was not kept | [`EachOpCountsOnceOnTheRecordThatItsAuthorMeant`](../internal/ops/backup/laws_test.go) |
 | 75 | A busy space's stream stalls | Gone in a retelling, without overload | [Items](../lab/bugs/late-edits-to-items.test.js) |
-| 76 | The second audit overlooks a second old copy | **Open**, as the code reads | None |
+| 76 | The second audit overlooks a second old copy | Gone, after [a fix](bugs/audit-overlooks-a-second-old-copy.md) | [a second old copy may lack a forgotten edit](../lab/audit/second/probes/checker.test.js) |
 | 77 | The check of clashes excuses a misplaced item | Gone, after a fix | [`check.mjs`](../lab/promises/clashes/check.mjs) no longer has that excuse |
 | 78 | The long test of agreement passes its limit | Gone with that test, since the SDK no longer merges | None |
 | 79 | Two failures in long runs | **Open** for P17. The unreported conflict of P12 was never reproduced, and [a similar one](../docs/known-issues.md) was found in the new core | `make bench-contain`, `make faults` |
 
 ## What the predictions got wrong
 
-- **59 was to be gone,** since only the leader decides. But a bug in installing a result still fails on every replica. Nor is it a limit: [two other designs](bugs/refusal-waits-for-a-voter.md) would avoid it.
+- **59 was to be gone,** since only the leader decides. But a bug in installing a result, or in compiling a catalog, still fails on every replica. Nor is it a limit: [two other designs](bugs/refusal-waits-for-a-voter.md) would avoid it.
 - **36 and 68 were to be gone** because an item would be a record. It is part of its holder's value, so that record's history has it, and a conflict over the order has no item to name. 37 needed a fix of its own for the same reason.
 - **47 was to be gone.** The retry now shows, but it names a create that the app has dismissed, so it is rejected where release 0.1 applied it. The app must retry the create too, or write the values again.
 - **13 and half of 33 were called inherent.** An upload now notes its subject even for an admin. Founding takes a permit, which closes the case of empty disks. It does nothing for old copies, which were founded already.

@@ -12,3 +12,6 @@
 
 **Review.** The argument was read, and holds only for a voter that has stored the command. The cases that this entry first described, a voter that had died beforehand and one that had lost its data, [could be fixed](refusal-waits-for-a-voter-that-knows-nothing.md). The same argument showed that [a replay could refuse an acknowledged command](replay-refuses-an-acknowledged-command.md).
 A second reader found the argument sound, but its conclusion too wide: it had said that no fix is possible in one round. It rules out only this way of replicating, so the bug is open because of what a fix would take, and not because there can be none.
+
+**On the second core.** Lenses, merges and rules run on the leader, before it proposes anything, so a fault while they run no longer leads here. But every replica still decodes each command, installs its rows and compiles each catalog (`internal/shard/machine`).
+A bug in one of those fails on all of them, and the test still fails as before. The leader still applies a command after a majority has stored it, so the argument above holds too.

@@ -79,6 +79,7 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		law  string
 	}{
 		{playLifecycle, 41186, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
+		{playValues, 60993, conflictsAreReal},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
