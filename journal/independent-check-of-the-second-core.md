@@ -1,14 +1,52 @@
 # An independent check of the second core
 
-Does the second core pass its checks on seeds that its authors have not tried? A tester who wrote none of the code ran them, and changed no rule, limit or workload.
+Does the second core pass its checks on seeds that its authors have not tried? A tester who wrote none of the code ran them, and eased no rule, limit or workload.
 
-**It does not.** The check of ordinary use found 2 silent losses and 5 untold losers in 200,960 saves. Both losses are removals of an item that had no effect.
-Most other failures are sums and sets that a device shows too old for a while. [The known issues](../docs/known-issues.md) list them all.
+## The latest runs, at `d56ad045`
 
-## The final runs, at `9158c94a`
+**Not yet.** Ordinary use found 3 errors in 200,960 saves, all the product's: one value was lost in silence, and twice an item was in the wrong place. One of five runs of the fault suite failed, probably by its judge's mistake.
+All else passed. No run was repeated. Fixes have landed since, and **have not had these runs.** [The known issues](../docs/known-issues.md) list what is still open.
 
-They ran side by side for 13 minutes on 16 cores, with a load average of 150 to 310. That is far busier than some of them are meant for, so the timeouts and latencies prove little.
-Fixes to the resolver and to erasure have landed since, and **have not had these runs.**
+The runs shared 8 cores for 22 minutes.
+
+| Check                     | Seed                 | Size                    | Result                                 |
+| ------------------------- | -------------------- | ----------------------- | -------------------------------------- |
+| Ordinary use, 3 nodes     | 41001 to 41019, odd  | 100,480 saves           | Passed                                 |
+| Ordinary use, 5 nodes     | 41002 to 41020, even | 100,480 saves           | **Failed** with 41006, 41010 and 41020 |
+| A record's life, 3 nodes  | 41021, 41023, 41024  | 3,515 edits             | Passed                                 |
+| A record's life, 5 nodes  | 41022, 41025, 41026  | 3,579 edits             | Passed                                 |
+| Promises, 3 and 5 nodes   | 41031, 41032         | 6,659 and 7,719 edits   | Passed                                 |
+| Faulty hardware           | 41033                | 5,853 edits             | Passed                                 |
+| Clashes, 3 nodes          | 41034                | 1,159 edits             | Passed                                 |
+| `fleet faults`            | 41051                | 103,774 edits           | Passed                                 |
+| The same, in 3 zones      | 41061                | 104,441 edits           | Passed                                 |
+| The same, with 5 replicas | 41071                | 116,076 edits           | **Failed:** P12 once                   |
+| The same, with `--moves`  | 41041, 41042         | 28,118 and 32,131 edits | Passed                                 |
+
+The fault suite had the flags of `make faults`, but far fewer runs, and neither its long faults nor the machine that wakes. The audits and the other parts of `make promises` were not run.
+
+Ordinary use had no change on the wrong item, no double, no effect of a rejected edit, no `keep` that failed and no needless rejection. It had 136 needless conflicts, or 6.8 in 10,000 saves.
+Seed 41020 alone had 12.9, and so also failed the limit of 10. Counted apart, 68 wrong guesses at an item were conflicts, and 813 conflicts are explained only by a guess.
+
+The judges of [ordinary use](changed-ordinary-check.md) and [a record's life](changed-lifecycle-tests.md) were tightened meanwhile. The first finds just the same in the histories of all 40 seasons, and seeds 41023 to 41026 had the second.
+
+### What failed
+
+The first three were reduced to small tests.
+
+- **Season 41010.1: a value was lost.** Bo kept his side of a conflict over an address. After a restore the edits returned in another order, and the same two edits then conflicted over the status too. His returning `keep` overwrote Ana's status, and she was not told.
+  The trace shows only another `keep` of his, over the status. That was blamed first, and a test of it passed.
+- **Season 41006.2: an addition changed sides with its neighbour.** An older plain list returned after the one that had replaced it. It was the loser of their conflict, but still brought back its order.
+- **Season 41020.2: an addition came before the item that it should follow.** That item had been removed, and a `keep` brought it back. It happens to the first item of a list and not to the second, and needs no restore.
+- **Seed 41071: a delete hid an unseen create, with no conflict.** By the times of the verdicts, that was a second create, all of whose writes were fills. It repeated a name that its author had written long before the deleter's last download.
+  So no unseen value was hidden, but the judge counts every create as work. This is read from the history, and has no test.
+
+## The runs at `9158c94a`
+
+The check of ordinary use found 2 silent losses and 5 untold losers in 200,960 saves. Both losses were removals of an item that had no effect.
+Most other failures were sums and sets that a device showed too old for a while.
+
+The checks ran side by side for 13 minutes on 16 cores, with a load average of 150 to 310. That is far busier than some of them are meant for, so the timeouts and latencies prove little.
 
 | Check                                                   | Seed                  | Size              | Time         | Result                                                                                  |
 | ------------------------------------------------------- | --------------------- | ----------------- | ------------ | --------------------------------------------------------------------------------------- |
@@ -35,7 +73,7 @@ The two main runs of the promise check were started twice. Each first start coul
 Each seed of ordinary use had 20,096 saves. Together they had no change on the wrong item, no double, no effect of a rejected edit, no `keep` that failed and no needless rejection.
 They had 122 needless conflicts, or 6.1 in 10,000. Counted apart, 72 wrong guesses at an item were conflicts, and 733 conflicts are explained only by a guess.
 
-## What the failures seem to be
+### What the failures seem to be
 
 There was no time to reduce these to tests. The readings below come from their traces.
 
