@@ -1,7 +1,7 @@
 package lens
 
 import (
-	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -75,16 +75,32 @@ func (c *Conflict) Settlement(lost bool) *Settlement {
 	return settle
 }
 
-// itemFields returns the names of the fields in which an item has been overwritten, with that of its hidden id.
-func (c *Conflict) itemFields() (names []string) {
-	if c.Kind != Overwrite || c.Item == "" {
+// itemFields returns the name of the hidden id, and ID.NAME for each field in which an item of both sides differs.
+// It is nil unless the conflict is about an item's values or a plain list.
+func (c *Conflict) itemFields() []string {
+	if c.Kind != Relisted && (c.Kind != Overwrite || c.Item == "") || c.Lost.Omitted || c.Won.Omitted {
 		return nil
 	}
-	for _, set := range c.Lost.Sets {
-		_, item := items.Take(set.Value.Decode(), c.Item)
-		names = append(names, slices.Sorted(maps.Keys(item))...)
+	names := []string{items.IDKey}
+	for i, set := range c.Lost.Sets[:min(len(c.Lost.Sets), len(c.Won.Sets))] {
+		lost, _ := set.Value.Decode().([]any)
+		won, _ := c.Won.Sets[i].Value.Decode().([]any)
+		for _, each := range lost {
+			if at := items.Index(won, items.ID(each)); at >= 0 {
+				mine, _ := each.(items.Item)
+				theirs, _ := won[at].(items.Item)
+				for _, item := range [...]items.Item{mine, theirs} {
+					for name := range item {
+						if !reflect.DeepEqual(mine[name], theirs[name]) {
+							names = append(names, items.ID(each)+"."+name)
+						}
+					}
+				}
+			}
+		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Part returns a conflict with only those lost values which the settlement is about, and reports whether that is all of them.
