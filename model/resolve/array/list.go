@@ -237,6 +237,9 @@ func beside(order []string, id string, among []string) []string {
 			at = i
 		}
 	}
+	if own < neighbours { // the start of the list counts as a predecessor
+		at = 0
+	}
 	for _, predecessor := range among[:own] {
 		if i := slices.Index(order, predecessor); i >= 0 {
 			at = i + 1
