@@ -75,6 +75,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Sockets](sockets.md) | What does it cost to hold a device's connection, and to write to it? |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
 | [Presence](presence.md) | Who would retiring a version shut out? |
+| [Reports from devices](device-reports.md) | Why is this technician not syncing, and where can 1,000 nodes keep the answer? |
 | [Containment](containment.md) | How can what one token costs be bounded everywhere, and not attack by attack? *Partly replaced by [receipts and held edits](verdicts.md).* |
 | [Fairness](fairness.md) | Who waits when one crew or depot brings far more than the others on its shard? |
 | [The link](link.md) | How does a device sync when every connection is cut after a few seconds, and why does it send a ticket in place of its token? |
@@ -226,6 +227,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [What a copy holds](what-a-copy-holds.md) | How does a device know whether a downloaded or moved record has its undecided edit? |
 | [The audits' rules that changed](changed-audit-checks.md) | Which mistakes did the second audit and the promise check make, and what replaced those rules? |
 | [Four rare histories, and the rule of the judge that changed](changed-lifecycle-judge.md) | Which were bugs, and why is a delete that was undone before an amendment excused? |
+| [A changed test of the first message](changed-first-message.md) | What may travel with Hello? |
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 

@@ -50,3 +50,5 @@ depends on any of this: a wrong clock can only make a report wrong.
 
 Devices are never forgotten, and each takes roughly 100 bytes. Sightings that wait in a node's memory
 are lost if it dies, and past 50,000 for one shard they are dropped.
+
+The four shards have since become up to 256: see [reports from devices](device-reports.md).

@@ -129,3 +129,38 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Requests hold most of the memory budget of {{ $labels.instance }}, so devices are told to wait."
+
+      - alert: ShapeshiftWorkStuckOnDevices
+        expr: sum(shapeshift_devices_stuck{state!="offline"}) > 0
+        for: 2h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} devices that are refused or connected hold unsent work over a day old. `shapeshift migrate status VERSION` lists them."
+
+      - alert: ShapeshiftWorkUnsentForAWeek
+        expr: max(shapeshift_device_oldest_unsent_seconds) > 7 * 86400
+        for: 2h
+        labels: { severity: ticket }
+        annotations:
+          summary: "A device last reported unsent work that is now over a week old. `shapeshift migrate status VERSION` lists such work."
+
+      - alert: ShapeshiftManyDevicesRefused
+        expr: sum(shapeshift_devices{state="refused"}) > 5 + 0.05 * sum(shapeshift_devices)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} devices were turned away when they last tried. `shapeshift migrate status VERSION` says why."
+
+      - alert: ShapeshiftRejectedEditsRising
+        expr: sum(shapeshift_device_work{kind="rejected"}) > 100 + 1.5 * sum(shapeshift_device_work{kind="rejected"} offset 1h)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Devices hold many more rejected edits than an hour ago. Check the latest rules and tokens."
+
+      - alert: ShapeshiftDevicesSyncSlowly
+        expr: histogram_quantile(0.9, sum by (le) (rate(shapeshift_device_sync_seconds_bucket[15m]))) > 60
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One connection in ten takes over a minute to get its device synced."

@@ -175,7 +175,7 @@ func Start(config Config) (*Node, error) {
 		Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin, Logger: config.Cluster.Logger,
 	})
 	n.api = api.New(api.Config{
-		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
+		Options: config.API, Cluster: member, Shards: n.Shards, Leader: leader, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
 		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.registerMetrics(registry, shared, sweeper, decider)
@@ -191,7 +191,7 @@ func Start(config Config) (*Node, error) {
 
 	n.run(
 		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, n.Shards.LearnRestored, revoked.Run,
-		sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores,
+		sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores, presence.NewGauges(leader, registry).Run,
 		func(ctx context.Context) { n.Files.Collect(ctx, cmp.Or(config.Retention, expiry.DefaultRetention)) },
 		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { state.Run(ctx, leader) },

@@ -65,9 +65,32 @@ declare namespace Api {
     refused: number;
     lastSeen: string;
     day: number;
+    unsent: { edits: WorkTally; files: WorkTally };
   };
   type Census = { versions: Cohort[] };
-  type Device = { author: string; subject?: string; lastSeen: string; refused?: string };
+  type WorkTally = { count: number; oldest?: string };
+  type Device = {
+    author: string;
+    subject?: string;
+    version: number;
+    sdk?: string;
+    lastSeen: string;
+    refused?: string;
+    state: "synced" | "syncing" | "offline" | "refused";
+    unverified?: boolean;
+    lastConnected?: string;
+    lastSynced?: string;
+    lastRefusal?: { time: string; reason: string; unverified?: boolean };
+    work?: {
+      reported: string;
+      unverified?: boolean;
+      pending: WorkTally;
+      rejected: WorkTally;
+      files: WorkTally;
+      othersPending: WorkTally;
+      othersFiles: WorkTally;
+    };
+  };
   type Impact = {
     versions: { version: number; edits: number; devices: number }[];
     only: { field: string; values: number }[];

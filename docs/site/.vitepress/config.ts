@@ -27,7 +27,7 @@ const SECTIONS = {
   "Run it": [
     ...docs("cli cluster operations backups upgrading"),
     "deploy/README.md",
-    ...docs("console erasure security limits"),
+    ...docs("console devices erasure security limits"),
   ],
   "Understand it": docs("promises known-issues architecture performance testing fleet"),
 };

@@ -100,8 +100,8 @@ func (s *Server) revoke(c *call) error {
 	if err := c.decode(&in); err != nil {
 		return err
 	}
-	if in.Subject == "" || len(in.Subject) > auth.MaxSubjectBytes {
-		return model.BadRequest.With("subject must be a name of 1 to %d bytes", auth.MaxSubjectBytes)
+	if err := checkSubject(in.Subject); err != nil {
+		return err
 	}
 	if _, open := s.Verifier.(auth.Open); open {
 		return model.Refused.With("this node has no auth, so there are no tokens to revoke")

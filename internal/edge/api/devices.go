@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -39,6 +41,43 @@ func (s *Server) devices(c *call) error {
 		return err
 	}
 	return c.reply(page)
+}
+
+// devicesOf takes an empty subject too, which is everybody's on a node with no auth.
+func (s *Server) devicesOf(c *call) error {
+	if !c.query.Has("subject") || len(c.query.Get("subject")) > auth.MaxSubjectBytes {
+		return model.BadRequest.With("subject must be given, and have at most %d bytes", auth.MaxSubjectBytes)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
+	defer cancel()
+	found, err := presence.OfSubject(ctx, s.Shards, c.query.Get("subject"))
+	if err != nil {
+		return err
+	}
+	return c.reply(found)
+}
+
+func (s *Server) forgetDevices(c *call) error {
+	var in model.ForgetDevices
+	if err := c.decode(&in); err != nil {
+		return err
+	} else if err := checkSubject(in.Subject); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
+	defer cancel()
+	devices, err := presence.Forget(ctx, s.Shards, s.Leader, in.Subject)
+	if err != nil {
+		return err
+	}
+	return c.reply(model.ForgottenDevices{Devices: devices})
+}
+
+func checkSubject(subject string) error {
+	if subject == "" || len(subject) > auth.MaxSubjectBytes {
+		return model.BadRequest.With("subject must be a name of 1 to %d bytes", auth.MaxSubjectBytes)
+	}
+	return nil
 }
 
 // liveDays is how lately a device must have connected for its SDK to count as live.

@@ -631,6 +631,41 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Census" } } }
         default: *problem
 
+  /v1/admin/devices/of:
+    get:
+      operationId: listDevicesOfSubject
+      summary: Show how each device of a subject stands
+      parameters:
+        - { name: subject, in: query, required: true, allowEmptyValue: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The devices, the last to be heard of first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [devices, complete]
+                properties:
+                  devices: { type: array, items: { $ref: "#/components/schemas/Device" } }
+                  complete: { type: boolean, description: False if some shard did not answer in time. }
+        default: *problem
+
+  /v1/admin/devices/forget:
+    post:
+      operationId: forgetDevices
+      summary: Delete what the cluster knows of a subject's devices
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, required: [subject], properties: { subject: { type: string } } }
+      responses:
+        "200":
+          description: How many devices were forgotten.
+          content:
+            application/json:
+              schema: { type: object, required: [devices], properties: { devices: { type: integer } } }
+        default: *problem
+
   /v1/admin/live:
     get:
       operationId: getLive
@@ -1656,6 +1691,21 @@ components:
         hour: { type: integer }
         day: { type: integer }
         week: { type: integer }
+        unsent:
+          type: object
+          description: The work that these devices had yet to deliver when they last reported.
+          required: [edits, files, devices, unreported]
+          properties:
+            edits: { $ref: "#/components/schemas/WorkTally" }
+            files: { $ref: "#/components/schemas/WorkTally" }
+            devices: { type: integer, description: How many hold any. }
+            unreported: { type: integer, description: How many have never reported. }
+    WorkTally:
+      type: object
+      required: [count]
+      properties:
+        count: { type: integer }
+        oldest: { type: string, format: date-time }
     Devices:
       type: object
       required: [devices, next]
@@ -1664,7 +1714,7 @@ components:
         next: { $ref: "#/components/schemas/Next" }
     Device:
       type: object
-      required: [author, version, lastSeen]
+      required: [author, version, lastSeen, state]
       properties:
         author: { type: string }
         subject: { type: string }
@@ -1672,6 +1722,29 @@ components:
         lastSeen: { type: string, format: date-time }
         refused: { type: string }
         sdk: { type: string, description: "The library and its release, such as js/0.2.0." }
+        state: { type: string, enum: [synced, syncing, offline, refused] }
+        unverified: { type: boolean, description: It has never shown a good token for the subject. }
+        lastConnected: { type: string, format: date-time }
+        lastSynced: { type: string, format: date-time }
+        lastRefusal:
+          type: object
+          required: [time, cause, reason]
+          properties:
+            time: { type: string, format: date-time }
+            cause: { type: string }
+            reason: { type: string }
+            unverified: { type: boolean, description: The subject is from a token that failed its check. }
+        work:
+          type: object
+          required: [reported, pending, rejected, files, othersPending, othersFiles]
+          properties:
+            reported: { type: string, format: date-time }
+            unverified: { type: boolean, description: Some of it came with a token that failed its check. }
+            pending: { $ref: "#/components/schemas/WorkTally" }
+            rejected: { $ref: "#/components/schemas/WorkTally" }
+            files: { $ref: "#/components/schemas/WorkTally" }
+            othersPending: { $ref: "#/components/schemas/WorkTally" }
+            othersFiles: { $ref: "#/components/schemas/WorkTally" }
 
     Live:
       type: object

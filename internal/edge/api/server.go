@@ -40,6 +40,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -70,6 +71,7 @@ type Config struct {
 	Options
 	Cluster     *cluster.Node
 	Shards      *routing.Client
+	Leader      *lead.Leader
 	Hub         *feed.Hub
 	Files       *files.Service
 	Eraser      *erasure.Eraser
@@ -193,6 +195,8 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/rules/try", operator, s.formed(s.tryRules)},
 		{post, "/v1/admin/rules/publish", operator, s.formed(s.publishRules)},
 		{get, "/v1/admin/devices", operator, s.formed(s.census)},
+		{get, "/v1/admin/devices/of", operator, s.formed(s.devicesOf)},
+		{post, "/v1/admin/devices/forget", operator, s.formed(s.forgetDevices)},
 		{get, "/v1/admin/live", operator, s.formed(s.live)},
 		{get, "/v1/admin/spaces", operator, s.formed(s.spaces)},
 		{post, "/v1/admin/spaces/{space}/quarantine", operator, s.formed(s.quarantine)},

@@ -38,12 +38,12 @@ var absent = query.Read[time.Time, Absences]{Name: "absences", Run: func(r *spac
 // AbsentSince finds the devices that may hold edits which they have not been able to send: those that have not been
 // heard since a time, and those that were last turned away.
 func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absences, error) {
+	parts, err := askEachHome(ctx, c, absent, since)
+	if err != nil {
+		return nil, err
+	}
 	all := Absences{}
-	for home := range census.Homes(c.FirstCount()) {
-		part, err := routing.Ask(ctx, c, home, absent, since)
-		if err != nil {
-			return nil, err
-		}
+	for _, part := range parts {
 		for tag, heard := range part {
 			all.note(tag, heard)
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // Reads are the reads that a census needs every store to have.
-var Reads = []query.Runner{count, list, absent, sdksBelow}
+var Reads = []query.Runner{count, list, absent, sdksBelow, ofSubject}
 
 // latest ranges over the last sighting of each device after a place. A device has one for each of its users.
 func latest(r *space.Reader, after place) iter.Seq[census.Sighting] {
@@ -49,6 +49,7 @@ func (all cohorts) add(c model.Cohort) {
 	}
 	c.Devices, c.Refused = c.Devices+sum.Devices, c.Refused+sum.Refused
 	c.Hour, c.Day, c.Week = c.Hour+sum.Hour, c.Day+sum.Day, c.Week+sum.Week
+	c.Unsent = c.Unsent.Plus(sum.Unsent)
 	all[c.Version] = c
 }
 
@@ -62,9 +63,9 @@ var count = query.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Re
 	}
 	all := cohorts{}
 	for s := range latest(r, place{}) {
-		age := now.Sub(s.Time)
+		age, d := now.Sub(s.Time), describe(&s, now)
 		all.add(model.Cohort{
-			Version: s.Version, Devices: 1, Refused: one(s.Refused != ""), LastSeen: s.Time,
+			Version: s.Version, Devices: 1, Refused: one(d.Refused != ""), LastSeen: s.Time, Unsent: d.Unsent(),
 			Hour: one(age < time.Hour), Day: one(age < day), Week: one(age < 7*day),
 		})
 	}
@@ -73,12 +74,12 @@ var count = query.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Re
 
 // Census counts the devices on each version.
 func Census(ctx context.Context, c *routing.Client) (model.Census, error) {
+	parts, err := askEachHome(ctx, c, count, time.Now())
+	if err != nil {
+		return model.Census{}, err
+	}
 	all := cohorts{}
-	for home := range census.Homes(c.FirstCount()) {
-		part, err := routing.Ask(ctx, c, home, count, time.Now())
-		if err != nil {
-			return model.Census{}, err
-		}
+	for _, part := range parts {
 		for _, cohort := range part {
 			all.add(cohort)
 		}
@@ -110,9 +111,7 @@ func listDevices(r *space.Reader, q question) (page []model.Device, _ error) {
 			break
 		}
 		if s.Version == q.Version {
-			page = append(page, model.Device{
-				Author: s.Author, Subject: s.Subject, Version: s.Version, LastSeen: s.Time, Refused: s.Refused, SDK: s.SDK,
-			})
+			page = append(page, describe(&s, time.Now()))
 		}
 	}
 	return page, nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -38,12 +37,12 @@ var sdksBelow = query.Read[SDKQuestion, map[string]int]{Name: "sdks", Run: func(
 
 // SDKsBelow counts the devices that a question asks for, by the name of their SDK.
 func SDKsBelow(ctx context.Context, c *routing.Client, q SDKQuestion) (map[string]int, error) {
+	parts, err := askEachHome(ctx, c, sdksBelow, q)
+	if err != nil {
+		return nil, err
+	}
 	devices := map[string]int{}
-	for home := range census.Homes(c.FirstCount()) {
-		part, err := routing.Ask(ctx, c, home, sdksBelow, q)
-		if err != nil {
-			return nil, err
-		}
+	for _, part := range parts {
 		for sdk, count := range part {
 			devices[sdk] += count
 		}

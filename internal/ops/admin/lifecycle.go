@@ -59,6 +59,16 @@ func (c *Client) Devices(ctx context.Context, version uint32, after string) (mod
 	return Get[model.Devices](ctx, c, about("devices", version, after))
 }
 
+// DevicesOf returns the devices of a subject.
+func (c *Client) DevicesOf(ctx context.Context, subject string) (model.SubjectDevices, error) {
+	return Get[model.SubjectDevices](ctx, c, "/v1/admin/devices/of?subject="+url.QueryEscape(subject))
+}
+
+// ForgetDevices deletes what the cluster knows of a subject's devices.
+func (c *Client) ForgetDevices(ctx context.Context, subject string) (model.ForgottenDevices, error) {
+	return Post[model.ForgottenDevices](ctx, c, "/v1/admin/devices/forget", model.ForgetDevices{Subject: subject})
+}
+
 func about(topic string, version uint32, after string) string {
 	return fmt.Sprintf("/v1/admin/catalog/%s?version=%d&after=%s", topic, version, url.QueryEscape(after))
 }

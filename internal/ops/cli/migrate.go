@@ -185,7 +185,7 @@ func newMigrateRetireCommand(r *remote) *cobra.Command {
 			return r.printOutcome(cmd.OutOrStdout(), o)
 		}),
 	}
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only list the devices that would be shut out")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only list the devices that would be shut out, and their unsent work")
 	return cmd
 }
 

@@ -110,9 +110,16 @@ func printStatus(out io.Writer, s status) {
 	}
 }
 
+// A listing is all the devices on a version, in the shape of one last page.
+type listing struct {
+	Devices []model.Device `json:"devices"`
+	Next    *string        `json:"next"`
+	Unsent  model.Unsent   `json:"unsent"`
+}
+
 // printDevices lists the devices on a version, and says of how many something is true.
 func (r *remote) printDevices(cmd *cobra.Command, client *admin.Client, version uint32, verb string) error {
-	all := model.Devices{Devices: []model.Device{}}
+	all := listing{Devices: []model.Device{}}
 	for after := new(string); after != nil; {
 		page, err := client.Devices(cmd.Context(), version, *after)
 		if err != nil {
@@ -120,22 +127,36 @@ func (r *remote) printDevices(cmd *cobra.Command, client *admin.Client, version 
 		}
 		all.Devices, after = append(all.Devices, page.Devices...), page.Next
 	}
+	for _, d := range all.Devices {
+		all.Unsent = all.Unsent.Plus(d.Unsent())
+	}
 	out := cmd.OutOrStdout()
 	return r.print(out, all, func() {
 		if len(all.Devices) > 0 {
-			table := newTable(out, "DEVICE", "SUBJECT", "LAST SEEN", "REFUSED")
+			table := newTable(out, "DEVICE", "SUBJECT", "LAST SEEN", "REFUSED", "UNSENT EDITS", "UNSENT FILES")
 			for _, d := range all.Devices {
-				table.row(printable(d.Author), printable(d.Subject), d.LastSeen.Format(time.RFC3339), d.Refused)
+				var edits, files string
+				if u := d.Unsent(); u.Unreported == 0 {
+					edits, files = fmt.Sprint(u.Edits.Count), fmt.Sprint(u.Files.Count)
+				}
+				table.row(printable(d.Author), printable(d.Subject), d.LastSeen.Format(time.RFC3339),
+					printable(d.Refused)+when(d.Refused != "" && d.LastRefusal.Unverified, unverified), edits, files)
 			}
 			table.flush()
 		}
 		fmt.Fprintf(out, "%s on version %d%s.\n", plural(uint64(len(all.Devices)), "device"), version, verb)
+		if len(all.Devices) > 0 {
+			printUnsent(out, all.Unsent)
+		}
 	})
 }
 
 func printShutOut(out io.Writer, cohort model.Cohort) {
 	fmt.Fprintf(out, "This shuts out %s%s.\n", plural(cohort.Devices, "device"), when(cohort.Devices > 0,
 		fmt.Sprintf(", %d seen within a week. They keep their edits, and send them once upgraded", cohort.Week)))
+	if cohort.Devices > 0 {
+		printUnsent(out, cohort.Unsent)
+	}
 }
 
 func newMigrateImpactCommand(r *remote) *cobra.Command {

@@ -61,6 +61,7 @@ func newRootCommand(start StartNode) *cobra.Command {
 		newGenCommand(),
 		newLogCommand(),
 		newSpaceCommand(),
+		newDevicesCommand(),
 		newEraseCommand(),
 		newExportCommand(),
 		newImportCommand(),

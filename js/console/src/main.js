@@ -9,6 +9,7 @@ import { onRefused, setToken, token } from "./lib/api.js";
 import { fill, h } from "./lib/dom.js";
 import { href, route } from "./lib/route.js";
 import { clusterPage } from "./pages/cluster.js";
+import { devicesPage } from "./pages/devices.js";
 import { findPage } from "./pages/find.js";
 import { overviewPage } from "./pages/overview.js";
 import { previewPage } from "./pages/preview.js";
@@ -31,6 +32,7 @@ const SECTIONS = /** @type {const} */ ([
   ["preview", "Preview"],
   ["rules", "Rules"],
   ["spaces", "Spaces"],
+  ["devices", "Devices"],
   ["cluster", "Cluster"],
 ]);
 
@@ -45,6 +47,7 @@ const PAGES = new Map(
     "spaces/space": spacePage,
     "spaces/find": findPage,
     "spaces/record": recordPage,
+    devices: devicesPage,
     cluster: clusterPage,
   }),
 );

@@ -339,6 +339,27 @@ test("a device on a retired version is not called accepted", async () => {
   expect(await textOf(page.getByRole("tabpanel"))).not.toContain("accepted");
 });
 
+test("a subject's devices say why they are not syncing", async () => {
+  const device = await stage.device("ivy", 5, "Meter 2");
+  await visit("devices");
+  const lookUp = async () => {
+    await page.getByLabel("Subject").fill("ivy");
+    await page.getByLabel("Subject").press("Enter");
+    await page.getByText(/Last connected|No device of this subject/).waitFor();
+    return textOf(page.locator("main"));
+  };
+  await expect
+    .poll(lookUp, PATIENTLY)
+    .toMatch(/v5 js.* synced .* Last synced just now .* Pending edits 0/);
+  await stage.api("admin/tokens/revoke", { subject: "ivy" });
+  await expect.poll(lookUp, PATIENTLY).toContain("it has been revoked");
+  device.create().catch(() => {}); // it gets no verdict
+  await expect
+    .poll(lookUp, PATIENTLY)
+    .toMatch(/refused .* it has been revoked.* unverified .* Pending edits 1 the oldest/);
+  await stage.picture("devices");
+});
+
 test("the plots show edits as they happen", async () => {
   await visit("overview");
   const device = await stage.device("hal", 5, "Meter 8");

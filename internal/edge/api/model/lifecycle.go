@@ -17,6 +17,8 @@ type Cohort struct {
 	Hour uint64 `json:"hour"`
 	Day  uint64 `json:"day"`
 	Week uint64 `json:"week"`
+
+	Unsent Unsent `json:"unsent"`
 }
 
 // Of returns the cohort of a version, which may be empty.
@@ -27,22 +29,6 @@ func (c Census) Of(version uint32) Cohort {
 		}
 	}
 	return Cohort{Version: version}
-}
-
-// Devices is a page of the devices on one version.
-type Devices struct {
-	Devices []Device `json:"devices"`
-	Next    *string  `json:"next"`
-}
-
-// A Device is the last that was seen of one device under one subject.
-type Device struct {
-	Author   string    `json:"author"`
-	Subject  string    `json:"subject,omitempty"`
-	Version  uint32    `json:"version"`
-	LastSeen time.Time `json:"lastSeen"`
-	Refused  string    `json:"refused,omitempty"` // why, if it was
-	SDK      string    `json:"sdk,omitempty"`
 }
 
 // Impact is what amending or rolling back a version touches.

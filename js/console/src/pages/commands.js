@@ -13,6 +13,7 @@ import { load } from "../ui/loading.js";
 import { card, notice, stat, when } from "../ui/parts.js";
 import { editor } from "../ui/source.js";
 import { chip } from "../ui/values.js";
+import { tally } from "./devices.js";
 
 /** How long the text must stay the same before it is checked. */
 const TYPING_MS = 500;
@@ -91,6 +92,8 @@ async function shutOut(version) {
     stat("Devices shut out", count(cohort?.devices ?? 0)),
     stat("Seen in the last day", count(cohort?.day ?? 0)),
     stat("Last seen", cohort ? when(cohort.lastSeen) : "never"),
+    tally("Unsent edits, as last reported", cohort?.unsent.edits),
+    tally("Unsent files, as last reported", cohort?.unsent.files),
   );
 }
 

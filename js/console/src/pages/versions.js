@@ -191,7 +191,7 @@ function devices({ version, retired }) {
     rows: (/** @type {Api.Page & { devices?: Api.Device[] }} */ page) =>
       (page.devices ?? []).map(({ author, subject, lastSeen, refused }) => [
         h("code", author),
-        subject,
+        subject && h("a", { href: href("devices", { subject }) }, subject),
         when(lastSeen),
         refused ? [badge("bad", "refused"), h("small", refused)] : unrefused(),
       ]),
