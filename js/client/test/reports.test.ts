@@ -3,7 +3,7 @@
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { doom, launch } from "./support/device.js";
@@ -154,4 +154,13 @@ test("what is known outlives the node that heard it, and devices go on reporting
   await db.transact("north:kit", ({ jobs }) => doom(jobs));
   await shows("kit", /: synced .* rejected 1 edit, /);
   await shows("lee", /: offline .* last synced 20/);
+});
+
+test("while a shard is down, the list says that devices may be missing", async () => {
+  const frail = await startCluster("--nodes", "5", "--shards", "32", "--migrations", MEDIA);
+  onTestFinished(() => frail.stop());
+  for (const node of [3, 4]) frail.kill(node);
+  await expect(shapeshift("devices", "--subject", "", "--url", frail.url)).rejects.toThrow(
+    "devices may be missing",
+  );
 });
