@@ -24,6 +24,7 @@ type Conflict struct {
 
 	record lens.Key
 	id     lens.ConflictID
+	digest uint32
 	at     uint64 // the position of its later side
 }
 
@@ -56,14 +57,14 @@ func (c *Client) Conflicts() (all []Conflict) {
 				continue
 			}
 			if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), found, c.version.Number, shown); ok {
-				all = append(all, Conflict{s.name, named, false, key, found.ID(), found.Position()})
+				all = append(all, Conflict{s.name, named, false, key, found.ID(), found.Digest, found.Position()})
 			}
 		}
 	}
 	for _, n := range notices {
 		shown, key := c.shown.Space(n.space), n.Record.Key
 		if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), &n.Conflict, c.version.Number, shown); ok {
-			all = append(all, Conflict{n.space, named, n.Settled, key, n.ID(), n.Position()})
+			all = append(all, Conflict{n.space, named, n.Settled, key, n.ID(), n.Digest, n.Position()})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Conflict) int {
@@ -75,14 +76,18 @@ func (c *Client) Conflicts() (all []Conflict) {
 // Keep settles a conflict for everybody. To keep the winner writes nothing. To keep the loser brings back its values, or the
 // record that a delete hid, but never undoes later work: that makes a new conflict instead.
 //
-// Like any edit it works offline. It is rejected as [lens.ConflictClosed] if somebody has kept the other side first.
+// Like any edit it works offline. It is rejected as [lens.ConflictClosed] if somebody has kept the other side first,
+// or if a restore or an amendment has changed the conflict since it was listed. It is then listed again.
 func (c *Client) Keep(conflict Conflict, side Side) (*Edit, error) {
 	s, name := c.Space(conflict.Space), conflictName(conflict.record, conflict.id)
 	settle := func(lost bool) (*Edit, error) {
 		return s.write(func(e *pending.Edit) error {
 			err := s.shown().Keep(e, conflict.record, conflict.id, lost)
 			if problem, ok := errors.AsType[*lens.Error](err); ok && problem.Code == lens.ConflictClosed && c.notices[name] != nil {
-				return s.shown().KeepNoticed(e, c.notices[name].Record, &c.notices[name].Conflict, lost)
+				err = s.shown().KeepNoticed(e, c.notices[name].Record, &c.notices[name].Conflict, lost)
+			}
+			if err == nil {
+				e.Ops[0].Settle.Digest = conflict.digest // it may have changed since the app listed it
 			}
 			return err
 		})

@@ -1,12 +1,6 @@
 package lens
 
-import (
-	"reflect"
-	"slices"
-
-	"github.com/shapeshift-sync/shapeshift/model/items"
-	"github.com/shapeshift-sync/shapeshift/model/value"
-)
+import "github.com/shapeshift-sync/shapeshift/model/value"
 
 // ConflictKind says what went wrong. Devices show a kind that they do not know as an overwrite.
 type ConflictKind uint8
@@ -47,6 +41,8 @@ type Conflict struct {
 	Unapplied bool
 	// Settled says, in a notice, that somebody else has kept the winner. Without it, the conflict is open in another space.
 	Settled bool
+	// Digest is set by [Conflict.SetDigest]. It differs if a restore or an amendment gives the same two ops more or less to differ in.
+	Digest uint32
 	// Extra is for later releases. Readers keep it and ignore it.
 	Extra string
 }
@@ -66,54 +62,7 @@ func (c *Conflict) ID() ConflictID { return ConflictID{c.Kind, c.Lost.Op, c.Won.
 
 // Settlement returns what keeps a side of the conflict as it now is.
 func (c *Conflict) Settlement(lost bool) *Settlement {
-	settle := &Settlement{Conflict: c.ID(), Lost: lost, ShownFields: c.itemFields()}
-	if c.Kind == Overwrite && c.Item == "" {
-		for _, set := range c.Lost.Sets {
-			settle.Shown = append(settle.Shown, set.Slot)
-		}
-	}
-	return settle
-}
-
-// itemFields returns the name of the hidden id, and ID.NAME for each field in which an item of both sides differs.
-// It is nil unless the conflict is about an item's values or a plain list.
-func (c *Conflict) itemFields() []string {
-	if c.Kind != Relisted && (c.Kind != Overwrite || c.Item == "") || c.Lost.Omitted || c.Won.Omitted {
-		return nil
-	}
-	names := []string{items.IDKey}
-	for i, set := range c.Lost.Sets[:min(len(c.Lost.Sets), len(c.Won.Sets))] {
-		lost, _ := set.Value.Decode().([]any)
-		won, _ := c.Won.Sets[i].Value.Decode().([]any)
-		for _, each := range lost {
-			if at := items.Index(won, items.ID(each)); at >= 0 {
-				mine, _ := each.(items.Item)
-				theirs, _ := won[at].(items.Item)
-				for _, item := range [...]items.Item{mine, theirs} {
-					for name := range item {
-						if !reflect.DeepEqual(mine[name], theirs[name]) {
-							names = append(names, items.ID(each)+"."+name)
-						}
-					}
-				}
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// Part returns a conflict with only those lost values which the settlement is about, and reports whether that is all of them.
-func (s *Settlement) Part(c *Conflict) (_ *Conflict, isWhole bool) {
-	part := *c
-	if len(s.ShownFields) > 0 && slices.ContainsFunc(c.itemFields(), func(name string) bool { return !slices.Contains(s.ShownFields, name) }) {
-		part.Lost.Sets = nil // an item is one value
-		return &part, false
-	}
-	part.Lost.Sets = slices.DeleteFunc(slices.Clone(c.Lost.Sets), func(set Set) bool {
-		return len(s.Shown) > 0 && !slices.Contains(s.Shown, set.Slot)
-	})
-	return &part, len(part.Lost.Sets) == len(c.Lost.Sets)
+	return &Settlement{Conflict: c.ID(), Digest: c.Digest, Lost: lost}
 }
 
 // Position returns that of the later side, at which the conflict was opened.
@@ -138,5 +87,5 @@ func (c *Conflict) Notice(settled bool) Conflict {
 		}
 		return side
 	}
-	return Conflict{Kind: c.Kind, Item: c.Item, Lost: bare(c.Lost), Won: bare(c.Won), Below: c.Below, Unapplied: c.Unapplied, Settled: settled}
+	return Conflict{Kind: c.Kind, Item: c.Item, Lost: bare(c.Lost), Won: bare(c.Won), Below: c.Below, Unapplied: c.Unapplied, Settled: settled, Digest: c.Digest}
 }

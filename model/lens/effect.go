@@ -189,6 +189,7 @@ func openOverwrites(r *Record, s *Step, slots []schema.Slot) {
 			i, r.Conflicts = len(r.Conflicts), append(r.Conflicts, opened)
 		}
 		c := &r.Conflicts[i]
+		c.Digest += digestOfSlot(w.Slot)
 		c.Lost.Sets, c.Won.Sets = append(slices.Clip(c.Lost.Sets), lost.Set), append(slices.Clip(c.Won.Sets), w.Set)
 	}
 }

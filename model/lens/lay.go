@@ -216,11 +216,11 @@ func (o Overlay) layMove(r *Record, op *Op, stamp Stamp) {
 
 // laySettlement closes a conflict. It shows the lost side if that is asked for, and nobody has written over the winner since.
 func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
-	i := slices.IndexFunc(r.Conflicts, func(c Conflict) bool { return c.ID() == settle.Conflict })
+	i := slices.IndexFunc(r.Conflicts, func(c Conflict) bool { return c.ID() == settle.Conflict && c.Digest == settle.Digest })
 	if i < 0 {
 		return
 	}
-	c, _ := settle.Part(&r.Conflicts[i])
+	c := &r.Conflicts[i]
 	if r.Conflicts = slices.Concat(r.Conflicts[:i], r.Conflicts[i+1:]); !settle.Lost || c.Kind != Overwrite && c.Kind != Hidden {
 		return
 	}

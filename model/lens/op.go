@@ -184,11 +184,8 @@ type Settlement struct {
 	Lost bool
 	// In is the record in which the author now sees the item of a [Stray]. Its id is empty if there is none.
 	In Address
-	// Shown has the slots of the lost side as its author had it, since a restore or an amendment can give the same two ops more to differ in.
-	// If it is empty, the settlement is of the whole conflict.
-	Shown []schema.Slot
-	// ShownFields is the same for the fields of an item.
-	ShownFields []string
+	// Digest is that of the conflict as its author had it. A conflict with another is not settled.
+	Digest uint32
 }
 
 // Again describes an op that is retried, applied again by an admin, or sent again after a restore.
@@ -224,7 +221,7 @@ const (
 	RuleUndecided Code = "rule_undecided"
 	// Parted rejects an edit whose records are in different spaces. Its ops can be retried one by one.
 	Parted Code = "parted"
-	// ConflictClosed rejects a settlement if the other side was kept first, or the conflict no longer exists.
+	// ConflictClosed rejects a settlement if the other side was kept first, or the conflict has changed or no longer exists.
 	ConflictClosed Code = "conflict_closed"
 	// RecordInUse rejects the delete of an entity to which a record has come to refer, unseen by its author.
 	RecordInUse Code = "record_in_use"

@@ -116,8 +116,6 @@ func (sh *shape) checkAction(op *Op) string {
 	if op.Settle != nil {
 		if in := op.Settle.In; in.ID != "" && (in.Table != op.Table || !IsID(in.ID)) {
 			return "an item can only be in a record of the same collection"
-		} else if id := op.Settle.Conflict; len(op.Settle.Shown) > 0 && (id.Kind != Overwrite || id.Item != "") {
-			return "only a conflict over a record's own values can be settled in part"
 		}
 		return ""
 	}

@@ -93,7 +93,7 @@ type Repair struct {
 }
 
 // Repair decides a record's history again with the present lenses, each op among the versions that were published in its time.
-// It changes no record. Settled conflicts stay settled. Overwrites are found anew, and work that now stands under a delete
+// It changes no record. Settled conflicts stay settled, unless their digests change. Overwrites are found anew, and work that now stands under a delete
 // gains its conflict. find gives the records above this one.
 func (res *Resolver) Repair(key lens.Key, r *Record, find func(lens.Key) *Record) Repair {
 	replayed := map[lens.OpKey]bool{}
@@ -173,14 +173,17 @@ func openedAt(c *lens.Conflict) uint64 { return max(c.Lost.Position, c.Won.Posit
 func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(lens.ConflictID) bool) (buried []lens.Conflict) {
 	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
 	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
-	if e.op != nil && e.op.Settle != nil && e.op.Settle.Lost && !isAboutItems(e.op.Settle.Conflict) && isFoundAnew(e.op.Settle.Conflict) {
-		wrote := len(s.note.writes) > 0
-		s.note.writes = nil // with the right lens, there may have been no conflict
-		if c := s.conflict(e.op.Settle.Conflict); c != nil && len(e.effect.Closed) > 0 {
-			s.note.writes = s.undo(c)
-		} else if c != nil && wrote {
-			part, _ := e.op.Settle.Part(c)
-			s.note.writes = s.undo(part)
+	if e.op != nil && e.op.Settle != nil && isFoundAnew(e.op.Settle.Conflict) {
+		settle := e.op.Settle
+		c := s.conflict(settle.Conflict)
+		if c != nil && c.Digest != settle.Digest {
+			s.effect.Closed = nil
+		}
+		if settle.Lost && !isAboutItems(settle.Conflict) {
+			s.note.writes = nil // with the right lens, there may have been no conflict
+			if c != nil && len(s.effect.Closed) > 0 {
+				s.note.writes = s.undo(c)
+			}
 		}
 	}
 	if e.op != nil && e.op.Kind() == lens.Delete {

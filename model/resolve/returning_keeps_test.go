@@ -4,9 +4,10 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-func TestAKeepThatReturnsWritesOnlyTheFieldsThatItsConflictHad(t *testing.T) {
+func TestAKeepThatReturnsIsRejectedIfItsConflictHasGainedAField(t *testing.T) {
 	h := newLostHistory()
 	must.Get(h.cy.Edit(1, update("jobs", "j", values{"status": "paused"}), false))
 	must.Get(h.ana.Edit(1, update("jobs", "j", values{"status": "done", "address": "Ash|Dover|10"}), false))
@@ -24,8 +25,11 @@ func TestAKeepThatReturnsWritesOnlyTheFieldsThatItsConflictHad(t *testing.T) {
 		t.Fatalf("before the restore, the job is %v", job)
 	}
 	h.restore("cab")
-	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" || job["address"] != "Oak|Dover|10" {
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "done" || job["address"] != "Ash|Dover|10" {
 		t.Fatalf("after the restore, the job is %v", job)
+	}
+	if verdict := h.bo.Edits[len(h.bo.Edits)-1].Verdict; verdict.Code != lens.ConflictClosed {
+		t.Fatalf("the verdict on the keep is %v", verdict)
 	}
 	h.bo.Sync()
 	for key, c := range h.bo.Conflicts {
@@ -35,6 +39,6 @@ func TestAKeepThatReturnsWritesOnlyTheFieldsThatItsConflictHad(t *testing.T) {
 	}
 	h.bo.Sync()
 	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "begun" || job["address"] != "Oak|Dover|10" {
-		t.Errorf("once Bo has kept the rest, the job is %v, and the conflicts are %v", job, h.conflicts())
+		t.Errorf("once Bo has kept his side again, the job is %v, and the conflicts are %v", job, h.conflicts())
 	}
 }

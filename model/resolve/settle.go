@@ -5,26 +5,22 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // settle closes the conflict that the present op names, and brings back its lost side if the op asks for that.
-// A conflict that has more than its author was shown stays open.
+// A conflict that is not as its author was shown it stays open.
 func (d *decision) settle(s *step) *lens.Error {
 	settle := d.op.Settle
 	c := s.conflict(settle.Conflict)
 	if c == nil {
 		return d.settleAgain()
 	}
-	c, isWhole := settle.Part(c)
-	switch {
-	case isWhole:
-		s.close(settle.Conflict)
-	case !settle.Lost:
-		return nil
-	case len(c.Lost.Sets) == 0:
-		return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " is now about other fields, so its lost side cannot be kept"}
+	if c.Digest != settle.Digest {
+		return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " has changed since it was shown, so look at it again and keep a side"}
 	}
+	s.close(settle.Conflict)
 	if settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
 		lost, won := s.loggedActor(&c.Lost.Stamp), s.loggedActor(&c.Won.Stamp)
 		d.by.First = field.Later(lost.First, won.First)
@@ -78,6 +74,28 @@ func (e *entry) keepsLost() bool {
 // isAboutItems reports whether a conflict is about the items of an array.
 func isAboutItems(id lens.ConflictID) bool { return id.Item != "" || id.Kind > lens.Hidden }
 
+// ifWon returns the value of a slot as the winner of a conflict has it, or false if the slot has no lens, no items and no merge rule.
+func (s *step) ifWon(c *lens.Conflict, slot schema.Slot) (any, bool) {
+	f := s.field(fieldKey{slot: slot, era: s.era(s.revision), version: s.by.Version})
+	if f == nil || f == deletedField || len(s.t.Slot(slot).Field()) == 1 && f.items == nil && f.sides == nil && f.Rule(f.index(slot)) == "" {
+		return nil, false
+	}
+	if i := slices.IndexFunc(c.Won.Sets, func(set lens.Set) bool { return set.Slot == slot }); i >= 0 {
+		return c.Won.Sets[i].Value.Decode(), true
+	} else if c.Kind == lens.Overwrite && c.Item == "" {
+		return f.fold(s.cellsIfWon(c))[f.index(slot)].Value, true
+	}
+	return nil, true
+}
+
+func (s *step) cellsIfWon(c *lens.Conflict) []lens.Cell {
+	cells := slices.Clone(s.claims.cells)
+	for _, set := range c.Won.Sets {
+		cells = append(cells, lens.Cell{Set: set})
+	}
+	return cells
+}
+
 // conflict returns an open conflict of the step's record, or nil.
 func (s *step) conflict(id lens.ConflictID) *lens.Conflict {
 	for i := range slices.Backward(s.record.Conflicts) {
@@ -107,10 +125,7 @@ func (s *step) undo(c *lens.Conflict) (writes []lens.Write) {
 			return writes
 		}
 	}
-	won := slices.Clone(s.claims.cells)
-	for _, set := range c.Won.Sets {
-		won = append(won, lens.Cell{Set: set})
-	}
+	won := s.cellsIfWon(c)
 	for _, set := range c.Lost.Sets {
 		if f := s.fieldOf(set.Slot); f != nil {
 			base := encode(f.fold(won)[f.index(set.Slot)].Value)

@@ -13,6 +13,7 @@ const (
 	conflictUnapplied
 	conflictLeftFor
 	conflictSettled
+	conflictDigest
 )
 
 // AppendConflict appends c.
@@ -30,7 +31,7 @@ func AppendConflict(c *lens.Conflict, b []byte) []byte {
 	if c.Settled {
 		b = append(b, byte(conflictSettled), 0)
 	}
-	return end(append(b, c.Extra...), start)
+	return end(append(appendNumberField(b, conflictDigest, uint64(c.Digest)), c.Extra...), start)
 }
 
 // ReadConflict reads what [AppendConflict] wrote.
@@ -46,6 +47,8 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 			c.Unapplied = true
 		case conflictSettled:
 			c.Settled = true
+		case conflictDigest:
+			c.Digest = ReadConflictDigest(r)
 		case conflictLeftFor:
 			c.LeftFor = ReadAddress(r)
 		default:
@@ -53,6 +56,15 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 		}
 		return true
 	})
+}
+
+// ReadConflictDigest reads a number that is the digest of a conflict.
+func ReadConflictDigest(r *Reader) uint32 {
+	digest := r.Uint()
+	if digest > math.MaxUint32 {
+		r.Fail()
+	}
+	return uint32(digest)
 }
 
 // readKind reads a kind that this release need not know.

@@ -61,7 +61,7 @@ var (
 			Slot: 4099, Item: "i1~a", Value: raw(map[string]any{"$id": "i1~a"}),
 			To: lens.Address{Key: i0, Home: "n:e"}, ToNeeds: earlier, Order: []string{"i0~c", "i1~a"},
 		}},
-		{Address: lens.Address{Key: i1}, Settle: &lens.Settlement{Conflict: conflicts[1].ID(), Lost: true, In: lens.Address{Key: i0}}},
+		{Address: lens.Address{Key: i1}, Settle: &lens.Settlement{Conflict: conflicts[1].ID(), Digest: 7, Lost: true, In: lens.Address{Key: i0}}},
 	}}
 	edits = wire.MakeEdits(string(edit.Append(nil)), "")
 

@@ -21,8 +21,6 @@ const (
 	opThrough
 	opConfirmed
 	opRetyped
-	opShown
-	opShownField
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -49,10 +47,6 @@ func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
 	}
 	if b = appendNumberField(b, opThrough, uint64(op.Through)); op.Confirmed != (lens.Cursor{}) {
 		b = appendField(b, opConfirmed, &op.Confirmed, AppendCursor)
-	}
-	if op.Settle != nil {
-		b = appendFields(b, opShown, op.Settle.Shown, appendSlot)
-		b = appendFields(b, opShownField, op.Settle.ShownFields, appendText)
 	}
 	return append(b, op.Extra...)
 }
@@ -97,15 +91,7 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 		case opMove:
 			op.Move = readItemMove(r)
 		case opSettle:
-			op.Settle = &lens.Settlement{Conflict: ReadConflictID(r), Lost: r.Bool(), In: ReadAddress(r)}
-		case opShown, opShownField:
-			if op.Settle == nil {
-				r.Fail()
-			} else if t == opShownField {
-				op.Settle.ShownFields = append(op.Settle.ShownFields, r.Text())
-			} else {
-				op.Settle.Shown = append(op.Settle.Shown, readSlot(r))
-			}
+			op.Settle = &lens.Settlement{Conflict: ReadConflictID(r), Lost: r.Bool(), In: ReadAddress(r), Digest: ReadConflictDigest(r)}
 		case opAgain:
 			op.Again = &lens.Again{Key: ReadOpKey(r), First: ReadCursor(r), Former: readCursors(r), Rejected: lens.Code(r.Text())}
 		case opIncrement, opFill, opRetyped, opItems:
@@ -162,7 +148,7 @@ func readItemMove(r *Reader) *lens.ItemMove {
 }
 
 func appendSettlement(s *lens.Settlement, b []byte) []byte {
-	return AppendAddress(&s.In, AppendBool(AppendConflictID(&s.Conflict, b), s.Lost))
+	return AppendUint(AppendAddress(&s.In, AppendBool(AppendConflictID(&s.Conflict, b), s.Lost)), s.Digest)
 }
 
 func appendAgain(a *lens.Again, b []byte) []byte {

@@ -42,7 +42,7 @@ func (s *scene) notices(through uint64) (page []model.Conflict) {
 			continue
 		}
 		if named, shown := s.t.TranslateConflict(key, nil, c, s.Version, nil); shown {
-			name := program.ConflictKey(key, c.ID())
+			name := program.ConflictKey(key, c.ID(), c.Digest)
 			page = slices.DeleteFunc(page, func(earlier model.Conflict) bool { return earlier.Key == name })
 			page = append(page, model.Conflict{Key: name, NamedConflict: named, Settled: c.Settled, Moved: !c.Settled})
 		}
@@ -96,7 +96,7 @@ func (s *scene) conflicts(openings []space.Opening, end uint64) (page []model.Co
 		for _, c := range record.listed[at.Position] {
 			if named, shown := s.translateConflict(at.Record, record.Record, &c); shown {
 				room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + weigh(named.Lost.Value) + weigh(named.Won.Value) + 2*weighOps(named.Work))
-				page = append(page, model.Conflict{Key: program.ConflictKey(at.Record, c.ID()), NamedConflict: named})
+				page = append(page, model.Conflict{Key: program.ConflictKey(at.Record, c.ID(), c.Digest), NamedConflict: named})
 			}
 		}
 	}

@@ -282,7 +282,7 @@ test("a device writes the rare parts of an edit", () => {
         order: ["i0~c", "i1~a"],
       },
     },
-    { ...i1, writes: [], seen: nothing, settle: { conflict, lost: true, in: i0 } },
+    { ...i1, writes: [], seen: nothing, settle: { conflict, digest: 7, lost: true, in: i0 } },
   ];
   const [FLAGS_AT, PROGRAM] = [5, 4]; // only a server marks an op as a program's
   const expected = bytes("rare edit body");

@@ -1,18 +1,10 @@
 // The conflicts that the app sees, and what it can do about them. The leader has found them, and the log says when they close.
 
-import { entry, equal, freeze, isPlain, type Plain } from "../base/data.js";
+import { entry, freeze } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import { holderOf, redo } from "../edit/strays.js";
-import {
-  DELETED,
-  HIDDEN,
-  idOfConflict,
-  nameOfConflict,
-  OVERWRITE,
-  RELISTED,
-  STRAY,
-} from "../lens/index.js";
+import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from "../lens/index.js";
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
 import { idsOf, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
@@ -168,7 +160,7 @@ export class Conflicts {
     const view = this.views.space(space);
     return this.editor.edit(space, (write) => {
       view.refresh();
-      const { table, id, home } = row;
+      const { table, id, home, digest } = row;
       const effects =
         lost && !row.notice
           ? {
@@ -183,7 +175,7 @@ export class Conflicts {
           shape: view.shape(table)!,
           id,
           writes: [],
-          settle: { conflict: idOfConflict(row), lost, home, cursor, ...extentOf(row), ...effects },
+          settle: { conflict: idOfConflict(row), digest, lost, home, cursor, ...effects },
         },
       ]);
     });
@@ -191,29 +183,6 @@ export class Conflicts {
 }
 
 const isOfDelete = ({ kind, item }: Pick<ConflictId, "kind" | "item">) => kind === HIDDEN && !item;
-
-/** Says what a conflict is about now, since a restore can give its two ops more to differ in. */
-function extentOf({
-  kind,
-  item,
-  lost,
-  won,
-}: StoredConflict): Pick<Settlement, "shown" | "shownFields"> {
-  if (kind === OVERWRITE && !item) return { shown: lost.sets.map(({ slot }) => slot) };
-  if ((kind !== OVERWRITE && kind !== RELISTED) || lost.omitted || won.omitted) return {};
-  const names = new Set(["$id"]);
-  lost.sets.forEach(({ value }, i) => {
-    const others = new Map(itemsIn(won.sets[i]?.value).map((each) => [each.$id, each]));
-    for (const mine of itemsIn(value)) {
-      const theirs = others.get(mine.$id) ?? mine;
-      for (const name of Object.keys({ ...mine, ...theirs }))
-        if (!equal(mine[name] ?? null, theirs[name] ?? null)) names.add(`${mine.$id}.${name}`);
-    }
-  });
-  return { shownFields: [...names] };
-}
-
-const itemsIn = (value: unknown): Plain[] => (Array.isArray(value) ? value.filter(isPlain) : []);
 
 const positionOf = ({ lost, won }: StoredConflict) =>
   Math.max(lost.stamp.position, won.stamp.position);

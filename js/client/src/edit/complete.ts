@@ -104,8 +104,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
     op.settle = {
       conflict: settle.conflict,
       lost: settle.lost,
-      shown: settle.shown,
-      shownFields: settle.shownFields,
+      digest: settle.digest,
       in: settle.in ? addressOf(shape.slot, settle.in) : undefined,
     };
     op.shows = settle.shows;

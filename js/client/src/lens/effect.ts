@@ -135,7 +135,15 @@ function overwrites(record: StoredRecord, op: LoggedOp, slots: Slot[], stamp: St
     const conflict: Conflict = byLoser.get(name) ?? { kind: OVERWRITE, item: "", ...sides };
     conflict.lost.sets.push({ slot, value: lost.value });
     conflict.won.sets.push({ slot, value });
+    conflict.digest = ((conflict.digest ?? 0) + digestOfSlot(slot)) >>> 0;
     byLoser.set(name, conflict);
   }
   return [...byLoser.values()];
+}
+
+/** Returns what a slot of the lost side adds to the digest of a conflict. */
+function digestOfSlot(slot: Slot): number {
+  const odd = 0x9e3779b1;
+  const x = Math.imul(slot, odd);
+  return Math.imul(x ^ (x >>> 15), odd);
 }

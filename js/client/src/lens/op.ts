@@ -126,10 +126,8 @@ export interface Settlement {
   lost: boolean;
   /** The record in which the author now sees the item of a stray. */
   in?: Address;
-  /** The slots of the lost side as its author had it. Without them, it is of the whole conflict. */
-  shown?: number[];
-  /** The same for the fields of an item. */
-  shownFields?: string[];
+  /** That of the conflict as its author had it. A conflict with another is not settled. */
+  digest?: number;
 }
 
 /** Describes an op that is retried, or sent again after a restore. */

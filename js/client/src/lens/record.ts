@@ -145,6 +145,8 @@ export interface Conflict {
   leftFor?: Address;
   /** In a notice, somebody else has kept the winner. Without it, the conflict is open in another space. */
   settled?: boolean;
+  /** The leader's summary of where the sides differ, which a settlement sends back. */
+  digest?: number;
 }
 
 /** One of the two ops of a conflict. */

@@ -13,7 +13,7 @@ const [CREATE, WHOLE_COPY, PROVISIONAL] = [1, 2, 8];
 /** The tags of an op's details. */
 const [HOME, CURSOR, MINE, EXCEPTION, NEEDS, PARENT] = [1, 2, 3, 4, 5, 6];
 const [MOVE, SETTLE, AGAIN, INCREMENT, FILL, ITEMS] = [7, 8, 9, 10, 11, 12];
-const [THROUGH, CONFIRMED, SHOWN, SHOWN_FIELD] = [13, 14, 16, 17];
+const [THROUGH, CONFIRMED] = [13, 14];
 /** The forms of a base. */
 const [NO_BASE, WHOLE, SPLICE] = [0, 1, 2];
 
@@ -52,9 +52,10 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
       writeOpKey(w, move.toNeeds).list(move.order, writeText).flag(!!move.presumed);
     });
   if (settle)
-    w.field(SETTLE, () =>
-      writeAddress(writeConflictId(w, settle.conflict).flag(settle.lost), settle.in),
-    );
+    w.field(SETTLE, () => {
+      writeAddress(writeConflictId(w, settle.conflict).flag(settle.lost), settle.in);
+      w.number(settle.digest ?? 0);
+    });
   if (again)
     w.field(AGAIN, () => {
       writeCursor(writeOpKey(w, again.key), again.first);
@@ -63,8 +64,6 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
   op.writes.forEach((write, i) => writeNotes(w, write, i));
   if (through) w.field(THROUGH, () => w.number(through));
   if (!isSameCursor(confirmed, START)) w.field(CONFIRMED, () => writeCursor(w, confirmed));
-  for (const slot of settle?.shown ?? []) w.field(SHOWN, () => w.number(slot));
-  for (const name of settle?.shownFields ?? []) w.field(SHOWN_FIELD, () => w.text(name));
 }
 
 function writeNotes(w: Writer, write: SlotWrite, index: number) {

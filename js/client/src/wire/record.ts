@@ -9,7 +9,7 @@ import { readAddress, readKey, readOpKey, writeOpKey } from "./names.js";
 /** The tags of the details of a record, of a cell, and of a conflict. */
 const [HOME, ARRIVED, FROZEN, WRITERS] = [1, 2, 3, 4];
 const [FILL, SET, FAILURE] = [1, 2, 3];
-const [ITEM, BELOW, UNAPPLIED, LEFT_FOR, SETTLED] = [1, 2, 3, 4, 5];
+const [ITEM, BELOW, UNAPPLIED, LEFT_FOR, SETTLED, DIGEST] = [1, 2, 3, 4, 5, 6];
 
 /** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
 const recordWriter = new Writer();
@@ -141,6 +141,7 @@ export function readConflict(r: Reader): Conflict {
     else if (tag === BELOW) conflict.below = readKey(field);
     else if (tag === UNAPPLIED) conflict.unapplied = true;
     else if (tag === SETTLED) conflict.settled = true;
+    else if (tag === DIGEST) conflict.digest = field.number();
     else if (tag === LEFT_FOR) conflict.leftFor = readAddress(field);
   });
   return conflict;
