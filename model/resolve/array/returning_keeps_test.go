@@ -2,6 +2,7 @@ package array_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -104,4 +105,16 @@ func TestAnAmendmentOpensASettledConflictThatItWidens(t *testing.T) {
 	w.expect(w.job()["status"], w.job()["address"], w.told())("begun", "Ash, York, LS1", "")
 	amend(w.Space, 2, fmt.Sprintf(split, ";"))
 	w.expect(w.job()["status"], w.job()["address"], w.told())("done", "Ash, Leeds, LS1", "overwrite")
+}
+
+func TestAKeepThatReturnsIsRejectedIfAWholeArrayHasGainedAChange(t *testing.T) {
+	w := textWorld(t, []string{converted[0], strings.Split(converted[1], ",\n")[0]})
+	ana, bo, cy := w.tablet(1).edit(asText(tick(0))), w.tablet(2).edit(tick(1)), w.tablet(2).edit(tick(2))
+	backup := w.BackUp()
+	w.sync(bo, ana)
+	ana.keep(ana.conflicts()[0], true)
+	w.expect(ana.sync().rejected(), w.list("j"))(0, "Valve, Seal+, Meter")
+	w.Restore(backup)
+	w.sync(cy, bo, ana)
+	w.expect(ana.rejected(), w.list("j"), bo.lost())(1, "Valve+, Seal, Meter", 1)
 }
