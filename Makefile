@@ -354,7 +354,7 @@ $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modul
 $(SQLITE): $(NODE_MODULES)
 	cd js && CFLAGS=-O0 CXXFLAGS=-O0 MAKEFLAGS= npm rebuild better-sqlite3
 
-$(SDK): $(NODE_MODULES) $(shell find js/client/src js/react/src -type f)
+$(SDK): $(NODE_MODULES) $(shell find js/client/build js/client/src js/react/src -type f)
 	cd js && npm run build -w client -w react
 
 clean:

@@ -1,8 +1,8 @@
 // What an app gets: a core that a browser can load, and types that catch mistakes.
 
 import { build } from "esbuild";
-import { spawnSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { execFileSync, spawnSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { basename, join } from "node:path";
 import { gzipSync } from "node:zlib";
@@ -20,8 +20,12 @@ const CONVERTER = "../upgrade/index.js";
 
 test("the core bundles for a browser, within its size", async () => {
   const options = { bundle: true, minify: true, write: false, format: "esm" } as const;
+  const dist = scratchDir();
+  execFileSync(process.execPath, ["--import", "tsx", join(CORE, "../../build/main.ts"), dist]);
+  writeFileSync(join(dist, "package.json"), readFileSync(join(CORE, "../../package.json")));
   const { outputFiles, metafile } = await build({
-    entryPoints: [CORE],
+    entryPoints: [join(dist, "core.js")],
+    nodePaths: [join(CORE, "../../../node_modules")],
     metafile: true,
     external: [CONVERTER],
     ...options,

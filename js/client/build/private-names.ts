@@ -1,0 +1,82 @@
+// Gives the private members of classes short names. An app's minifier cannot, since JavaScript does not say that they are
+// private, and `#names` would be compiled into slow calls for Hermes. journal/size-of-the-sdk.md has the figures.
+
+import { parseAst } from "vitest/node";
+
+/** A node of an ESTree. */
+type Node = { type: string; start: number; end: number; [part: string]: any };
+
+/** A place where a member is named. In a shorthand, as in `const { store } = this`, the name is also a variable's. */
+type Use = { key: Node; shorthand?: boolean };
+
+const LETTERS = "etnrsoialcdufphmgvywbxkjqzETNRSOIALCDUFPHMGVYWBXKJQZ";
+
+/** Rewrites `compiled`, which the compiler made from `source`. Names are padded, so that its source map still fits. */
+export function shortenPrivateNames(source: string, compiled: string): string {
+  const declared = classesIn(parseAst(source, { lang: "ts" }));
+  const changes: { key: Node; text: string }[] = [];
+  for (const { id, body } of classesIn(parseAst(compiled))) {
+    const { own, others } = usesIn(body);
+    const free = [...LETTERS].filter((letter) => !own.has(letter) && !others.has(letter));
+    for (const name of privateNames(declared.find((each) => each.id.name === id.name)!)) {
+      // Without types there is no telling whether `other.name` is this member, so such a name stays.
+      if (others.has(name) || free.length === 0) continue;
+      const short = free.shift()!;
+      for (const { key, shorthand } of own.get(name) ?? [])
+        changes.push({ key, text: shorthand ? `${short}:${name}` : short.padEnd(name.length) });
+    }
+  }
+  return changes
+    .sort((a, b) => b.key.start - a.key.start)
+    .reduce(
+      (code, { key, text }) => code.slice(0, key.start) + text + code.slice(key.end),
+      compiled,
+    );
+}
+
+/** A subclass is left out, since its short names would clash with those of its parent. */
+function classesIn(program: Node): Node[] {
+  return program.body
+    .map((statement: Node) => statement.declaration ?? statement)
+    .filter((node: Node) => node.type === "ClassDeclaration" && node.id && !node.superClass);
+}
+
+function privateNames({ body }: Node): Set<string> {
+  const members: Node[] = body.body.flatMap((member: Node) =>
+    member.kind === "constructor" ? member.value.params : member,
+  );
+  return new Set(
+    members
+      .filter((member) => member.accessibility === "private")
+      .map(({ key, parameter }) => (key ?? parameter.left ?? parameter).name),
+  );
+}
+
+/** Finds where a class declares its members or reads them from `this`, and which names it reads from anything else. */
+function usesIn(body: Node) {
+  const [own, others] = [new Map<string, Use[]>(), new Set<string>()];
+  const note = (isOwn: boolean, use: Use) =>
+    isOwn
+      ? own.set(use.key.name, [...(own.get(use.key.name) ?? []), use])
+      : others.add(use.key.name);
+
+  const visit = (node: Node, parent: Node, hasOwnThis: boolean) => {
+    const isThis = (value?: Node) => hasOwnThis && value?.type === "ThisExpression";
+    if (node.type === "MemberExpression") {
+      if (node.computed) others.add(node.property.value);
+      else note(isThis(node.object), { key: node.property });
+    } else if (node.type === "ObjectPattern") {
+      for (const { key, shorthand, computed } of node.properties)
+        if (key && !computed) note(isThis(parent.init), { key, shorthand });
+    }
+    const bindsThis = /^(Function|Class)/.test(node.type) && !body.body.includes(parent);
+    for (const child of Object.values(node).flat())
+      if (child?.type) visit(child, node, hasOwnThis && !bindsThis);
+  };
+
+  for (const member of body.body) {
+    if (member.key && !member.computed) note(true, { key: member.key });
+    visit(member, body, true);
+  }
+  return { own, others };
+}
