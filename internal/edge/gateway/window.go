@@ -13,14 +13,15 @@ import (
 
 const (
 	// windowEditsPerCore is how many edits of backlogs a node has in flight to all shards together, for each
-	// of its cores. They are about 90 ms of work. At full pressure it has half as many.
-	windowEditsPerCore = 3072
+	// of its cores. They are about 200 ms of work. A push uses a core for only a part of its time, and waits for commits
+	// in the rest, so several long ones must fit for each core.
+	windowEditsPerCore = 6144
 	// windowEditBytes counts as one edit, for a push whose edits are larger.
 	windowEditBytes = 256
 	// windowLease is the longest that a push holds its part of the window. One that takes longer is
 	// waiting for a slow disk or a stalled shard, and uses no CPU meanwhile. So however slow those are, each
-	// core takes in at least 15,000 edits a second.
-	windowLease = 100 * time.Millisecond
+	// core takes in about 24,000 edits a second.
+	windowLease = 250 * time.Millisecond
 	// maxYield is the longest that a piece of a file waits for backlogs.
 	maxYield = time.Second
 	// foldTime is about the CPU that one replica spends to fold an edit.
@@ -46,7 +47,7 @@ func newWindow(load func() upkeep.Load) *window {
 // While folds are behind, the room comes back only after a pause, in which they have the cores. So debt
 // levels off, and backlogs are slowed but never stopped.
 func (w *window) enter(ctx context.Context, edits, bytes int) (leave func(), err error) {
-	weight := min(int64(float64(max(edits, bytes/windowEditBytes))*(1+w.load().Pressure)), w.size)
+	weight := min(int64(max(edits, bytes/windowEditBytes)), w.size)
 	if err := w.edits.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}

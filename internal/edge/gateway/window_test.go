@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,6 +23,17 @@ func TestFilesWaitWhileBacklogsDoButNotForEver(t *testing.T) {
 			began := time.Now()
 			if w.yield(t.Context()); time.Since(began) != test.want {
 				t.Errorf("behind %d backlogs, a file waited %v", test.backlogs, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestEachCoreHasSeveralLongBacklogsInFlightEvenUnderPressure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := newWindow(func() upkeep.Load { return upkeep.Load{Pressure: 1} }), time.Now()
+		for i := range 3 * runtime.GOMAXPROCS(0) {
+			if _, err := w.enter(t.Context(), 2000, 0); err != nil || time.Since(began) > 0 {
+				t.Fatalf("backlog %d waited for %v: %v", i, time.Since(began), err)
 			}
 		}
 	})
