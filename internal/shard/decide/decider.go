@@ -138,7 +138,7 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 		if w.compiled, err = d.compiled(shard, tx); err == nil {
 			began := time.Now()
 			w.decideAll(runs, unpacked)
-			w.reply.Work += time.Since(began)
+			w.reply.Work += time.Since(began) - w.core.Waited
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -23,6 +24,7 @@ type work struct {
 	request *Request
 	now     uint64 // Unix milliseconds
 	reply   Reply
+	core    pause.Yielder
 
 	// today is how many bytes the subject had written today before this work, and written how many it adds.
 	today, written uint64
@@ -107,6 +109,7 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	w.log.begin(run, "")
 	rows := wire.NewReader(bodies.Joined())
 	for i := 0; i < run.Count() && w.tx.Err() == nil; i++ {
+		w.core.Yield()
 		e := edit{index: i, seq: run.Seq + uint64(i)}
 		w.decided = outcome.Verdicts
 		if len(run.Drafts) == 0 {
