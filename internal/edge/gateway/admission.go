@@ -63,31 +63,49 @@ func (a *admission) hold(p *push, bytes int) error {
 	return nil
 }
 
-type lanes struct{ short, long, pulls *lane }
+type lanes struct{ short, long, begun, pulls *lane }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
 	l, ok := a.lanes.Load(shard)
 	if !ok {
-		l, _ = a.lanes.LoadOrStore(shard, &lanes{newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(pullsPerShard)})
+		l, _ = a.lanes.LoadOrStore(shard, &lanes{newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(pullsPerShard)})
 	}
 	return l.(*lanes)
 }
 
-// backlog runs work for a push of this size in its turn: first in its shard's lane, and then in the node's
-// window. The queue is bounded by [admission.hold].
-func (a *admission) backlog(ctx context.Context, shard uint32, space string, edits, bytes int, work func(context.Context) error) error {
-	l := a.lanesOf(shard).long
-	if isShort(edits, bytes) {
-		l = a.lanesOf(shard).short
+// A backlog is a push on its way through admission. It goes to its shards in parts, one after another.
+type backlog struct {
+	*admission
+	edits, bytes int
+	leave        func() // nil until it has entered the window
+}
+
+// next runs the work for a part in its turn. The first waits in its shard's lane, and then for room for the whole push in the node's
+// window. That queue is bounded by [admission.hold]. A later part waits only for other backlogs that have begun, so one that
+// goes to and fro between shards queues once.
+func (b *backlog) next(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
+	lanes := b.lanesOf(shard)
+	l := lanes.long
+	if b.leave != nil {
+		l = lanes.begun
+	} else if isShort(b.edits, b.bytes) {
+		l = lanes.short
 	}
-	return l.inTurn(ctx, space, func() error {
-		leave, err := a.window.enter(ctx, edits, bytes)
-		if err != nil {
-			return err
+	return l.inTurn(ctx, space, func() (err error) {
+		if b.leave == nil {
+			if b.leave, err = b.window.enter(ctx, b.edits, b.bytes); err != nil {
+				return err
+			}
 		}
-		defer leave()
 		return l.timed(ctx, work)
 	})
+}
+
+// end gives back its room in the window.
+func (b *backlog) end() {
+	if b.leave != nil {
+		b.leave()
+	}
 }
 
 // pull runs work in its turn. The queue is bounded by the number of connections.

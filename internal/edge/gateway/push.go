@@ -313,17 +313,18 @@ func (c *conn) repeated(p *push) []wire.Outcome {
 	return outcomes
 }
 
-// submitInTurns is Submit for a backlog. It queues anew at each change of shard, so that it holds no
-// place in one shard's lane while it waits for another.
+// submitInTurns is Submit for a backlog. It holds no place in one shard's lane while it waits for another.
 func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outcomes []wire.Outcome, err error) {
 	g := c.gateway
+	b := backlog{admission: g.admission}
+	b.edits, b.bytes = rest.Size()
+	defer b.end()
 	for len(rest.Runs) > 0 {
 		shard, part := g.Shards.Of(rest.Runs[0].Space), rest
 		if n := slices.IndexFunc(rest.Runs, func(run routing.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
 			part.Runs = rest.Runs[:n]
 		}
-		edits, bytes := part.Size()
-		err = g.admission.backlog(ctx, shard, part.Runs[0].Space, edits, bytes, func(ctx context.Context) error {
+		err = b.next(ctx, shard, part.Runs[0].Space, func(ctx context.Context) error {
 			decided, err := g.Shards.Submit(ctx, part)
 			outcomes = append(outcomes, decided...)
 			return err
