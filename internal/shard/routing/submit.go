@@ -221,7 +221,14 @@ type repeatQuestion struct {
 }
 
 // readRepeats returns the outcomes of the first runs, for as long as every edit has a receipt.
-var readRepeats = query.Read[repeatQuestion, []wire.Outcome]{Name: "repeats", Run: func(r *space.Reader, q repeatQuestion) (found []wire.Outcome, _ error) {
+var readRepeats = query.Read[repeatQuestion, []wire.Outcome]{Name: "repeats", Run: findRepeats}
+
+// readSpaceRepeats is readRepeats for runs of one space. It needs no snapshot of the whole shard, for which that must write back its buffer.
+var readSpaceRepeats = query.Read[repeatQuestion, []wire.Outcome]{
+	Name: "repeats in a space", Run: findRepeats, Only: func(q repeatQuestion) string { return q.Runs[0].Space },
+}
+
+func findRepeats(r *space.Reader, q repeatQuestion) (found []wire.Outcome, _ error) {
 	for _, run := range q.Runs {
 		v := r.Space(run.Space)
 		outcome, ok := decide.Repeated(v, q.Subject, run.Writer, run.Seq, run.Count)
@@ -231,10 +238,22 @@ var readRepeats = query.Read[repeatQuestion, []wire.Outcome]{Name: "repeats", Ru
 		found = append(found, outcome)
 	}
 	return found, nil
-}}
+}
+
+// repeatsAt returns the outcomes of the first of some runs for one shard. Most pushes are new, which their first space alone can tell.
+func (c *Client) repeatsAt(ctx context.Context, shard uint32, q repeatQuestion) ([]wire.Outcome, error) {
+	front := q
+	if n := slices.IndexFunc(q.Runs, func(run numbers) bool { return run.Space != q.Runs[0].Space }); n > 0 {
+		front.Runs = q.Runs[:n]
+	}
+	if found, err := Ask(ctx, c, shard, readSpaceRepeats, front); len(found) < len(front.Runs) || len(found) == len(q.Runs) {
+		return found, err
+	}
+	return Ask(ctx, c, shard, readRepeats, q)
+}
 
 // Repeated returns the outcomes of those runs at the front of a device's submission that have been decided before.
-// It asks each shard once, where Submit would wait for a commit each time that the runs change space.
+// It asks each shard at most twice, where Submit would wait for a commit each time that the runs change space.
 func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Outcome, _ error) {
 	homes, asked := make([]uint32, len(s.Runs)), map[uint32][]numbers{}
 	for i, run := range s.Runs {
@@ -249,7 +268,7 @@ func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Ou
 			if err != nil {
 				return outcomes, err
 			}
-			found, err = Ask(ctx, c, shard, readRepeats, repeatQuestion{s.Subject, asked[shard], query.PaidFor{Payer: s.Account.Subject()}})
+			found, err = c.repeatsAt(ctx, shard, repeatQuestion{s.Subject, asked[shard], query.PaidFor{Payer: s.Account.Subject()}})
 			if done(); err != nil {
 				return outcomes, err
 			}
