@@ -81,6 +81,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The link](link.md) | How does a device sync when every connection is cut after a few seconds, and why does it send a ticket in place of its token? |
 | [The console](console.md) | How does a binary built with Go alone serve a web app? |
 | [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
+| [Two weeks away](two-weeks-away.md) | Where did the time of a device that returns with 2,000 edits go? |
 
 ### The cluster
 
