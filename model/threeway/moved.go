@@ -91,12 +91,14 @@ func endsClause(s string) bool {
 }
 
 func (m *moves) findAdditions() {
+	var known sieve
 	for side, hunks := range m.sides {
 		m.removed[side] = make([]bool, len(m.old))
 		for _, h := range hunks {
 			for i := h.from; i < h.to; i++ {
 				if m.removed[side][i] = true; side == 1 && m.removed[0][i] && isContent(m.old[i]) {
 					m.added[m.old[i]] = new([2]addition)
+					known.add(m.old[i])
 				}
 			}
 		}
@@ -106,8 +108,13 @@ func (m *moves) findAdditions() {
 		for i := 0; i < len(hunks) && len(m.added) > 0; i++ {
 			h, at := &hunks[i], 0
 			var in *target
-			for word := range words(h.text) {
-				if at += len(word); isSpace(word[0]) {
+			for at < len(h.text) {
+				if isSpace(h.text[at]) {
+					at++
+					continue
+				}
+				word := firstWord(h.text[at:])
+				if at += len(word); !known.mayHave(word) {
 					continue
 				} else if a := m.added[word]; a != nil {
 					if in == nil {

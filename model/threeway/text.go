@@ -1,10 +1,9 @@
 package threeway
 
 import (
-	"iter"
 	"slices"
 	"strings"
-	"unicode/utf8"
+	"unsafe"
 )
 
 // Text merges word by word. If the base is "Valve leaks", one side makes it "Old valve leaks"
@@ -58,7 +57,7 @@ func Adjoins(base, theirs, ours string) bool {
 }
 
 func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) {
-	old := slices.Collect(words(text(base)))
+	old := slices.AppendSeq(make([]string, 0, 2*strings.Count(text(base), " ")+2), words(text(base)))
 	sides := [2][]hunk{diffWords(old, text(theirs)), diffWords(old, text(ours))}
 	slide(old, sides[0], sides[1])
 	doubts := follow(old, sides)
@@ -120,7 +119,7 @@ func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) 
 	if clashed = len(doubts) > 0; len(out.text) == 0 && ours == nil {
 		return nil, clashed
 	}
-	return string(out.text), clashed
+	return unsafe.String(unsafe.SliceData(out.text), len(out.text)), clashed
 }
 
 // The sides of a merge, as a set.
@@ -166,7 +165,11 @@ func (j *joiner) trimAtSeam(sides int) {
 // hasPhrase reports whether a run of words has another in it, which has at least two real words. One
 // word would prove nothing: "a" may be the first key of "all", and the next key would then change it.
 func hasPhrase(all, phrase string) bool {
-	if len(phrase) > len(all) || len(realWords(phrase, 0, len(phrase), 2)) < 2 || !strings.Contains(all, phrase) {
+	if phrase == "" || !strings.Contains(all, phrase) {
+		return false
+	}
+	var real wordList
+	if real.addFrom(phrase, 0, len(phrase), 2); len(real.words) < 2 {
 		return false
 	}
 	marked := func(s string) string {
@@ -197,232 +200,6 @@ func slide(old []string, theirs, ours []hunk) {
 			theirs[i] = hunk{h.from - 1, h.from - 1, word + h.text[:rest]}
 		}
 	}
-}
-
-// words ranges over the words of a text, and each space counts as one. Punctuation that ends a word is a word of
-// its own, and so is each Chinese or Japanese character, as those are written without spaces. No cut falls
-// inside a letter with its accents, or inside an emoji.
-func words(s string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for s != "" {
-			word := firstWord(s)
-			if s = s[len(word):]; !yield(word) {
-				return
-			}
-		}
-	}
-}
-
-func firstWord(s string) string {
-	end := min(1, len(s))
-	for !isCut(s, end) {
-		end++
-	}
-	return s[:end]
-}
-
-// isCut reports whether a word of s starts or ends at i.
-func isCut(s string, i int) bool {
-	return i == 0 || i == len(s) || isSpace(s[i-1]) || standsApart(s, i)
-}
-
-// hasAt reports whether s has these words at i.
-func hasAt(s string, i int, words ...string) bool {
-	for _, word := range words {
-		end := i + len(word)
-		if i < 0 || !strings.HasPrefix(s[i:], word) || !isCut(s, i) || !isCut(s, end) {
-			return false
-		}
-		i = end
-	}
-	return true
-}
-
-// hasPrefix reports whether a run of words begins with all the words of another.
-func hasPrefix(all, start string) bool {
-	return strings.HasPrefix(all, start) && hasAt(all, 0, slices.Collect(words(start))...)
-}
-
-const (
-	spaces      = "\t\n\v\f\r "
-	punctuation = ".,;:!?"
-)
-
-func isSpace(b byte) bool { return b == ' ' || '\t' <= b && b <= '\r' }
-
-// standsApart reports whether what starts at s[i] needs no space before it to be a word of its own.
-//
-// A punctuation mark does, unless it leads into more of a word, as in "12.5". So no longer word ends with a mark. If
-// "worn.," had the word "worn.", a merge that put a space after it would cut it in two, and the next merge would not find it.
-func standsApart(s string, i int) bool {
-	if isMark(s[i]) {
-		return i+1 == len(s) || isMark(s[i+1]) || isAlwaysApart(s[i+1:])
-	}
-	return isAlwaysApart(s[i:])
-}
-
-func isMark(b byte) bool { return b <= '?' && strings.IndexByte(punctuation, b) >= 0 }
-
-// isAlwaysApart reports whether s starts with a space, or with a Chinese or Japanese character.
-func isAlwaysApart(s string) bool {
-	if s[0] < utf8.RuneSelf {
-		return isSpace(s[0])
-	}
-	r, _ := utf8.DecodeRuneInString(s)
-	return 0x3041 <= r && r <= 0x3096 || 0x30a1 <= r && r <= 0x30fa || 0x4e00 <= r && r <= 0x9fff
-}
-
-// A hunk replaces the words of the base from one index up to another.
-type hunk struct {
-	from, to int
-	text     string
-}
-
-// maxDiffSteps bounds the search for the fewest changes. Texts that differ by more words than this
-// are lined up by their [sharedWords], or else taken to differ everywhere but at their ends.
-const maxDiffSteps = 512
-
-// diffWords returns the hunks that turn a into b, in order. Only real words are lined up. If spaces
-// were too, two rewrites of a sentence would be shuffled together word by word.
-func diffWords(a []string, b string) (hunks []hunk) {
-	// trim sets aside the words that a[x:toX] and b[y:toY] share at their start, and then at their end.
-	trim := func(x, toX, y, toY int) (int, int, int, int) {
-		for x < toX && y+len(a[x]) <= toY && hasAt(b, y, a[x]) {
-			x, y = x+1, y+len(a[x])
-		}
-		for x < toX && y+len(a[toX-1]) <= toY && hasAt(b, toY-len(a[toX-1]), a[toX-1]) {
-			toX, toY = toX-1, toY-len(a[toX-1])
-		}
-		return x, toX, y, toY
-	}
-	x, endX, y, endY := trim(0, len(a), 0, len(b))
-	var starts []int // of each hunk in b
-	gap := func(toX, toY int) {
-		if x, toX, y, toY := trim(x, toX, y, toY); x < toX || y < toY {
-			hunks, starts = append(hunks, hunk{x, toX, b[y:toY]}), append(starts, y)
-		}
-	}
-	var wordsA, wordsB []string
-	var atA []int
-	for i := x; i < endX; i++ {
-		if !isSpace(a[i][0]) {
-			wordsA, atA = append(wordsA, a[i]), append(atA, i)
-		}
-	}
-	atB := realWords(b, y, endY, len(wordsA)+maxDiffSteps+1) // with so many, nothing can be matched
-	for _, at := range atB {
-		wordsB = append(wordsB, firstWord(b[at:]))
-	}
-	found := matches(wordsA, wordsB)
-	if found == nil && len(wordsA) > 0 && len(wordsA)+len(wordsB) > maxDiffSteps {
-		atA, atB = sharedWords(a, atA, b, y, endY)
-		wordsA, wordsB = nil, nil
-		for _, at := range atA {
-			wordsA = append(wordsA, a[at])
-		}
-		for _, at := range atB {
-			wordsB = append(wordsB, firstWord(b[at:]))
-		}
-		found = matches(wordsA, wordsB)
-	}
-	for _, m := range found {
-		gap(atA[m[0]], atB[m[1]])
-		x, y = atA[m[0]]+1, atB[m[1]]+len(wordsB[m[1]])
-	}
-	gap(endX, endY)
-	for i, limit := len(hunks)-1, len(a); i >= 0; i, limit = i-1, hunks[i].from-1 {
-		hunks[i].settle(a, limit, b, starts[i])
-	}
-	return hunks
-}
-
-// sharedWords narrows two texts that differ too much to the words by which they can still be lined up. Those are the ones at some
-// indexes of a that b[from:to] has too, but not more often. It returns their indexes in a, and where they start in b.
-func sharedWords(a []string, indexes []int, b string, from, to int) (inA, inB []int) {
-	type counts struct{ a, b int }
-	tally := make(map[string]*counts, len(indexes))
-	for _, i := range indexes {
-		if tally[a[i]] == nil {
-			tally[a[i]] = new(counts)
-		}
-		tally[a[i]].a++
-	}
-	for at := from; at < to; {
-		word := firstWord(b[at:])
-		if n := tally[word]; n != nil {
-			if n.b++; n.b <= n.a {
-				inB = append(inB, at)
-			}
-		}
-		at += len(word)
-	}
-	isUseless := func(word string) bool { return tally[word].b == 0 || tally[word].b > tally[word].a }
-	return slices.DeleteFunc(indexes, func(i int) bool { return isUseless(a[i]) }),
-		slices.DeleteFunc(inB, func(at int) bool { return isUseless(firstWord(b[at:])) })
-}
-
-// settle moves a hunk that only removes or only adds as far on as it can, up to a word of a. Its text starts at b[y].
-//
-// To cut the second sentence of "Pump not ok. Seal not ok." is also to cut "not ok. Seal". Both sides must see it in one
-// way, whatever else they have changed, or the merge would make both cuts.
-func (h *hunk) settle(a []string, limit int, b string, y int) {
-	end := y + len(h.text)
-	for (h.from == h.to || y == end) && h.to < limit && hasAt(b, y, a[h.from]) {
-		y, end = y+len(a[h.from]), end+len(a[h.to])
-		h.from, h.to = h.from+1, h.to+1
-	}
-	h.text = b[y:end]
-}
-
-// realWords returns where the words of s[from:to] start that are not spaces, up to a limit.
-func realWords(s string, from, to, limit int) (starts []int) {
-	for at := from; at < to && len(starts) < limit; at += len(firstWord(s[at:])) {
-		if !isSpace(s[at]) {
-			starts = append(starts, at)
-		}
-	}
-	return starts
-}
-
-// matches returns a longest common subsequence of a and b, as pairs of indexes in order. It is the
-// greedy algorithm of Myers (1986), and gives nothing if that takes too long.
-func matches(a, b []string) (found [][2]int) {
-	// reach[d][i] is how far along a the best path of d changes gets, if i of them are deletions.
-	var reach [][]int
-	enter := func(d, i int) (x, before int) {
-		if d == 0 {
-			return 0, 0
-		} else if i == 0 || i < d && reach[d-1][i-1] < reach[d-1][i] {
-			return reach[d-1][i], i
-		}
-		return reach[d-1][i-1] + 1, i - 1
-	}
-	if min(len(a), len(b)) == 0 || len(b)-len(a) > maxDiffSteps {
-		return nil
-	}
-	for d := 0; d <= maxDiffSteps; d++ {
-		reach = append(reach, make([]int, min(d, len(a))+1))
-		for i := range reach[d] {
-			x, _ := enter(d, i)
-			y := x + d - 2*i
-			for x < len(a) && y < len(b) && a[x] == b[y] {
-				x, y = x+1, y+1
-			}
-			if reach[d][i] = x; x != len(a) || y != len(b) {
-				continue
-			}
-			for ; d >= 0; d-- {
-				from, before := enter(d, i)
-				for x := reach[d][i] - 1; x >= from; x-- {
-					found = append(found, [2]int{x, x + d - 2*i})
-				}
-				i = before
-			}
-			slices.Reverse(found)
-			return found
-		}
-	}
-	return nil
 }
 
 // text returns the string that v holds, or "" for null.

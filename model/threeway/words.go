@@ -1,10 +1,21 @@
 package threeway
 
+import (
+	"iter"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
 // A Word is a word or a punctuation mark of a text, with the spaces before it. Spaces that end the text come before an empty word.
 type Word struct{ Spaces, Text string }
 
 // Words cuts a text as [Text] does.
 func Words(s string) (all []Word) {
+	if s == "" {
+		return nil
+	}
+	all = make([]Word, 0, strings.Count(s, " ")+2)
 	start, at := 0, 0
 	for word := range words(s) {
 		if !isSpace(word[0]) {
@@ -28,14 +39,16 @@ func PairWords(words, former []Word) []int {
 	for ; start+end < min(len(words), len(former)) && words[len(words)-1-end].Text == former[len(former)-1-end].Text; end++ {
 		pairs[len(words)-1-end] = len(former) - 1 - end
 	}
-	var a, b []string
+	d := newAligner()
+	defer aligners.Put(d)
 	for i := start; i < len(words)-end; i++ {
-		a, pairs[i] = append(a, words[i].Text), -1
+		d.a.add(words[i].Text, i)
+		pairs[i] = -1
 	}
-	for _, word := range former[start : len(former)-end] {
-		b = append(b, word.Text)
+	for i := start; i < len(former)-end; i++ {
+		d.b.add(former[i].Text, i)
 	}
-	for _, m := range matches(a, b) {
+	for _, m := range d.matches() {
 		pairs[start+m[0]] = start + m[1]
 	}
 	return pairs
@@ -43,3 +56,156 @@ func PairWords(words, former []Word) []int {
 
 // NeedsSpace reports whether a word would run together with one that came straight before it.
 func NeedsSpace(word string) bool { return word != "" && !standsApart(word, 0) }
+
+// words ranges over the words of a text, and each space counts as one. Punctuation that ends a word is a word of
+// its own, and so is each Chinese or Japanese character, as those are written without spaces. No cut falls
+// inside a letter with its accents, or inside an emoji.
+func words(s string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for s != "" {
+			word := firstWord(s)
+			if s = s[len(word):]; !yield(word) {
+				return
+			}
+		}
+	}
+}
+
+func firstWord(s string) string {
+	if s == "" || isSpace(s[0]) {
+		return s[:min(1, len(s))]
+	}
+	for end := 1; end < len(s); end++ {
+		if b := s[end]; mayStandApart[b] && (b == ' ' || standsApart(s, end)) {
+			return s[:end]
+		}
+	}
+	return s
+}
+
+// mayStandApart has the first byte of everything that [standsApart].
+var mayStandApart = func() (table [256]bool) {
+	for _, b := range []byte(spaces + punctuation + "\xe3\xe4\xe5\xe6\xe7\xe8\xe9") {
+		table[b] = true
+	}
+	return table
+}()
+
+// HasWord reports whether a text has a word that is not a space.
+func HasWord(s, word string) bool {
+	for at := 0; word != "" && !isSpace(word[0]); {
+		i := strings.Index(s[at:], word)
+		if i < 0 {
+			break
+		}
+		found := firstWord(s[at+i:])
+		if isCut(s, at+i) && len(found) == len(word) {
+			return true
+		}
+		at += i + len(found)
+	}
+	return false
+}
+
+// Surplus returns, in order, the words of one text that another lacks, and the further copies of those that it has.
+func Surplus(of, over string) []string {
+	d := newAligner()
+	defer aligners.Put(d)
+	d.a.addFrom(of, 0, len(of), len(of))
+	var known sieve
+	for _, word := range d.a.words {
+		known.add(word)
+	}
+	counts := map[string]int{}
+	for word := range words(over) {
+		if !isSpace(word[0]) && known.mayHave(word) {
+			counts[word]++
+		}
+	}
+	extra := make([]string, 0, len(d.a.words))
+	for _, word := range d.a.words {
+		if counts[word] == 0 {
+			extra = append(extra, word)
+		} else {
+			counts[word]--
+		}
+	}
+	return extra
+}
+
+// sketch is a quick and weak hash of a word.
+func sketch(word string) uint32 {
+	if word == "" {
+		return 0
+	}
+	return uint32(len(word))<<24 | uint32(word[0])<<16 | uint32(word[len(word)/2])<<8 | uint32(word[len(word)-1])
+}
+
+// A sieve stands before a small map of words, and spares most of a long text's words from being looked up.
+type sieve [32]uint64
+
+func (s *sieve) place(word string) (*uint64, uint64) {
+	hash := sketch(word) * 0x9e3779b1
+	return &s[hash>>27], 1 << (hash >> 21 & 63)
+}
+
+func (s *sieve) add(word string) {
+	bits, bit := s.place(word)
+	*bits |= bit
+}
+
+func (s *sieve) mayHave(word string) bool {
+	bits, bit := s.place(word)
+	return *bits&bit != 0
+}
+
+// isCut reports whether a word of s starts or ends at i.
+func isCut(s string, i int) bool {
+	return i == 0 || i == len(s) || isSpace(s[i-1]) || standsApart(s, i)
+}
+
+// hasAt reports whether s has these words at i.
+func hasAt(s string, i int, words ...string) bool {
+	for _, word := range words {
+		end := i + len(word)
+		if i < 0 || !strings.HasPrefix(s[i:], word) || !isCut(s, i) || !isCut(s, end) {
+			return false
+		}
+		i = end
+	}
+	return true
+}
+
+// hasPrefix reports whether a run of words begins with all the words of another.
+func hasPrefix(all, start string) bool {
+	return strings.HasPrefix(all, start) && hasAt(all, 0, slices.Collect(words(start))...)
+}
+
+const (
+	spaces      = "\t\n\v\f\r "
+	punctuation = ".,;:!?"
+)
+
+func isSpace(b byte) bool { return b == ' ' || '\t' <= b && b <= '\r' }
+
+// standsApart reports whether what starts at s[i] needs no space before it to be a word of its own.
+//
+// A punctuation mark does, unless it leads into more of a word, as in "12.5". So no longer word ends with a mark. If
+// "worn.," had the word "worn.", a merge that put a space after it would cut it in two, and the next merge would not find it.
+func standsApart(s string, i int) bool {
+	if isMark(s[i]) {
+		return i+1 == len(s) || isMark(s[i+1]) || isAlwaysApart(s[i+1:])
+	}
+	return isAlwaysApart(s[i:])
+}
+
+func isMark(b byte) bool { return b <= '?' && strings.IndexByte(punctuation, b) >= 0 }
+
+// isAlwaysApart reports whether s starts with a space, or with a Chinese or Japanese character.
+func isAlwaysApart(s string) bool {
+	if s[0] < utf8.RuneSelf {
+		return isSpace(s[0])
+	}
+	r, _ := utf8.DecodeRuneInString(s)
+	return 0x3041 <= r && r <= 0x3096 || 0x30a1 <= r && r <= 0x30fa || 0x4e00 <= r && r <= 0x9fff
+}

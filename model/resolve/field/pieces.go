@@ -45,7 +45,7 @@ func (s *snapshot) raw(slot int) value.Raw {
 // has reports whether a slot has a piece.
 func (s *snapshot) has(slot int, piece string) bool {
 	if text, isText := s.state[slot].Value.(string); isText {
-		return hasWord(text, piece)
+		return threeway.HasWord(text, piece)
 	}
 	f := s.formsOf(slot)
 	if f.members == nil {
@@ -133,7 +133,7 @@ func surplus(of, over []string, counted bool) (extra []string) {
 func keepsCutWord(c change, now, merged any) bool {
 	_, cut := difference(c)
 	_, gone := wordDifference(text(now), text(merged))
-	return slices.ContainsFunc(surplus(cut, gone, true), func(word string) bool { return hasWord(text(merged), word) })
+	return slices.ContainsFunc(surplus(cut, gone, true), func(word string) bool { return threeway.HasWord(text(merged), word) })
 }
 
 // undo returns a text or a set as it would be if the change to it from base had left some pieces alone.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -113,7 +114,7 @@ func (r *resolution) claimPieces(c change) {
 
 // extentOf says which copies of a piece a change has removed.
 func (r *resolution) extentOf(c change, piece string) extent {
-	if c.rule != schema.MergeText || !hasWord(text(c.value), piece) {
+	if c.rule != schema.MergeText || !threeway.HasWord(text(c.value), piece) {
 		return everyCopy
 	}
 	change := r.reworded(&r.after, c.slot)

@@ -14,8 +14,9 @@ const passedMark = " "
 func (r *resolution) notePassed(c change) {
 	change := reword(text(c.base), text(c.value))
 	missing := sync.OnceValue(func() []string {
-		_, words := wordDifference(text(c.base), text(r.now[c.slot].Value))
-		return slices.Sorted(slices.Values(words))
+		base, now := text(c.base), text(r.now[c.slot].Value)
+		start, end := sharedEnds(base, now)
+		return slices.Sorted(slices.Values(threeway.Surplus(base[start:len(base)-end], now[start:len(now)-end])))
 	})
 	isMissing := func(word string) bool { _, ok := slices.BinarySearch(missing(), word); return ok }
 	for i := 1; i < len(change.old); i++ {
@@ -40,7 +41,7 @@ func (r *resolution) checkRetyped(c change, merged any, later *Actor) {
 	}
 	isRetyped := func(word string) bool {
 		return isNoted(passedMark+word) || isNoted(word) && slices.ContainsFunc(r.book.claims, func(typed claim) bool {
-			return typed.kind == words && typed.slot == id && isSince(typed.by) && int(typed.to) <= len(now) && hasWord(now[typed.from:typed.to], word)
+			return typed.kind == words && typed.slot == id && isSince(typed.by) && int(typed.to) <= len(now) && threeway.HasWord(now[typed.from:typed.to], word)
 		})
 	}
 	base, ours := undoWords(nil, threeway.Words(text(c.base)), true, isRetyped), undoWords(nil, threeway.Words(text(c.value)), true, isRetyped)

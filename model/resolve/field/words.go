@@ -62,7 +62,7 @@ func reword(old, new string) *rewording {
 	start, end := sharedEnds(old, new)
 	r := rewordBetween(old, new, start, end)
 	next, _, _ := strings.Cut(strings.TrimSpace(new[r.newEnd:]), " ")
-	if added := r.added(); end > 0 && slices.ContainsFunc(added, func(j int) bool { return strings.HasPrefix(next, r.new[j].Text) }) {
+	if end > 0 && slices.ContainsFunc(r.added(), func(j int) bool { return strings.HasPrefix(next, r.new[j].Text) }) {
 		return rewordBetween(old, new, start, 0) // an addition may slide into the words that the texts end with
 	}
 	return r
@@ -270,19 +270,6 @@ func onlyPlace(base, theirs string, from, to int) int {
 // wordDifference returns the words that a change to a text adds, and those that it removes.
 func wordDifference(base, ours string) (added, removed []string) {
 	start, end := sharedEnds(base, ours)
-	texts := func(s string) (all []string) {
-		for _, word := range threeway.Words(s[start : len(s)-end]) {
-			if word.Text != "" {
-				all = append(all, word.Text)
-			}
-		}
-		return all
-	}
-	was, is := texts(base), texts(ours)
-	return surplus(is, was, true), surplus(was, is, true)
-}
-
-// hasWord reports whether a text has a word.
-func hasWord(text, word string) bool {
-	return strings.Contains(text, word) && slices.ContainsFunc(threeway.Words(text), func(w threeway.Word) bool { return w.Text == word })
+	was, is := base[start:len(base)-end], ours[start:len(ours)-end]
+	return threeway.Surplus(is, was), threeway.Surplus(was, is)
 }
