@@ -20,12 +20,19 @@ type Result struct {
 type ResultWriter struct {
 	b    []byte
 	next int
+	// stream is nil until the results are long.
+	stream *packStream
 }
 
 // Add appends a result. It keeps nothing of it.
 func (w *ResultWriter) Add(result *Result) {
 	w.b = AppendList(AppendString(AppendUint(w.b, result.Index-w.next), result.Code), result.Effects, AppendEffect)
-	w.next = result.Index + 1
+	if w.next = result.Index + 1; len(w.b) >= streamedBytes {
+		if w.stream == nil {
+			w.stream = newPackStream()
+		}
+		w.stream.extend(w.b)
+	}
 }
 
 // Len returns how many bytes the results take unpacked.
@@ -37,7 +44,9 @@ const minPackedResultBytes = 512
 // Take returns the results for [Change.Results], and empties the writer.
 func (w *ResultWriter) Take() Packed {
 	results := Packed{Size: len(w.b), Data: Freeze(w.b)}
-	if len(w.b) >= minPackedResultBytes {
+	if w.stream != nil {
+		results, w.stream = w.stream.finish(results.Data), nil
+	} else if len(w.b) >= minPackedResultBytes {
 		results = PackToKeep(results.Data)
 	}
 	if results.Codec == Plain {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -28,11 +29,46 @@ func packWith(encoders *sync.Pool, data string) Packed {
 	return Packed{Size: len(data), Data: data}
 }
 
+// streamedBytes is one block of Zstandard, before which a [packStream] has nothing to do.
+const streamedBytes = 128 << 10
+
+// A packStream is [PackToKeep] for data that is still being written. It packs each block on other goroutines, so the writer waits only for the last.
+type packStream struct {
+	encoder *zstd.Encoder
+	out     bytes.Buffer
+	size    int
+}
+
+var packStreams = sync.Pool{New: func() any { return &packStream{encoder: newEncoder(zstd.SpeedDefault, 2)} }}
+
+func newPackStream() *packStream {
+	s := packStreams.Get().(*packStream)
+	s.out.Reset()
+	s.encoder.Reset(&s.out)
+	s.size = 0
+	return s
+}
+
+// extend takes all of the data so far.
+func (s *packStream) extend(data []byte) {
+	_, _ = s.encoder.Write(data[s.size:]) // Close reports any error again
+	s.size = len(data)
+}
+
+// finish returns the data packed, and ends the use of the stream.
+func (s *packStream) finish(data string) Packed {
+	defer packStreams.Put(s)
+	if s.encoder.Close() != nil || s.out.Len() >= len(data) {
+		return Packed{Size: len(data), Data: data}
+	}
+	return Packed{Codec: Zstd, Size: len(data), Data: s.out.String()}
+}
+
 // An encoder's own pool goes round one set of tables for each core, so that all of them are cold.
 // These pools give back the one that was last used. The options are valid, so nothing can fail.
 var (
-	thoroughEncoders = sync.Pool{New: func() any { return newEncoder(zstd.SpeedDefault) }}
-	quickEncoders    = sync.Pool{New: func() any { return newEncoder(zstd.SpeedFastest) }}
+	thoroughEncoders = sync.Pool{New: func() any { return newEncoder(zstd.SpeedDefault, 1) }}
+	quickEncoders    = sync.Pool{New: func() any { return newEncoder(zstd.SpeedFastest, 1) }}
 	zstdDecoders     = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxWindow(zstdWindowBytes))
@@ -40,8 +76,8 @@ var (
 	}}
 )
 
-func newEncoder(level zstd.EncoderLevel) *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+func newEncoder(level zstd.EncoderLevel, goroutines int) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(goroutines), zstd.WithEncoderCRC(false),
 		zstd.WithWindowSize(zstdWindowBytes))
 	return encoder
 }
