@@ -127,6 +127,15 @@ func (res *Resolver) DecideOnHeads(heads []Head, op *lens.Op, stamp lens.Stamp) 
 	return s.effect, after, true
 }
 
+// AddedBytes returns about how much memory the head, and the effect that led to it, do not share with the head before.
+func (h Head) AddedBytes(effect *lens.Effect) int {
+	bytes := valueBytes([]lens.Effect{*effect})
+	for i := range h.claims.fields {
+		bytes += h.claims.fields[i].book.OwnBytes()
+	}
+	return bytes
+}
+
 // Encode returns the head's bytes, for [Resolver.DecodeHead].
 func (h Head) Encode() string { return h.claims.encode() }
 

@@ -56,6 +56,8 @@ type Decider struct {
 
 	// noShortcuts has every edit take the full steps. Tests and benchmarks compare the two.
 	noShortcuts bool
+	// alwaysForecasts has every run resolved ahead, however short it is. Tests set it.
+	alwaysForecasts bool
 }
 
 // New returns a decider that answers [Method] at once.

@@ -189,7 +189,9 @@ func (w *work) apply(e *edit) *lens.Error {
 	w.repair(isJudged)
 	w.findItems(e)
 	w.doubtCreates(e)
-	w.place(e)
+	if w.place(e); e.isRewritten {
+		w.endForecast()
+	}
 	var out resolve.Outcome
 	isShortcut := !w.noShortcuts && !w.isGuest()
 	for i := 0; isShortcut && i < len(ops); i++ {

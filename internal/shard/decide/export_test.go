@@ -2,3 +2,6 @@ package decide
 
 // TakeFullSteps turns the shortcuts off.
 func (d *Decider) TakeFullSteps() { d.noShortcuts = true }
+
+// AlwaysForecast has every run resolved ahead.
+func (d *Decider) AlwaysForecast() { d.alwaysForecasts = true }

@@ -107,7 +107,7 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		fresh = append(fresh, *run.Before)
 	}
 	w.log.begin(run, "")
-	rows := wire.NewReader(bodies.Joined())
+	rows, mayForecast, applied := wire.NewReader(bodies.Joined()), w.isWorthAForecast(), w.applied
 	for i := 0; i < run.Count() && w.tx.Err() == nil; i++ {
 		w.core.Yield()
 		e := edit{index: i, seq: run.Seq + uint64(i)}
@@ -135,6 +135,11 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 			w.keepGuestReceipt(&e)
 		}
 		outcome.Verdicts, w.afterRejection = wire.AddVerdict(outcome.Verdicts, e.verdict), w.afterRejection || e.verdict.Code != ""
+		if mayForecast && w.applied > applied { // so the run has passed the checks that hold for all of it
+			mayForecast = false
+			w.marks.Forecast(w.stamp, rows, w.now, w.standing.rejected)
+			defer w.endForecast()
+		}
 	}
 	reserved := w.toReserve(&rs, outcome.Verdicts)
 	if w.flush(); (len(fresh) > 0 || reserved != 0) && !w.isGuest() {
@@ -150,6 +155,16 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	}
 	return outcome
 }
+
+// minForecastEdits is the shortest run for which it pays to start goroutines.
+const minForecastEdits = 64
+
+// isWorthAForecast reports whether other goroutines should help with the run. That takes more CPU in all, so they do only while others wait for the space.
+func (w *work) isWorthAForecast() bool {
+	return len(w.run.Drafts) == 0 && !w.isGuest() && !w.noShortcuts && (w.alwaysForecasts || w.run.Count() >= minForecastEdits && w.tx.IsAwaited())
+}
+
+func (w *work) endForecast() { w.reply.Work += w.marks.EndForecast() }
 
 // A stretch is the consecutive edits of a run that have been decided, and have yet to be appended to the log as one change.
 type stretch struct {

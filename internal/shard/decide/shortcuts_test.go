@@ -39,6 +39,8 @@ func TestShortcutsGiveTheResultsOfTheFullSteps(t *testing.T) {
 			h.server, h.full = story.NewSpace(h.t), fullSteps{records: map[lens.Key]*resolve.Record{}, rejected: map[string]uint64{}}
 			if *fullOnly {
 				h.decider.TakeFullSteps()
+			} else if seed%2 == 1 {
+				h.decider.AlwaysForecast()
 			}
 			h.play()
 			some, others := h.decider.Applied()

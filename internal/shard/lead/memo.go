@@ -8,8 +8,12 @@ import (
 // A Tx is a transaction at the leader. Several pieces of work may share one, and each sees what those before it have written.
 type Tx struct {
 	*space.Tx
-	memos *memos
+	memos     *memos
+	isAwaited bool
 }
+
+// IsAwaited reports whether other work was waiting for the space when the present work began.
+func (tx *Tx) IsAwaited() bool { return tx.isAwaited }
 
 // A Sized says about how much memory it holds. It is asked after every transaction, so it must be quick.
 type Sized interface{ Bytes() int }

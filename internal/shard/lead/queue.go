@@ -140,7 +140,7 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading {
 		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
 	}
-	tx, began := &Tx{begun, &q.memos}, time.Now()
+	tx, began := &Tx{Tx: begun, memos: &q.memos}, time.Now()
 	var taken []*job
 	gate := l.gate.Load()
 	isShut := gate != nil && !(*gate)(q.shard, tx.Epoch())
@@ -153,6 +153,7 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 			j.done <- space.ErrQuarantined
 			continue
 		}
+		tx.isAwaited = len(jobs) > 1
 		switch ran, err := j.run(replica, tx); {
 		case errors.Is(err, store.ErrStale):
 			q.memos = memos{}

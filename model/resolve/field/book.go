@@ -3,6 +3,7 @@ package field
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -144,6 +145,9 @@ func (b Book) Claims() iter.Seq2[uint32, *Actor] {
 		}
 	}
 }
+
+// OwnBytes returns about how much of its memory the book does not share with the one that it came from.
+func (b Book) OwnBytes() int { return cap(b.claims) * int(unsafe.Sizeof(claim{})) }
 
 // A journal is a list that only grows, and finds its entries by key. Copies of one share its entries, and each knows how many are its own.
 type journal[E interface{ key() uint64 }] struct {

@@ -22,6 +22,8 @@ type head struct {
 	steps   int    // how many it has had
 	bytes   int    // as counted in heads.bytes
 	isUsed  bool   // by the present work
+	// While it has a forecast, another goroutine may be setting Head and encoded.
+	forecast *forecast
 }
 
 type heads struct {
@@ -40,8 +42,23 @@ const (
 
 // head returns the head of a field of a record that exists.
 func (s *Space) head(name fieldOf) *head {
-	n, field, resolver := name.record, name.field, s.layout.resolver
-	h := s.heads.all[name]
+	h, lag := s.laggingHead(name)
+	h.catchUp(s.layout.resolver, &s.tail, &lag)
+	return h
+}
+
+// A lag is what a head has yet to take in.
+type lag struct {
+	key   lens.Key
+	field schema.Slot
+	// record is nil unless the head must be derived from it. places are the later steps, and are valid until the tail is next searched.
+	record *resolve.Record
+	places []uint32
+}
+
+// laggingHead is the part of [Space.head] that reads the space. The head is of no use until it has caught up.
+func (s *Space) laggingHead(name fieldOf) (*head, lag) {
+	h, last := s.heads.all[name], s.records[name.record].lastStep
 	if h == nil {
 		if s.heads.all == nil {
 			s.heads.all = map[fieldOf]*head{}
@@ -49,29 +66,38 @@ func (s *Space) head(name fieldOf) *head {
 		h = &head{}
 		s.heads.all[name] = h
 	}
-	if !h.isUsed {
+	if h.endForecast(); !h.isUsed {
 		h.isUsed, s.heads.used = true, append(s.heads.used, name)
 	}
-	step := lens.Step{Key: s.keyOf(n)}
-	places, areOrdinary := s.tail.onField(h.through, s.records[n].lastStep, field)
-	if h.through == 0 || !areOrdinary {
-		p := s.page(step.Key)
-		record := p.WithoutConflicts(step.Key)
-		places, areOrdinary = s.tail.onField(p.AsOf, s.records[n].lastStep, field)
-		if h.steps += len(places) + s.tail.passed/passesPerStep + record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
-			s.install(record, places, &step)
-			places = nil
-		}
-		h.Head, h.encoded = resolver.HeadOf(step.Key.Table, record, field), ""
-	} else if h.encoded != "" {
-		h.Head, h.encoded = resolver.DecodeHead(field, h.encoded), ""
+	l, areOrdinary := lag{key: s.keyOf(name.record), field: name.field}, false
+	if h.through != 0 {
+		l.places, areOrdinary = s.tail.onField(h.through, last, l.field)
 	}
-	for _, place := range places {
-		revision, _ := s.tail.read(place, &step)
-		h.Head = resolver.Follow(h.Head, &step, revision)
+	if !areOrdinary {
+		p := s.page(l.key)
+		l.record = p.WithoutConflicts(l.key)
+		l.places, areOrdinary = s.tail.onField(p.AsOf, last, l.field)
+		if h.steps += len(l.places) + s.tail.passed/passesPerStep + l.record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
+			s.install(l.record, l.places, &lens.Step{Key: l.key})
+			l.places = nil
+		}
 	}
 	h.through = s.last
-	return h
+	return h, l
+}
+
+func (h *head) catchUp(resolver *resolve.Resolver, t *tail, l *lag) {
+	if l.record != nil {
+		h.Head = resolver.HeadOf(l.key.Table, l.record, l.field)
+	} else if h.encoded != "" {
+		h.Head = resolver.DecodeHead(l.field, h.encoded)
+	}
+	h.encoded = ""
+	step := lens.Step{Key: l.key}
+	for _, place := range l.places {
+		revision, _ := t.read(place, &step)
+		h.Head = resolver.Follow(h.Head, &step, revision)
+	}
 }
 
 // To follow one step on a field takes about as long as to read so much of a ledger, or to pass over so many steps on other fields.
@@ -126,6 +152,11 @@ type stagedHead struct {
 
 // decideOnHeads resolves some of an op's writes, which are to different fields.
 func (v *view) decideOnHeads(n uint32, index int, writes []lens.Write) (_ lens.Effect, ok bool) {
+	if len(writes) == 1 && len(v.forecasts) > 0 {
+		if effect, ok := v.takeForecast(fieldOf{n, v.layout.slot(writes[0].Slot).Field}); ok {
+			return effect, true
+		}
+	}
 	op, before, first := *v.op, make([]resolve.Head, len(writes)), len(v.staged)
 	for i := range writes {
 		name := fieldOf{n, v.layout.slot(writes[i].Slot).Field}

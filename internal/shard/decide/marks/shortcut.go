@@ -24,10 +24,8 @@ func (s *Space) Shortcut(ops []lens.Op, stamp *lens.Stamp, rejected uint64) (_ [
 		if op.Home != "" || op.Move != nil || op.Settle != nil || op.Again != nil {
 			return nil, false
 		}
-		n, cursor := s.find(op.Key), op.Seen.Cursor
-		v := view{Space: s, op: op, stamp: stamp, cursor: cursor.Position, isTrusted: cursor.Position >= rejected, isAlone: len(ops) == 1}
-		v.isExact = !op.WholeCopy && !op.Program && len(op.Seen.Except) == 0 && (cursor.Epoch == stamp.Epoch || cursor == lens.Cursor{})
-		if s.records[n].edit == s.edit { // the marks lack the op before
+		n, v := s.find(op.Key), s.viewOf(op, stamp, rejected)
+		if v.isAlone = len(ops) == 1; s.records[n].edit == s.edit { // the marks lack the op before
 			return nil, false
 		} else if op.Create && !v.isFirstCreate(n, i) || !op.Create && !v.update(n, i) {
 			return nil, false
@@ -48,6 +46,12 @@ type view struct {
 	// isExact says that the cursor and the device's own writers tell all that the author had seen.
 	isExact bool
 	isAlone bool // it is its edit's only op
+}
+
+func (s *Space) viewOf(op *lens.Op, stamp *lens.Stamp, rejected uint64) view {
+	cursor := op.Seen.Cursor
+	isExact := !op.WholeCopy && !op.Program && len(op.Seen.Except) == 0 && (cursor.Epoch == stamp.Epoch || cursor == lens.Cursor{})
+	return view{Space: s, op: op, stamp: stamp, cursor: cursor.Position, isTrusted: cursor.Position >= rejected, isExact: isExact}
 }
 
 // made reports whether the author's own device had made an edit, and was showing it.

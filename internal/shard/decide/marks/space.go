@@ -46,7 +46,9 @@ type Space struct {
 	tail    tail
 	decoded decodedRecords
 	heads   heads
-	pages   []*space.Page // those that the present work has needed, in order
+	// forecasts are those of the run that is being decided.
+	forecasts []*forecast
+	pages     []*space.Page // those that the present work has needed, in order
 
 	// These are about the edit that is being tried. edit counts those.
 	edit    uint32

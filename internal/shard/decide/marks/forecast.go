@@ -1,0 +1,203 @@
+package marks
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// One goroutine decides a space's edits, but the heads of different fields have nothing in common. So other goroutines can resolve a run's
+// contested writes ahead of it, on the guess that each edit will be applied at the next position. A result is used only if that guess has
+// held for its field, and is then exactly what the space's own goroutine would have got. journal/hot-spaces.md has the measurements.
+
+const (
+	maxForecasters = 4
+	// maxForecastBytes bounds the memory of one run's results and heads. Later writes are resolved in their turn.
+	maxForecastBytes = 32 << 20
+)
+
+// A forecast is the writes that a run is expected to make to one field.
+type forecast struct {
+	head   *head
+	lag    lag
+	writes []expectedWrite
+	// isCut says that the run has a write to the field that cannot be resolved ahead, and so none after it can.
+	isCut bool
+	// through is the head's position if it has had just the results that have been taken.
+	through uint64
+
+	isEnded atomic.Bool
+	// resolved gets the first few writes. The fields after it are set before it is closed.
+	resolved    chan *expectedWrite
+	hasCaughtUp bool
+	took        time.Duration
+}
+
+// An expectedWrite is one write of an edit that has one op.
+type expectedWrite struct {
+	body  string
+	index int
+	stamp lens.Stamp
+
+	effect lens.Effect
+	after  resolve.Head
+}
+
+// Forecast starts to resolve the contested writes of some edits, which are expected to follow the one that has a stamp. bodies has each as a string.
+// now is the time of those that have none, and rejected is as in [Space.Shortcut].
+//
+// The caller must call [Space.EndForecast] before it tries any other op under one of their numbers, and before the work ends.
+func (s *Space) Forecast(stamp lens.Stamp, bodies wire.Reader, now, rejected uint64) {
+	var edit wire.Edit
+	simple := map[fieldOf]bool{}
+	for bodies.More() && s.tx.Err() == nil {
+		body := bodies.Text()
+		stamp.Position, stamp.Op.Seq = stamp.Position+1, stamp.Op.Seq+1
+		if len(body) <= wire.MaxEditBytes && edit.Decode(body) == nil && s.mayNeedHead(edit.Ops, stamp.Version) {
+			stamp.Time = cmp.Or(edit.Time, now)
+			v := s.viewOf(&edit.Ops[0], &stamp, rejected)
+			v.expect(body, simple)
+		}
+	}
+	for _, f := range s.forecasts {
+		f.resolved = make(chan *expectedWrite, len(f.writes))
+	}
+	work := &forecasting{resolver: s.layout.resolver, all: s.forecasts, tail: tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}}
+	for range min(maxForecasters, runtime.GOMAXPROCS(0), len(work.all)) {
+		go work.run()
+	}
+}
+
+// mayNeedHead reports whether an edit is one valid and ordinary update, which writes a slot that is not plain.
+func (s *Space) mayNeedHead(ops []lens.Op, version uint32) bool {
+	t := s.layout.resolver.Translator()
+	isHard := func(w lens.Write) bool { return t.Slot(w.Slot) != nil && s.layout.slot(w.Slot).Kind != resolve.Plain }
+	return len(ops) == 1 && resolve.IsOrdinary(&ops[0], "") && ops[0].Home == "" && ops[0].Again == nil &&
+		slices.ContainsFunc(ops[0].Writes, isHard) && t.Validate(version, ops) == nil
+}
+
+// expect adds the op to a forecast, if just one of its writes seems to need a head. simple has the fields whose first write in the run
+// needs none, since their later ones seldom do.
+func (v *view) expect(body string, simple map[fieldOf]bool) {
+	n := v.find(v.op.Key)
+	if !v.isInSight(n) {
+		return
+	}
+	var last *forecast
+	index := 0
+	for i := range v.op.Writes {
+		slot := v.layout.slot(v.op.Writes[i].Slot)
+		name := fieldOf{n, slot.Field}
+		if slot.Kind == resolve.Plain || slot.Kind != resolve.Delicate && simple[name] {
+			continue
+		}
+		h := v.heads.all[name]
+		if h == nil || h.forecast == nil {
+			if slot.Kind != resolve.Delicate && v.isExact && v.isSimpleWrite(&v.records[n], &v.op.Writes[i], slot) {
+				simple[name] = true
+				continue
+			}
+			f := new(forecast)
+			h, f.lag = v.laggingHead(name)
+			f.head, f.through, f.lag.places = h, h.through, slices.Clone(f.lag.places)
+			h.forecast, v.forecasts = f, append(v.forecasts, f)
+		}
+		if last != nil {
+			last.isCut, h.forecast.isCut = true, true
+		}
+		last, index = h.forecast, i
+	}
+	if last != nil && !last.isCut {
+		last.writes = append(last.writes, expectedWrite{body: body, index: index, stamp: *v.stamp})
+	}
+}
+
+// A forecasting is what the goroutines of one run share.
+type forecasting struct {
+	resolver     *resolve.Resolver
+	tail         tail
+	all          []*forecast
+	begun, bytes atomic.Int64
+}
+
+func (w *forecasting) run() {
+	t := w.tail // a copy has its own scratch memory
+	for i := w.begun.Add(1) - 1; i < int64(len(w.all)); i = w.begun.Add(1) - 1 {
+		w.resolve(w.all[i], &t)
+	}
+}
+
+func (w *forecasting) resolve(f *forecast, t *tail) {
+	began := time.Now()
+	defer func() {
+		_ = recover() // if the write is ever made, the space's own goroutine meets the same fault, and reports it
+		f.took = time.Since(began)
+		close(f.resolved)
+	}()
+	f.head.catchUp(w.resolver, t, &f.lag)
+	f.hasCaughtUp, f.lag = true, lag{}
+	heads := []resolve.Head{f.head.Head}
+	for i := 0; i < len(f.writes) && !f.isEnded.Load() && w.bytes.Load() < maxForecastBytes; i++ {
+		write, ok := &f.writes[i], false
+		_ = t.edit.Decode(write.body) // it has been decoded before
+		op := t.edit.Ops[0]
+		op.Writes, op.Needs, op.Parents = op.Writes[write.index:write.index+1], lens.OpKey{}, nil
+		if write.effect, heads, ok = w.resolver.DecideOnHeads(heads, &op, write.stamp.Of(&op, 0)); !ok {
+			return
+		}
+		write.after = heads[0]
+		w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
+		f.resolved <- write
+	}
+}
+
+// takeForecast returns the effect of the op's write to a field, and stages its head, if that has been resolved ahead.
+func (v *view) takeForecast(name fieldOf) (_ lens.Effect, ok bool) {
+	h, r := v.heads.all[name], &v.records[name.record]
+	if h == nil || h.forecast == nil || h.forecast.through != h.through {
+		return lens.Effect{}, false
+	} else if m := v.markOf(r, name.field); m != nil && m.at > h.through {
+		return lens.Effect{}, false
+	} else if _, areOrdinary := v.tail.onField(h.through, r.lastStep, name.field); !areOrdinary {
+		return lens.Effect{}, false
+	}
+	write := <-h.forecast.resolved
+	if write == nil || write.stamp != *v.stamp {
+		return lens.Effect{}, false
+	}
+	h.forecast.through, v.staged = write.stamp.Position, append(v.staged, stagedHead{h, name, write.after})
+	return write.effect, true
+}
+
+// endForecast waits until no other goroutine uses the head.
+func (h *head) endForecast() {
+	f := h.forecast
+	if f == nil {
+		return
+	}
+	f.isEnded.Store(true)
+	for range f.resolved {
+	}
+	if h.forecast = nil; !f.hasCaughtUp {
+		h.through, h.steps = 0, 0 // so that it is derived again, or dropped
+	}
+}
+
+// EndForecast throws away the results that have not been used. It returns for how long the other goroutines worked.
+func (s *Space) EndForecast() (took time.Duration) {
+	for _, f := range s.forecasts {
+		f.isEnded.Store(true)
+	}
+	for _, f := range s.forecasts {
+		f.head.endForecast()
+		took += f.took
+	}
+	s.forecasts = nil
+	return took
+}
