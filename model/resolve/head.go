@@ -136,6 +136,20 @@ func (h Head) AddedBytes(effect *lens.Effect) int {
 	return bytes
 }
 
+// Size returns about how many bytes the head takes when it is encoded. It is quick, unless the field has items.
+func (h Head) Size() int {
+	const perCell = 48
+	var items field.Encoder
+	size := perCell*len(h.claims.cells) + valueBytes([]lens.Effect{{Cells: h.claims.cells}})
+	for i := range h.claims.fields {
+		f := &h.claims.fields[i]
+		if size += f.book.Size(); f.items.IsStarted() {
+			f.items.Encode(&items)
+		}
+	}
+	return size + len(items.Bytes)
+}
+
 // Encode returns the head's bytes, for [Resolver.DecodeHead].
 func (h Head) Encode() string { return h.claims.encode() }
 

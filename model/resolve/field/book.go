@@ -149,6 +149,22 @@ func (b Book) Claims() iter.Seq2[uint32, *Actor] {
 // OwnBytes returns about how much of its memory the book does not share with the one that it came from.
 func (b Book) OwnBytes() int { return cap(b.claims) * int(unsafe.Sizeof(claim{})) }
 
+// Size returns about how many bytes the book takes when it is encoded.
+func (b Book) Size() int {
+	const perClaim, perRemoval, perReplacement, perAddition = 48, 16, 12, 40
+	size := perClaim*len(b.claims) + perRemoval*b.removed.length + perReplacement*b.replaced.length
+	for i := range b.claims {
+		size += len(b.claims[i].value)
+	}
+	for _, t := range b.tallies {
+		size += perAddition * t.additions.length
+	}
+	for _, cut := range b.cuts {
+		size += 2 * len(cut.whole)
+	}
+	return size
+}
+
 // A journal is a list that only grows, and finds its entries by key. Copies of one share its entries, and each knows how many are its own.
 type journal[E interface{ key() uint64 }] struct {
 	*entries[E]

@@ -113,8 +113,9 @@ func (all *heads) trim() {
 		}
 		// A large head is measured only now and then.
 		if all.bytes -= h.bytes; h.bytes < expansion*encodedHeadBytes || h.steps >= 2*keptHeadSteps+h.bytes/(expansion*encodedHeadBytes) {
-			encoded := h.Encode()
-			if h.steps, h.bytes = keptHeadSteps, perHead+expansion*len(encoded); len(encoded) < encodedHeadBytes {
+			size := h.Size()
+			if h.steps, h.bytes = keptHeadSteps, perHead+expansion*size; size < encodedHeadBytes {
+				encoded := h.Encode()
 				h.Head, h.encoded, h.bytes = resolve.Head{}, encoded, perHead+len(encoded)
 			}
 		}
