@@ -159,12 +159,8 @@ func (w *forecasting) resolve(f *forecast, t *tail) {
 
 // takeForecast returns the effect of the op's write to a field, and stages its head, if that has been resolved ahead.
 func (v *view) takeForecast(name fieldOf) (_ lens.Effect, ok bool) {
-	h, r := v.heads.all[name], &v.records[name.record]
-	if h == nil || h.forecast == nil || h.forecast.through != h.through {
-		return lens.Effect{}, false
-	} else if m := v.markOf(r, name.field); m != nil && m.at > h.through {
-		return lens.Effect{}, false
-	} else if _, areOrdinary := v.tail.onField(h.through, r.lastStep, name.field); !areOrdinary {
+	h := v.heads.all[name]
+	if h == nil || h.forecast == nil || h.forecast.through != h.through || !v.isCurrent(name, h) {
 		return lens.Effect{}, false
 	}
 	write := <-h.forecast.resolved

@@ -27,8 +27,10 @@ type head struct {
 }
 
 type heads struct {
-	all   map[fieldOf]*head
-	used  []fieldOf
+	all  map[fieldOf]*head
+	used []fieldOf
+	// upset has the position of each record's last step that was not ordinary, if that has come since there have been heads.
+	upset map[uint32]uint64
 	bytes int
 }
 
@@ -61,7 +63,7 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 	h, last := s.heads.all[name], s.records[name.record].lastStep
 	if h == nil {
 		if s.heads.all == nil {
-			s.heads.all = map[fieldOf]*head{}
+			s.heads.all, s.heads.upset = map[fieldOf]*head{}, map[uint32]uint64{}
 		}
 		h = &head{}
 		s.heads.all[name] = h
@@ -69,8 +71,8 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 	if h.endForecast(); !h.isUsed {
 		h.isUsed, s.heads.used = true, append(s.heads.used, name)
 	}
-	l, areOrdinary := lag{key: s.keyOf(name.record), field: name.field}, false
-	if h.through != 0 {
+	l, areOrdinary := lag{key: s.keyOf(name.record), field: name.field}, s.isCurrent(name, h)
+	if h.through != 0 && !areOrdinary {
 		l.places, areOrdinary = s.tail.onField(h.through, last, l.field)
 	}
 	if !areOrdinary {
@@ -84,6 +86,22 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 	}
 	h.through = s.last
 	return h, l
+}
+
+// isCurrent reports whether a head surely lacks no step. It reads none of the tail.
+func (s *Space) isCurrent(name fieldOf, h *head) bool {
+	m := s.markOf(&s.records[name.record], name.field)
+	return h.through != 0 && (m == nil || m.at <= h.through) && s.heads.upset[name.record] <= h.through
+}
+
+// noteUpset notes a step that may change any of a record's heads.
+func (all *heads) noteUpset(record uint32, position uint64) {
+	const perRecord = 32
+	if all.upset != nil {
+		all.bytes -= perRecord * len(all.upset)
+		all.upset[record] = position
+		all.bytes += perRecord * len(all.upset)
+	}
 }
 
 func (h *head) catchUp(resolver *resolve.Resolver, t *tail, l *lag) {

@@ -111,6 +111,9 @@ func (s *Space) add(e *Edit, revision uint64) {
 			note = e.Notes.Of(e.Index, step)
 		}
 		s.records[n].lastStep = s.tail.add(s.records[n].lastStep, step, s.layout.fieldOf(step, note), revision, op, note)
+		if !resolve.IsOrdinary(step.Op, note) && s.records[n].state != missing {
+			s.heads.noteUpset(n, step.Stamp.Position)
+		}
 		s.take(n, step, e)
 		if revision < s.layout.amended {
 			s.records[n].flags |= suspect
