@@ -1,0 +1,81 @@
+package decide_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Long backlogs race on three jobs. Among their edits are all the kinds that make a forecast wrong.
+func TestResolvingAheadGivesTheResultsOfTheFullSteps(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			quotas := quota.Quotas{Record: seed % 2 * (200 + 10*(seed%40))} // which rejects edits after they have been resolved
+			ahead, full := newRig(t, quotas), newRig(t, quotas)
+			ahead.decider.AlwaysForecast()
+			full.decider.TakeFullSteps()
+			got, want := ahead.raceBacklogs(seed), full.raceBacklogs(seed)
+			for i := range want {
+				ahead.expect(got[i], want[i])
+			}
+		})
+	}
+}
+
+// raceBacklogs returns the result of each edit in the log.
+func (r *rig) raceBacklogs(seed uint64) (results []string) {
+	dice := rand.New(rand.NewPCG(seed, 3)).IntN
+	r.evolve(migration.Publish(r.t.Catalog(), must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, ", ")))))
+	push := func(d *tablet, edits ...*pending.Edit) {
+		for _, e := range edits {
+			e.Time = e.Seq
+		}
+		d.push(edits...)
+	}
+	office := r.tablet("office")
+	for id := range 3 {
+		push(office, office.edit(create(fmt.Sprint(id), `"address": "Elm, Ely", "notes": "the pump leaks", "count": 1`)))
+	}
+	for _, d := range []*tablet{r.tablet("ana"), r.tablet("bo"), r.tablet("cleo"), r.tablet("dev")} {
+		var edits []*pending.Edit
+		for n := range 80 {
+			id, unique := fmt.Sprint(dice(3)), 1000*int(d.writer)+n
+			sets := []string{
+				fmt.Sprintf(`"notes": "%sw%d"`, strings.Repeat("pump ", dice(3)), unique), fmt.Sprintf(`"count": %d`, unique),
+				fmt.Sprintf(`"address": "%d, c%d"`, unique, dice(2)), fmt.Sprintf(`"title": "t%d"`, unique),
+			}
+			i := dice(4)
+			ops := []string{update(id, sets[i])}
+			switch dice(30) {
+			case 0, 1:
+				ops[0] = update(id, sets[i]+","+sets[(i+1)%4])
+			case 2:
+				ops = append(ops, update(fmt.Sprint(dice(3)), sets[(i+1)%4]))
+			case 3:
+				ops[0] = create(id, sets[i])
+			}
+			e := d.edit(ops...)
+			if edits = append(edits, e); dice(30) == 0 {
+				e.Ops[0].Needs = lens.OpKey{Writer: 99, Seq: 1} // so it is rejected without being resolved
+			}
+		}
+		if push(d, edits...); dice(4) == 0 {
+			r.Fold(crew)
+		}
+	}
+	for _, change := range r.changes() {
+		must.Do(r, change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+			results = append(results, fmt.Sprintf("%d %s %q", e.Stamp.Position, e.Code, wire.AppendList(nil, e.Effects, wire.AppendEffect)))
+			return nil
+		}))
+	}
+	return results
+}
