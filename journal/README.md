@@ -17,6 +17,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | | The question |
 |---|---|
 | [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
+| [Closing the silent bugs of the second core](closing-the-silent-bugs.md) | Does fixing converge now, and where is the next bug likely to be? |
 | [The leader resolves each write once](resolving-once.md) | Who merges, what is logged, and what happens to a write that meets a delete? |
 | [Claims come from the history](derived-claims.md) | How does a replica keep what it needs to find conflicts, without deciding anything, and what does a racing write cost? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
