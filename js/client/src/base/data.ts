@@ -22,6 +22,26 @@ export function equal(a: unknown, b: unknown): boolean {
   );
 }
 
+/** Texts are first compared this many characters at a time, which the engine does far faster than a loop. */
+const STRIDE = 256;
+
+/** Returns how many items two sequences share at their start, and then at their end. */
+export function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number, end: number] {
+  const [m, n] = [a.length, b.length];
+  const most = Math.min(m, n);
+  const strides = (i: number, j: number) =>
+    typeof a === "string" &&
+    typeof b === "string" &&
+    (a as string).slice(i, i + STRIDE) === (b as string).slice(j, j + STRIDE);
+  let [start, end] = [0, 0];
+  while (start + STRIDE <= most && strides(start, start)) start += STRIDE;
+  while (start < most && (a[start] === b[start] || equal(a[start], b[start]))) start++;
+  while (start + end + STRIDE <= most && strides(m - end - STRIDE, n - end - STRIDE)) end += STRIDE;
+  for (let i = m - 1 - end, j = n - 1 - end; start + end < most; i--, j--, end++)
+    if (a[i] !== b[j] && !equal(a[i], b[j])) break;
+  return [start, end];
+}
+
 /** Returns the index of the first item that passes a test which all later ones pass too, or else the length. */
 export function search<T>(items: readonly T[], passes: (item: T) => boolean): number {
   let [low, high] = [0, items.length];

@@ -1,7 +1,7 @@
 // One value, written as a difference from another. An edit that corrects a word in a long text also
 // says what the text was before, and this lets it do so in a few bytes.
 
-import { equal } from "../base/data.js";
+import { sharedEnds } from "../base/data.js";
 import type { Value } from "./catalog.js";
 
 /**
@@ -22,18 +22,10 @@ function bytesAt(text: string, i: number): number {
 }
 
 function utf8Length(text: string, from = 0, to = text.length): number {
+  if (!/[\x80-\uffff]/.test(text.slice(from, to))) return to - from;
   let bytes = 0;
   for (let i = from; i < to; i++) bytes += bytesAt(text, i);
   return bytes;
-}
-
-/** Returns how many items two sequences share at their start, and then at their end. */
-function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number, end: number] {
-  const most = Math.min(a.length, b.length);
-  let [start, end] = [0, 0];
-  while (start < most && equal(a[start], b[start])) start++;
-  while (start + end < most && equal(a[a.length - 1 - end], b[b.length - 1 - end])) end++;
-  return [start, end];
 }
 
 /** Returns value as a difference from another. */

@@ -158,13 +158,27 @@ function laid(
   // Neither a failure nor a formula is merged with, but the writes that the base had in it may have gone.
   const present = node.started && !isWritten ? write.start : node.value;
   if (node.untranslated || present === undefined) return value;
-  if (isCut(def.type)) return lay(def.type, base, value, present);
+  if (isCut(def.type)) return layItems(def.type, write, present);
   if (equal(base, present)) return value;
   const rule = reader.rules.of(node.slot, version);
   if (rule !== "sum") return withMembers(base, value, present, rule === "list");
   if (present === null && isWritten) return value; // to add to a sum that has been cleared is to replace it
   const total = Number(present) + (Number(value) - Number(base));
   return holds(def.type, total) ? total : value;
+}
+
+const layings = new WeakMap<SlotWrite, { present: Value; result: Value }>();
+
+/**
+ * Lays a write of items on the present ones, unless they are those that it last lay on. So when the log confirms the
+ * front of a backlog, one comparison shows that the rest comes out as it did.
+ */
+function layItems(type: Type, write: SlotWrite, present: Value): Value {
+  const last = layings.get(write);
+  if (last && equal(last.present, present)) return last.result;
+  const result = lay(type, baseOf(write), write.value, present);
+  layings.set(write, { present, result });
+  return result;
 }
 
 /** Returns, by its JSON, how many more times a value has each member than its base has. */

@@ -1,8 +1,8 @@
 // The device's own edits that its copies may not hold yet, by the records that they are on.
 
-import { entry } from "../base/data.js";
+import { entry, sharedEnds } from "../base/data.js";
 import { nameOfKey, NOBODY, type Address, type Key, type Slot, type Stamp } from "../lens/index.js";
-import { keyOfOp } from "../lens/index.js";
+import { keyOfOp, type Value } from "../lens/index.js";
 import type { Applied, OwnOp, WrittenEdit } from "../store/layout.js";
 
 /** Pending edits take positions from here up, beyond the end of any real log. */
@@ -35,6 +35,8 @@ export class Pending {
   private readonly tables = new Map<Slot, Map<string, Set<PendingOp>>>();
   /** By parent, the creates of the records that show wherever it does. */
   private readonly below = new Map<string, Set<PendingOp>>();
+  /** By slot and id, the array that was last written. */
+  private readonly arrays = new Map<string, Value[]>();
   private nextPosition = FIRST_PENDING_POSITION;
 
   /** Returns the ops on each record of a table that has any. */
@@ -77,6 +79,7 @@ export class Pending {
     const index = layer.ops.push(op) - 1;
     const { position, version, space } = layer;
     const stamp = { ...NOBODY, position, version, op: keyOfOp(layer, op, index) };
+    this.share(op);
     const records = op.erased ? [] : op.move ? [op, op.move.to] : [op];
     return records.map(({ table, id, home = space }, i) => {
       const part = { layer, op, index, address: { table, id, home }, stamp, arrives: i > 0 };
@@ -95,6 +98,22 @@ export class Pending {
     for (const part of layer.parts) {
       removeFrom(this.tables.get(part.address.table)!, part.address.id, part);
       if (part.op.under) removeFrom(this.below, nameOfKey(part.op.under), part);
+    }
+    this.arrays.clear();
+  }
+
+  /**
+   * Gives an op's arrays the very items of the last ones, where they are equal. Each edit that is read from the
+   * storage has its own copy of every item, and all that compares or encodes arrays is quick only for shared items.
+   */
+  private share({ id, writes }: OwnOp): void {
+    for (const { slot, value } of writes) {
+      if (!Array.isArray(value) || Object.isFrozen(value)) continue;
+      const last = this.arrays.get(`${slot} ${id}`) ?? [];
+      const [start, end] = sharedEnds(value, last);
+      for (let i = 0; i < start; i++) value[i] = last[i];
+      for (let i = 1; i <= end; i++) value[value.length - i] = last[last.length - i];
+      this.arrays.set(`${slot} ${id}`, value);
     }
   }
 }

@@ -1,6 +1,6 @@
 // Comparing two arrays by hidden id, and showing the difference on top of a third.
 
-import { search } from "../../base/data.js";
+import { search, sharedEnds } from "../../base/data.js";
 import type { Type, Value } from "../catalog.js";
 import { at, CHOSEN, differing, ID, idOf, idsOf, indexesOf, isList, listOf } from "./ids.js";
 import { rehome, same, typeAt, withMember, type Item } from "./ids.js";
@@ -23,9 +23,12 @@ const cuts = new WeakMap<object, [base: Value, ItemChange[]]>();
  * order, and then those that it removes. A pending write is cut again and again, so the last result is remembered.
  */
 export function cut(type: Type, base: Value, value: Value): ItemChange[] {
-  const [before, after] = [listOf(base), listOf(value)];
-  const known = cuts.get(after);
+  const known = cuts.get(listOf(value));
   if (known?.[0] === base) return known[1];
+  // The items that the two share at their ends have neither changed nor moved.
+  const [start, end] = sharedEnds(listOf(base), listOf(value));
+  const middleOf = (items: Item[]) => items.slice(start, items.length - end);
+  const [before, after] = [middleOf(listOf(base)), middleOf(listOf(value))];
   const indexes = indexesOf(idsOf(before));
   const places = after.map((item) => indexes.get(idOf(item)) ?? -1);
   const states = new Uint8Array(before.length); // 0 if removed, 1 if kept, 2 if also in order
@@ -39,7 +42,7 @@ export function cut(type: Type, base: Value, value: Value): ItemChange[] {
     changes.push({ id: idOf(item), before: before[j], after: item, reordered: states[j] === 1 });
   });
   before.forEach((item, j) => states[j] || changes.push({ id: idOf(item), before: item }));
-  cuts.set(after, [base, changes]);
+  cuts.set(listOf(value), [base, changes]);
   return changes;
 }
 
@@ -115,17 +118,17 @@ function layEntries(type: Type, base: Value, value: Value, present: Value): Item
 
 function layList(type: Type, base: Value, value: Value, present: Value): Value {
   const changes = cut(type, base, value);
-  const [ids, items] = [idsOf(present), [...listOf(present)] as (Item | undefined)[]];
+  const items: (Item | undefined)[] = listOf(present).slice();
   // Most writes change an item or two, and a search is then quicker than an index.
-  const indexes = changes.length > 4 ? indexesOf(ids) : undefined;
+  const indexes = changes.length > 4 ? indexesOf(idsOf(present)) : undefined;
   const moving: string[] = [];
   for (const { id, before, after, reordered } of changes) {
-    const i = indexes ? (indexes.get(id) ?? -1) : ids.indexOf(id);
+    const i = indexes ? (indexes.get(id) ?? -1) : items.findIndex((item) => item?.$id === id);
     if (i < 0 ? after && !before : before && reordered) moving.push(id);
     if (i < 0 && after && !before) items.push(after);
     else if (i >= 0 && before) items[i] = after && layEntries(type.of!, before, after, items[i]!);
   }
-  const result = items.filter((item) => item !== undefined);
+  const result = (items.includes(undefined) ? items.filter((item) => item) : items) as Item[];
   if (result.length === 0 && (value === null || (present === null && base !== null))) return null;
   // Items that are appended stand where they should already.
   const isLast = (array: Value, i: number) =>

@@ -38,7 +38,7 @@ export const at = (v: unknown, key: string | number): Value =>
 
 export const listOf = (v: unknown) => (Array.isArray(v) ? (v as Item[]) : []);
 
-export const idOf = (item: unknown) => ((item as Item | null)?.[ID] as string | undefined) ?? "";
+export const idOf = (item: unknown) => ((item as Item | null)?.$id as string | undefined) ?? "";
 
 export const idsOf = (array: unknown) => listOf(array).map(idOf);
 
@@ -165,7 +165,10 @@ export function same(type: Type | undefined, a: Value, b: Value): boolean {
     return isPlain(a) && isPlain(b) && differing(type, a, b).length === 0;
   if (!type?.of || Array.isArray(a) !== Array.isArray(b)) return equal(a, b);
   if (Array.isArray(a))
-    return a.length === listOf(b).length && a.every((part, i) => same(type.of, part, at(b, i)));
+    return (
+      a.length === listOf(b).length &&
+      a.every((part, i) => part === (b as Value[])[i] || same(type.of, part, at(b, i)))
+    );
   const keys = Object.keys(a);
   const has = (key: string) => Object.hasOwn(b, key) && same(type.of, at(a, key), at(b, key));
   return keys.length === Object.keys(b).length && keys.every(has);
