@@ -3,7 +3,8 @@
 
 import { entry } from "../base/data.js";
 import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
-import { keyOfOp, type Again, type Code, type Cursor } from "../lens/index.js";
+import { applyDiff, keyOfOp, makeDiff } from "../lens/index.js";
+import type { Again, Code, Cursor, Diff, SlotWrite, Value } from "../lens/index.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
 import { history, spaceOfHistory, SPACES, type Applied, type WrittenEdit } from "./layout.js";
 import type { Transaction } from "./rows.js";
@@ -12,6 +13,8 @@ import type { Transaction } from "./rows.js";
 const MAX_BYTES = 4 << 20;
 /** Edits are added to the last row until it is this large. */
 const ROW_BYTES = 16 << 10;
+/** A text that shares less with the last is shorter whole. */
+const MIN_SHARED_BYTES = 48;
 
 /** An edit with what became of it. */
 export interface DecidedEdit extends WrittenEdit {
@@ -21,16 +24,22 @@ export interface DecidedEdit extends WrittenEdit {
   held?: Cursor;
 }
 
-/** Adds edits, each with the key that it had in the queue, and drops the oldest that no longer fit. Only a space that the device keeps has a history, since no erasure would reach another. */
-export function addToHistory(tx: Transaction, edits: Iterable<[string, DecidedEdit]>): void {
-  const bySpace = new Map<string, NamedBytes[]>();
+/** An edit, with the key that it had in the queue. */
+type Keyed = [key: string, edit: DecidedEdit];
+
+/** With `from`, the value is a difference from the last in its row for the same slot and id, which that edit wrote. */
+type StoredWrite = SlotWrite & { from?: string };
+
+/** Adds edits, and drops the oldest that no longer fit. Only a space that the device keeps has a history, since no erasure would reach another. */
+export function addToHistory(tx: Transaction, edits: Iterable<Keyed>): void {
+  const bySpace = new Map<string, Keyed[]>();
   for (const [key, edit] of edits)
-    if (tx.get(SPACES, edit.space)) entry(bySpace, edit.space, () => []).push([key, encode(edit)]);
+    if (tx.get(SPACES, edit.space)) entry(bySpace, edit.space, () => []).push([key, edit]);
   for (const [space, added] of bySpace) {
     const rows = [...tx.all(history(space))];
     const [lastKey = "", last] = rows.at(-1) ?? [];
     const appends = last && last.length < ROW_BYTES;
-    const row = encodeChunk(0, appends ? [...read(last), ...added] : added);
+    const row = encodeChunk(0, [...(appends ? read(last) : []), ...encode(added)]);
     // The rows must sort by age, although an edit may be decided after later ones.
     const key = appends ? lastKey : String(Number(lastKey) + 1).padStart(16, "0");
     tx.put(history(space), key, row);
@@ -54,15 +63,15 @@ export function dropHistory(tx: Transaction): void {
 export function takeHistory(tx: Transaction): Map<string, DecidedEdit> {
   const rows = spacesOf(tx).flatMap((space) => [...tx.all(history(space))]);
   dropHistory(tx);
-  return new Map(rows.flatMap(([, row]) => read(row)).map(([key, bytes]) => [key, decode(bytes)]));
+  return new Map(rows.flatMap(([, row]) => decode(row)));
 }
 
 /** Visits every edit, and stores what is returned in its place. */
 export function changeHistory(tx: Transaction, change: (edit: DecidedEdit) => DecidedEdit): void {
   for (const space of spacesOf(tx)) {
     for (const [rowKey, row] of tx.all(history(space))) {
-      const edits = read(row).map(([key, bytes]) => [key, encode(change(decode(bytes)))] as const);
-      tx.put(history(space), rowKey, encodeChunk(0, edits));
+      const edits = decode(row).map(([key, edit]): Keyed => [key, change(edit)]);
+      tx.put(history(space), rowKey, encodeChunk(0, encode(edits)));
     }
   }
 }
@@ -88,8 +97,41 @@ export function afterRestore(
   return { ...edit, ops: ops.filter((op) => !applied || !op.erased || op.writes.length > 0) };
 }
 
-const encode = (edit: DecidedEdit) => encodeUtf8(JSON.stringify(edit));
-const decode = (bytes: Uint8Array): DecidedEdit => JSON.parse(decodeUtf8(bytes));
+function encode(edits: readonly Keyed[]): NamedBytes[] {
+  const last = new Map<string, [key: string, Value]>();
+  return edits.map(([key, edit]) => {
+    const shorten = (id: string, write: SlotWrite): StoredWrite => {
+      const [from, earlier = null] = last.get(`${write.slot} ${id}`) ?? [];
+      const diff = makeDiff(write.value, earlier);
+      last.set(`${write.slot} ${id}`, [key, write.value]);
+      const least = Array.isArray(earlier) ? 1 : MIN_SHARED_BYTES;
+      return diff[1]! + diff[2]! >= least ? { ...write, value: diff, from } : write;
+    };
+    const ops = edit.ops.map((op) => ({ ...op, writes: op.writes.map((w) => shorten(op.id, w)) }));
+    return [key, encodeUtf8(JSON.stringify({ ...edit, ops }))];
+  });
+}
+
+/** Leaves out the edits that are damaged, and those with a value that rests on one. */
+function decode(row: Uint8Array): Keyed[] {
+  const last = new Map<string, [key: string, Value]>();
+  return read(row).flatMap(([key, bytes]): Keyed[] => {
+    const edit: DecidedEdit = JSON.parse(decodeUtf8(bytes));
+    let isWhole = true;
+    for (const { id, writes } of edit.ops)
+      for (const write of writes as StoredWrite[]) {
+        const [from, earlier] = last.get(`${write.slot} ${id}`) ?? [];
+        if (write.from && write.from !== from) {
+          isWhole = false;
+          continue;
+        }
+        if (write.from) write.value = applyDiff(write.value as Diff, earlier!);
+        delete write.from;
+        last.set(`${write.slot} ${id}`, [key, write.value]);
+      }
+    return isWhole ? [[key, edit]] : [];
+  });
+}
 
 /** Leaves out any that are damaged. */
 function read(row: Uint8Array): NamedBytes[] {
