@@ -10,14 +10,23 @@ export class ProtocolError extends Error {
   override name = "ProtocolError";
 }
 
-const [NULL, FALSE, TRUE, UINT, NEGATIVE, FLOAT, STRING, ARRAY, OBJECT] = [
-  0, 1, 2, 3, 4, 5, 6, 7, 8,
-];
+/** The tags of values. */
+const NULL = 0;
+const FALSE = 1;
+const TRUE = 2;
+const UINT = 3;
+const NEGATIVE = 4;
+const FLOAT = 5;
+const STRING = 6;
+export const ARRAY = 7;
+const OBJECT = 8;
 
 /** How many arrays and objects may enclose a value. */
 const MAX_DEPTH = 32;
 /** Up to this many bytes, a loop decodes ASCII faster than a call to TextDecoder. */
 const SHORT_TEXT_BYTES = 64;
+/** Beyond this many characters, a call to TextEncoder is faster than a loop. */
+const LONG_TEXT = 1024;
 /** Room for a short text of each length, so that it becomes a string in one step. */
 const shortTexts = Array.from({ length: SHORT_TEXT_BYTES + 1 }, (_, n) => Array<number>(n).fill(0));
 
@@ -249,6 +258,7 @@ export class Writer {
   }
 
   text(text: string): this {
+    if (text.length > LONG_TEXT) return this.bytes(encodeUtf8(text));
     const start = this.length;
     this.number(text.length).reserve(text.length);
     for (let i = 0; i < text.length; i++) {

@@ -1,8 +1,9 @@
 // Edits as bytes. A device writes all of its own. Of those in a log it reads only what installing them needs.
 
+import { entry } from "../base/data.js";
 import { isSameCursor, START, type Cursor, type Diff, type Exception } from "../lens/index.js";
-import type { LoggedOp, Op, SlotWrite } from "../lens/index.js";
-import { ProtocolError, Reader, Writer } from "./codec.js";
+import type { LoggedOp, Op, SlotWrite, Value } from "../lens/index.js";
+import { ARRAY, ProtocolError, Reader, Writer } from "./codec.js";
 import { readCursor, readOpKey, writeAddress, writeConflictId } from "./names.js";
 import { writeCursor, writeKey, writeOpKey } from "./names.js";
 
@@ -32,7 +33,24 @@ function writeOp(w: Writer, op: Op, shared: Cursor): void {
   const flags = (op.create ? CREATE : 0) | (op.wholeCopy ? WHOLE_COPY : 0);
   writeKey(w.number(flags | (op.provisional ? PROVISIONAL : 0)), op);
   w.sized(() => writeDetails(w, op, shared));
-  w.list(op.writes, (_, { slot, value, base }) => writeBase(w.number(slot).value(value), base));
+  w.list(op.writes, (_, { slot, value, base }) =>
+    writeBase(writeValue(w.number(slot), value), base),
+  );
+}
+
+const itemWriter = new Writer();
+const encodedItems = new WeakMap<object, Uint8Array>();
+
+/** The writes of a backlog share most of their items, so each is encoded only once. */
+function writeValue(w: Writer, value: Value): Writer {
+  if (!Array.isArray(value)) return w.value(value);
+  return w
+    .number(ARRAY)
+    .list(value, (_, item) =>
+      item && typeof item === "object"
+        ? w.raw(entry(encodedItems, item as object, () => itemWriter.clear().value(item).finish()))
+        : w.value(item),
+    );
 }
 
 const writeText = (w: Writer, text: string) => w.text(text);
