@@ -2,8 +2,7 @@
 //
 // A backlog compresses a quarter better when like is next to like, so its bodies are first taken apart
 // into columns: one for the cursors and times, one for the ids, one for the values of each slot, and one for all
-// the rest, which repeats almost exactly. A long value that is much like the last in its column is spelled as a repeat of
-// that, so the compressor need not read it.
+// the rest, which repeats almost exactly.
 
 import { ProtocolError, Reader, Writer } from "./codec.js";
 import { skipBase } from "./edit.js";
@@ -19,63 +18,33 @@ const VALUE_COLUMNS = 16;
 const COLUMNS = VALUES + VALUE_COLUMNS;
 /** How many numbers there are. Differences wrap around it, so a clock may go back. */
 const NUMBERS = 2 ** 53;
-/** Starts a repeat. No value has this tag. */
-const REPEAT = 9;
-/** The compressor does as well with less. */
-const MIN_REPEATED_BYTES = 256;
-
-/** Moves the value and the base of one write. */
-type MoveWrite = (from: Reader, to: Writer, column: number) => unknown;
-
-const rowWriter = new Writer();
 
 export function writeEdits(w: Writer, bodies: readonly Uint8Array[]): Writer {
-  const rows = rowWriter.clear();
+  const rows = new Writer();
   for (const body of bodies) rows.bytes(body);
   w.number(bodies.length);
   if (rows.size >= MIN_COLUMN_BYTES) {
-    const [data, ends, repeated] = toColumns(bodies);
-    const packed = pack(data, ends);
-    if (packed.data.length < rows.size) return writePacked(w.number(1 + repeated), packed);
+    const packed = pack(...toColumns(bodies));
+    if (packed.data.length < rows.size) return writePacked(w.flag(true), packed);
   }
-  return writePacked(w.number(0), pack(rows.finish()));
+  return writePacked(w.flag(false), pack(rows.finish()));
 }
 
 export function readEdits(r: Reader): Uint8Array[] {
-  const [count, layout, packed] = [r.number(), r.number(), readPacked(r)];
-  if (count > packed.size || layout > MAX_UNPACKED_BYTES)
-    throw new ProtocolError("a count is too large");
+  const [count, inColumns, packed] = [r.number(), r.flag(), readPacked(r)];
+  if (count > packed.size) throw new ProtocolError("a count is too large");
   const data = new Reader(unpack(packed, Math.max(MAX_UNPACKED_BYTES, packed.data.length)));
-  const bodies = layout
-    ? fromColumns(data, count, layout - 1)
+  const bodies = inColumns
+    ? fromColumns(data, count)
     : Array.from({ length: count }, () => data.bytes());
   data.done();
   return bodies;
 }
 
-/** Returns the data, where each column ends, and how many bytes its repeats copy. */
-function toColumns(bodies: readonly Uint8Array[]): [Uint8Array, number[], number] {
+/** Returns the data, and where each column ends. */
+function toColumns(bodies: readonly Uint8Array[]): [Uint8Array, number[]] {
   const to = Array.from({ length: COLUMNS }, () => new Writer());
   const last = [0, 0, 0];
-  const lastValues: Uint8Array[] = [];
-  let repeated = 0;
-  const shorten: MoveWrite = (r, w, column) => {
-    const [write, size] = readWrite(r);
-    const earlier = lastValues[column] ?? write.subarray(0, 0);
-    const most = Math.min(size, earlier.length);
-    let start = 0;
-    let end = 0;
-    while (start < most && write[start] === earlier[start]) start++;
-    while (start + end < most && write[size - 1 - end] === earlier[earlier.length - 1 - end]) end++;
-    lastValues[column] = write.subarray(0, size);
-    if (start + end < MIN_REPEATED_BYTES) return w.raw(write);
-    repeated += start + end;
-    w.number(REPEAT)
-      .number(start)
-      .number(earlier.length - end)
-      .number(end);
-    return w.bytes(write.subarray(start, size - end)).bytes(write.subarray(size));
-  };
   for (const body of bodies) {
     if (body.length === 0) {
       to[SHAPES].number(0);
@@ -90,34 +59,19 @@ function toColumns(bodies: readonly Uint8Array[]): [Uint8Array, number[], number
     const ops = r.number();
     to[SHAPES].number(ops + 1);
     const from = Array<Reader>(COLUMNS).fill(r);
-    for (let i = 0; i < ops; i++) moveOp(from, to, shorten);
+    for (let i = 0; i < ops; i++) moveOp(from, to);
   }
   const data = new Writer();
   for (const column of to) data.number(column.size);
   const ends = to.map((column) => data.raw(column.finish()).size);
-  return [data.finish(), ends, repeated];
+  return [data.finish(), ends];
 }
 
-function fromColumns(data: Reader, count: number, repeated: number): Uint8Array[] {
+function fromColumns(data: Reader, count: number): Uint8Array[] {
   const lengths = Array.from({ length: COLUMNS }, () => data.number());
   const from = lengths.map((length) => new Reader(data.bytes(length)));
   const rows = new Writer();
   const [to, last] = [Array<Writer>(COLUMNS).fill(rows), [0, 0, 0]];
-  const lastWrites: Uint8Array[] = [];
-  const expand = (r: Reader, earlier: Uint8Array = new Uint8Array()) => {
-    const [, start, offset, length] = [r.number(), r.number(), r.number(), r.number()];
-    if ((repeated -= start + length) < 0 || Math.max(start, offset + length) > earlier.length)
-      throw new ProtocolError("a repeat copies too much");
-    const w = new Writer(2 * earlier.length).raw(earlier.subarray(0, start)).raw(r.bytes());
-    return w
-      .raw(earlier.subarray(offset, offset + length))
-      .raw(r.bytes())
-      .finish();
-  };
-  const restore: MoveWrite = (r, w, column) =>
-    w.raw(
-      (lastWrites[column] = r.next === REPEAT ? expand(r, lastWrites[column]) : readWrite(r)[0]),
-    );
   const ends = Array.from({ length: count }, () => {
     const ops = from[SHAPES].number() - 1;
     if (ops < 0) return rows.size;
@@ -126,7 +80,7 @@ function fromColumns(data: Reader, count: number, repeated: number): Uint8Array[
       rows.number((last[i] = step < room ? last[i] + step : step - room));
     }
     rows.number(ops);
-    for (let i = 0; i < ops; i++) moveOp(from, to, restore);
+    for (let i = 0; i < ops; i++) moveOp(from, to);
     return rows.size;
   });
   for (const column of from) column.done();
@@ -135,7 +89,7 @@ function fromColumns(data: Reader, count: number, repeated: number): Uint8Array[
 }
 
 /** Copies one op, field by field. It serves both ways: for a row, every column is the same place. */
-function moveOp(from: Reader[], to: Writer[], moveWrite: MoveWrite): void {
+function moveOp(from: Reader[], to: Writer[]): void {
   const [shapes, out] = [from[SHAPES], to[SHAPES]];
   out.number(shapes.number()).number(shapes.number()); // its flags and its table
   to[IDS].bytes(from[IDS].bytes());
@@ -146,15 +100,9 @@ function moveOp(from: Reader[], to: Writer[], moveWrite: MoveWrite): void {
     const slot = shapes.number();
     out.number(slot);
     const column = VALUES + (slot % VALUE_COLUMNS);
-    moveWrite(from[column], to[column], column);
+    const [values, start] = [from[column], from[column].position];
+    values.skipValue();
+    skipBase(values);
+    to[column].raw(values.since(start));
   }
-}
-
-/** Returns the bytes of a value with its base, and how many are the value's. */
-function readWrite(r: Reader): [Uint8Array, number] {
-  const start = r.position;
-  r.skipValue();
-  const size = r.position - start;
-  skipBase(r);
-  return [r.since(start), size];
 }
