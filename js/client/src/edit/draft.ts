@@ -14,6 +14,7 @@ interface Drafted {
 }
 
 const drafted = new WeakMap<object, Drafted>();
+const arrays = new WeakMap<object, unknown[]>();
 /** The originals whose keys the app has listed in the latest draft, as it does to make a copy. */
 let listed = new WeakSet<object>();
 
@@ -30,8 +31,27 @@ export function withDraft<T>(
   return [draft, returned];
 }
 
+/** An item is copied only when the app reads it, so to append to a long array copies none. */
+function draftOfArray(original: unknown[], onList: (original: object) => unknown): unknown[] {
+  const items = [...original];
+  if (items.every((item) => typeof item !== "object" || !item)) return items;
+  const draft = new Proxy(items, {
+    get(target, key) {
+      const item = Reflect.get(target, key);
+      if (typeof item === "object" && item === original[key as never] && Object.hasOwn(target, key))
+        Reflect.set(target, key, makeDraft(item, onList));
+      return Reflect.get(target, key);
+    },
+  });
+  arrays.set(draft, items);
+  return draft;
+}
+
+/** Returns a part of a draft such that, if it is an array, the items which the app has not read are the originals. */
+export const asLeft = <T>(part: T): T => (arrays.get(part as object) as T) ?? part;
+
 function makeDraft<T>(value: T, onList: (original: object) => unknown): T {
-  if (Array.isArray(value)) return value.map((item) => makeDraft(item, onList)) as T;
+  if (Array.isArray(value)) return draftOfArray(value, onList) as T;
   if (!isPlain(value)) return value;
   const [assigned, fields] = [new Set<PropertyKey>(), {}];
   for (const key of Object.keys(value)) define(fields, key, makeDraft(value[key], onList));
@@ -74,13 +94,13 @@ export function isSingledOut(object: unknown, keys: readonly string[]): boolean 
 /** Reports whether an object is the draft or a part of it, as the result of an assignment is. */
 export function isWithin(draft: unknown, object: object): boolean {
   if (typeof draft !== "object" || draft === null) return false;
-  return draft === object || Object.values(draft).some((part) => isWithin(part, object));
+  return draft === object || Object.values(asLeft(draft)).some((part) => isWithin(part, object));
 }
 
 /** Returns a copy that the app cannot change later. What is not JSON is left for validation. */
 export function detach(value: unknown, depth = 0): unknown {
   if (depth > MAX_COPY_DEPTH) return undefined;
-  if (Array.isArray(value)) return Array.from(value, (item) => detach(item, depth + 1));
+  if (Array.isArray(value)) return Array.from(asLeft(value), (item) => detach(item, depth + 1));
   if (!isPlain(value)) return value === 0 ? 0 : value; // zero has no sign
   const present = Object.entries(value).filter(([, v]) => v !== undefined);
   return Object.fromEntries(present.map(([key, v]) => [key, detach(v, depth + 1)]));

@@ -23,7 +23,7 @@ import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Intent } from "./complete.js";
-import { detach, isSingledOut, wasAssigned } from "./draft.js";
+import { asLeft, detach, isSingledOut, wasAssigned } from "./draft.js";
 import { identify, withAdded, type Origins } from "./identity.js";
 import { match } from "./match.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
@@ -160,11 +160,12 @@ export class OpBuilder {
     wanted: unknown,
   ): SlotWrite | undefined {
     const { keys, slot, def } = field;
-    let saved = valueAt(wanted, keys);
+    let saved = asLeft(valueAt(wanted, keys));
     if (saved === undefined && this.manner.draft) saved = def.default ?? null;
     const onShow = valueAt(shown.fields, keys);
     if (saved !== onShow && !equal(saved, onShow)) return this.write(shape, field, shown, saved);
     const hides = shown.standIns?.get(slot);
+    if (this.manner.draft && Object.isFrozen(wanted)) return undefined; // the app has not read it
     // A scalar list is one array to the app, which cannot be said to assign an entry's field.
     if (hides === undefined || this.manner.form || shape.list?.scalar || !wasAssigned(wanted, keys))
       return undefined;
@@ -217,10 +218,21 @@ export class OpBuilder {
   /** Writes the lists of a record, and puts them in `saved`. */
   private lists(shape: Shape, shown: Shown, saved: Shown, wanted: unknown): Shown {
     saved.lists = shape.lists.map((list, i) => {
-      const [seen, value] = [shown.lists?.[i] ?? [], valueAt(wanted, list.keys)];
+      const [seen, value] = [shown.lists?.[i] ?? [], asLeft(valueAt(wanted, list.keys))];
       const isKept =
         value === undefined ? !this.manner.draft : value === valueAt(shown.fields, list.keys);
       if (isKept) return seen;
+      // An append needs only the last entry, provided that its position is final.
+      const last = seen.length - 1;
+      const appends =
+        this.manner.draft &&
+        last > 0 &&
+        !standing(seen[last]).provisional &&
+        startsWith(value, valueAt(shown.fields, list.keys) as unknown[]);
+      if (appends) {
+        this.list(list, shown, [seen[last]], asEntries(list, value.slice(last)));
+        return seen; // nobody reads what has been saved from a draft
+      }
       const entries = asEntries(list, value);
       return list.list!.form === "first"
         ? this.first(list, shown.id, seen[0], entries[0])
@@ -279,7 +291,8 @@ export class OpBuilder {
         matches[i],
         positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [],
       ];
-      if (known) saved[i] = this.update(shape, known, values, links);
+      const isUnread = this.manner.draft && values === known?.fields && links.length === 0;
+      if (known) saved[i] = isUnread ? known : this.update(shape, known, values, links);
       else
         this.additions.push(() =>
           added.push((saved[i] = this.add(shape, parent.id, values, links))),
@@ -369,6 +382,9 @@ export const deletion = (shape: Shape, id: string, deleted: boolean): Intent => 
   id,
   writes: [{ slot: DELETED, value: deleted, base: [!deleted] }],
 });
+
+const startsWith = (value: unknown, items: readonly unknown[]): value is unknown[] =>
+  Array.isArray(value) && items.every((item, i) => item === value[i]);
 
 const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
 

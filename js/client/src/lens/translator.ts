@@ -1,4 +1,4 @@
-import { equal, put } from "../base/data.js";
+import { entry, equal, put } from "../base/data.js";
 import { MAX_SLOTS, type Slot, type Value, type Version } from "./catalog.js";
 import { compileComposites } from "./composite.js";
 import { buried, entriesOf, meets, visible } from "./family.js";
@@ -29,6 +29,8 @@ export class Translator {
   readonly rules: MergeRules;
 
   private readonly versions = new Map<number, Map<Slot | string, Shape>>();
+  /** The views of the entries of each list, for as long as their records stay the same. */
+  private readonly entries = new Map<Shape, WeakMap<StoredRecord, View>>();
   private readonly ordered = new Map<number, Shape[]>();
 
   /** `head` is the newest version that the server has published and not withdrawn. */
@@ -217,9 +219,14 @@ export class Translator {
     for (const child of shape.lists) {
       const { path, scalar, form } = child.list!;
       const [all, first] = [entriesOf(child, id, source), form === "first"];
+      const made = entry(this.entries, child, () => new WeakMap());
       const entries = (first ? all.slice(0, 1) : all).map((each, i) => {
-        const inner = this.assemble(child, each.id, each.record, source);
-        inner.placed = each.placed;
+        let inner = made.get(each.record);
+        if (!inner) {
+          inner = this.assemble(child, each.id, each.record, source);
+          inner.placed = each.placed;
+          if (!child.readsOthers && child.lists.length === 0) made.set(each.record, inner);
+        }
         for (const { field, written } of inner.untranslated) {
           const at = first ? path : `${path}.${i}`;
           view.untranslated.push({ field: scalar ? at : `${at}.${field}`, written });
