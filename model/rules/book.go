@@ -49,9 +49,9 @@ type table struct {
 	list   *schema.List
 
 	// slots are all on which the fields that the rules read can depend, in order.
-	slots   []schema.Slot
-	reading lens.Reading
-	shown   []int // the indexes of those slots that the rules' version shows
+	slots    []schema.Slot
+	readings []lens.Reading // of each, so that a rule pays only for the fields that it reads
+	shown    []int          // the indexes of those slots that the rules' version shows
 	// enumsOnly marks those that no lens but an enum's leads to. Where such a lens gives a value, as it does by its
 	// fallback, that is what its author meant, even if it is marked as untranslated.
 	enumsOnly []bool
@@ -90,8 +90,8 @@ func New(t *lens.Translator) (*Book, error) {
 			continue
 		}
 		tb.slots = b.related(tb.slots)
-		tb.reading = t.Reading(tb.slots)
 		for i, slot := range tb.slots {
+			tb.readings = append(tb.readings, t.Reading([]schema.Slot{slot}))
 			tb.enumsOnly = append(tb.enumsOnly, b.onlyEnumsTouch(b.related([]schema.Slot{slot})))
 			if slices.ContainsFunc(b.version.Tables, func(t schema.Table) bool { return t.PathOf(slot) != "" }) {
 				tb.shown = append(tb.shown, i)
@@ -125,7 +125,7 @@ func (b *Book) Revision() uint64 { return b.catalog.Revision() }
 func (b *Book) Concerns(op *lens.Op) bool {
 	tb := b.tables[op.Table]
 	switch {
-	case op.Move != nil || op.Settle != nil: // these may change other records than tsuccessor own
+	case op.Move != nil || op.Settle != nil: // these may change other records than their own
 		return !b.Empty()
 	case tb == nil:
 		return false
@@ -202,7 +202,7 @@ func (b *Book) cover(collection *schema.Table) *table {
 	return b.table(collection)
 }
 
-// tie lets the records of a collection be followed to tsuccessor parents, whose table it returns.
+// tie lets the records of a collection be followed to their parents, whose table it returns.
 func (b *Book) tie(child *schema.Table) *table {
 	tb := b.table(child)
 	tb.parent, tb.link = b.table(b.version.ParentOf(child)), child.Link.Slot
@@ -250,8 +250,8 @@ func (b *Book) nameOf(slot schema.Slot) string {
 	return b.catalog.Slot(slot).Name
 }
 
-// related returns, in order, some slots and all that lenses or tsuccessor formulas tie them to. No cell of any other slot
-// has a say in tsuccessor values.
+// related returns, in order, some slots and all that lenses or their formulas tie them to. No cell of any other slot
+// has a say in their values.
 func (b *Book) related(slots []schema.Slot) []schema.Slot {
 	set := map[schema.Slot]bool{}
 	add := func(slots ...schema.Slot) {

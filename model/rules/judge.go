@@ -31,6 +31,7 @@ type Judge struct {
 	orphans []orphan
 	verdict Verdict
 	args    []any
+	cells   []lens.Cell // backs the first excerpt of each record, until the next edit
 }
 
 const (
@@ -46,7 +47,12 @@ const errLens expr.Failure = "a lens failed on a field that it reads"
 // An excerpt is the cells of one state of a record that the rules depend on. Its cells never change.
 type excerpt struct {
 	lens.Record
-	values []lens.Value // of the table's slots, once they have been needed
+	values []slotValue // for each of the table's slots, once any has been needed
+}
+
+type slotValue struct {
+	lens.Value
+	isRead bool
 }
 
 // A version is one state of a record.
@@ -122,7 +128,7 @@ func (j *Judge) begin() {
 		j.touched = map[lens.Key]version{}
 	}
 	clear(j.touched)
-	j.verdict, j.orphans, j.steps = Verdict{}, j.orphans[:0], expr.Budget
+	j.verdict, j.orphans, j.cells, j.steps = Verdict{}, j.orphans[:0], j.cells[:0], expr.Budget
 }
 
 func (j *Judge) step(tb *table, step *lens.Step) {
@@ -137,7 +143,7 @@ func (j *Judge) step(tb *table, step *lens.Step) {
 			c.sets = slices.AppendSeq(c.sets, added.Cells[i].All)
 		}
 	}
-	c.after = tb.after(c.before, &added)
+	c.after = j.after(tb, c.before, &added)
 	j.touched[step.Key] = c.after
 	switch {
 	case step.Op != nil && step.Op.Settle != nil && len(added.Cells) == 0:
@@ -206,7 +212,7 @@ func (j *Judge) current(tb *table, id string) version {
 		return v
 	}
 	if record := j.Record(key); record.Exists() {
-		v = tb.after(v, record)
+		v = j.after(tb, v, record)
 		// A verdict must not depend on how many replaced values the caller's copy still has, which would each cost steps.
 		v.created, v.Cells = false, j.Book.t.Prune(tb.slot, v.Cells)
 	}
@@ -215,7 +221,7 @@ func (j *Judge) current(tb *table, id string) version {
 }
 
 // after returns a record's version once it has gained the cells of added. That exists only if it creates the record.
-func (tb *table) after(v version, added *lens.Record) version {
+func (j *Judge) after(tb *table, v version, added *lens.Record) version {
 	if !v.exists && added.Exists() {
 		v.exists, v.live, v.created = true, true, true
 	}
@@ -226,6 +232,11 @@ func (tb *table) after(v version, added *lens.Record) version {
 		v.parent = added.Text(tb.link)
 	}
 	cells := slices.Clip(v.Cells)
+	if len(cells) == 0 {
+		used := len(j.cells)
+		j.cells = slices.Grow(j.cells, len(added.Cells))[:used+len(added.Cells)]
+		cells = j.cells[used:used:len(j.cells)]
+	}
 	for i := range added.Cells {
 		if tb.index(added.Cells[i].Slot) >= 0 {
 			cells = append(cells, added.Cells[i])
@@ -243,10 +254,14 @@ func (j *Judge) value(tb *table, v version, slot int) any {
 		for i := range v.Cells {
 			j.steps -= len(v.Cells[i].Value)
 		}
-		v.values = tb.reading.Of(v.id, &v.Record)
+		v.values = make([]slotValue, len(tb.slots))
 	}
-	if got := v.values[slot]; got.Untranslated && (!tb.enumsOnly[slot] || got.Value == nil) {
+	if !v.values[slot].isRead {
+		v.values[slot] = slotValue{tb.readings[slot].Of(v.id, &v.Record)[0], true}
+	}
+	got := v.values[slot].Value
+	if got.Untranslated && (!tb.enumsOnly[slot] || got.Value == nil) {
 		return errLens
 	}
-	return v.values[slot].Value
+	return got.Value
 }
