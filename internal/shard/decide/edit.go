@@ -308,7 +308,7 @@ func (w *work) obeyRules(isJudged bool, effects []lens.Effect) *lens.Error {
 		return nil
 	} else if w.judge.Book == nil {
 		w.judge.Book, w.judge.Admin, w.judge.Claims = w.book, w.request.Admin, map[string]any{}
-		w.judge.Record = func(key lens.Key) *lens.Record { return w.marks.Record(key.Table, key.ID).Public() }
+		w.judge.Record = w.marks.Cells
 		if w.request.Claims != "" {
 			w.judge.Claims, _ = w.request.Claims.Decode().(map[string]any)
 		}

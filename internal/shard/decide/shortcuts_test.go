@@ -35,8 +35,7 @@ func TestShortcutsGiveTheResultsOfTheFullSteps(t *testing.T) {
 	overwrites := 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			h := &history{rig: emptyRig(t, quota.Quotas{}), dice: rand.New(rand.NewPCG(seed, 1)).IntN, devices: map[string]*story.Device{}}
-			h.server, h.full = story.NewSpace(h.t), fullSteps{records: map[lens.Key]*resolve.Record{}, rejected: map[string]uint64{}}
+			h := newHistory(t, seed)
 			if *fullOnly {
 				h.decider.TakeFullSteps()
 			} else if seed%2 == 1 {
@@ -59,6 +58,14 @@ type history struct {
 	devices map[string]*story.Device
 	sent    int // how much of the server's log the shard has had
 	full    fullSteps
+
+	afterRun func()
+}
+
+func newHistory(t *testing.T, seed uint64) *history {
+	h := &history{rig: emptyRig(t, quota.Quotas{}), dice: rand.New(rand.NewPCG(seed, 1)).IntN, devices: map[string]*story.Device{}}
+	h.server, h.full = story.NewSpace(h.t), fullSteps{records: map[lens.Key]*resolve.Record{}, rejected: map[string]uint64{}}
+	return h
 }
 
 func (h *history) oneIn(n int) bool { return h.dice(n) == 0 }
@@ -190,7 +197,9 @@ func (h *history) forward() {
 		if h.Intercept = nil; h.oneIn(10) {
 			h.expect(verdicts(h.send(q)), verdicts(reply))
 		}
-		h.View(crew, func(v *space.View) { h.full.check(h.T, v) })
+		if h.View(crew, func(v *space.View) { h.full.check(h.T, v) }); h.afterRun != nil {
+			h.afterRun()
+		}
 	}
 }
 

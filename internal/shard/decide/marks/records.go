@@ -8,12 +8,13 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // decodedRecords are the records that have lately been read. Those that would be slow to read again outlast the work that read them.
 type decodedRecords struct {
-	all   map[uint32]*decodedRecord
-	fresh []uint32 // those that the present work has added
+	all   map[uint32]*decodedRecord // by number, plus cellsOnly for those of [Space.Cells]
+	fresh []uint32                  // those that the present work has added
 	bytes int
 }
 
@@ -30,6 +31,10 @@ const (
 	maxDecodedBytes = 64 << 20
 	// A decoded record takes about decodedBytes, and expansion times the size of its values.
 	decodedBytes, expansion = 8 << 10, 4
+
+	cellsOnly = 1 << 31
+	// The cells of such a record are pruned after every prunedSteps.
+	prunedSteps = 8
 )
 
 func (d *decodedRecords) put(n uint32, record *decodedRecord) {
@@ -79,6 +84,34 @@ func (s *Space) whole(n uint32) *resolve.Record {
 	s.install(d.Record, places, &step)
 	d.through, d.steps = s.last, d.steps+len(places)
 	return d.Record
+}
+
+// Cells returns a record without its ledger, its conflicts and its writers, which are most of the cost of reading one. It returns nil
+// if there is none. The record is valid until the next edit is added, and nothing may change it.
+func (s *Space) Cells(key lens.Key) *lens.Record {
+	n := s.find(key)
+	if s.records[n].state == missing {
+		return nil
+	}
+	d := s.decoded.all[n|cellsOnly]
+	if d == nil {
+		p := s.page(key)
+		d = &decodedRecord{Record: new(resolve.Record), through: p.AsOf, bytes: decodedBytes + int(s.records[n].size)}
+		if i, found := p.Find(key); found {
+			s.tx.Unreadable(wire.DecodeRecord(strings.Clone(p.Records()[i].Body), &d.Record.Record)) // it may outlast the page
+		}
+		s.decoded.put(n|cellsOnly, d)
+	}
+	step := lens.Step{Key: key}
+	for _, place := range s.tail.after(d.through, s.records[n].lastStep) {
+		s.tail.read(place, &step)
+		lens.Install(&d.Record.Record, &step)
+		if d.Conflicts, d.Writers, d.steps = nil, "", d.steps+1; d.steps%prunedSteps == 0 {
+			d.Cells = s.layout.resolver.Translator().Prune(key.Table, d.Cells)
+		}
+	}
+	d.through = s.last
+	return d.Public()
 }
 
 // install makes the steps at some places on a record. step has the record's key, and is reused.
