@@ -20,6 +20,9 @@ const (
 	// A small space waits for a tail of minFoldBytes, and a large one for no more than maxFoldBytes.
 	minFoldBytes = 64 << 10
 	maxFoldBytes = 16 << 20
+	// stormFoldBytes replaces minFoldBytes in a storm. It is about the interval of a space of 5,000 records, so a smaller space's
+	// tail then costs a reader no more than that one's does, and its pages are packed once for many backlogs.
+	stormFoldBytes = 512 << 10
 	// rewriteBytes is about how much of a fold one transaction carries. The shard's other proposals wait behind that much.
 	rewriteBytes = 512 << 10
 )
@@ -30,25 +33,25 @@ var ErrOvertaken = errors.New("the space's pages have been rewritten meanwhile")
 // interval returns by how many bytes a log should grow between two folds. Ledgers count, since a fold rewrites them. So a
 // record whose history grows is folded ever more seldom, and its cost for each edit stays the same.
 // Each fold trims as much of a full log as it adds, so it must add well under the whole, or no download could keep ahead of it.
-func (u *Upkeep) interval(l *space.Layout) uint64 {
-	interval := max((l.RecordBytes+l.LedgerBytes/space.LedgerDiscount)/foldShare, minFoldBytes)
+func (u *Upkeep) interval(l *space.Layout, least uint64) uint64 {
+	interval := max((l.RecordBytes+l.LedgerBytes/space.LedgerDiscount)/foldShare, least)
 	return min(interval, maxFoldBytes, uint64(u.config.LogBytes+1)/2)
 }
 
-// tailIntervals returns how long a space's tail is, in intervals. A fold falls due at about 1.
-func (u *Upkeep) tailIntervals(s *spaceState) float64 {
-	return float64(s.header.End-min(s.layout.FoldedEnd, s.header.End)) / float64(u.interval(&s.layout))
+// tailIntervals returns how long a space's tail is, in intervals of at least so many bytes. A fold falls due at about 1.
+func (u *Upkeep) tailIntervals(s *spaceState, least uint64) float64 {
+	return float64(s.header.End-min(s.layout.FoldedEnd, s.header.End)) / float64(u.interval(&s.layout, least))
 }
 
 // hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces
 // that were filled together would all be folded together.
 func (u *Upkeep) hasDebt(s *spaceState) bool {
 	share := 0.75 + 0.5*float64(xxh3.HashStringSeed(s.name, s.layout.Folded))/math.MaxUint64
-	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s) >= share
+	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s, minFoldBytes) >= share
 }
 
 func (u *Upkeep) foldIsDue(s *spaceState) bool {
-	return u.hasDebt(s) && (!u.Load().Storm || u.tailIntervals(s) >= stormTail)
+	return u.hasDebt(s) && (!u.Load().Storm || u.tailIntervals(s, stormFoldBytes) >= stormTail)
 }
 
 func (u *Upkeep) trimIsDue(s *spaceState) bool {

@@ -9,8 +9,8 @@ const (
 	// measureEvery is how often the load is measured.
 	measureEvery = time.Second
 
-	// A node is in a storm while it applies more than stormEditsPerCore each second. A fold then waits until the tail is
-	// stormTail intervals long.
+	// A storm begins when a node applies more than stormEditsPerCore each second, and ends at half of that, so that a lull does not
+	// start every fold. A fold meanwhile waits until the tail is stormTail intervals long.
 	stormEditsPerCore = 8000
 	stormTail         = 2
 
@@ -59,12 +59,16 @@ func (u *Upkeep) measureLoad(elapsed time.Duration) {
 	var tails, intervals float64
 	for _, s := range u.spaces {
 		if u.foldIsDue(s) && u.mayWorkOn(s) {
-			tails, intervals = tails+1, intervals+min(u.tailIntervals(s), longTail)
+			tails, intervals = tails+1, intervals+min(u.tailIntervals(s, stormFoldBytes), longTail)
 		}
 	}
 	cores := float64(runtime.GOMAXPROCS(0))
+	stormRate := stormEditsPerCore * cores
+	if u.Load().Storm {
+		stormRate /= 2
+	}
 	load := Load{
-		Storm:   u.edits.measure(elapsed) > stormEditsPerCore*cores,
+		Storm:   u.edits.measure(elapsed) > stormRate,
 		Busy:    u.small.measure(elapsed) > busyChangesPerCore*cores,
 		FoldLag: max(intervals/max(tails, fewTails)-easyTail, 0),
 	}

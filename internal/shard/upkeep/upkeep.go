@@ -5,7 +5,7 @@
 // Folds yield to edits in three ways:
 //
 //   - In a storm, a fold waits for a longer tail. So a short storm pays for its folds afterwards, and a long one
-//     needs half as many.
+//     needs half as many, or fewer still for small spaces.
 //   - While live edits are arriving, a worker pauses after each fold. The pause is longer if the node is short of
 //     CPU, and shorter if the tail was long. So as edits come faster, tails grow, each edit costs less to fold, and
 //     folds get more of the CPU, up to half.
@@ -211,7 +211,7 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 	}
 	s := u.sweep[0]
 	u.sweep = u.sweep[1:]
-	return s, u.tailIntervals(s)
+	return s, u.tailIntervals(s, stormFoldBytes)
 }
 
 func (u *Upkeep) mayWorkOn(s *spaceState) bool { return !s.layout.Quarantined && u.leads(s.shard) }

@@ -39,6 +39,7 @@ func layoutOf(s *shardtest.Shard, name string) (l space.Layout) {
 }
 
 func TestAStormPutsFoldsOffButNotForEver(t *testing.T) {
+	const stormTail = 1 << 20
 	s := shardtest.New(t, nil, shardtest.Config{})
 	store := s.Leading().Store
 	expect := func(when string, folded uint64, hasDebt bool) {
@@ -52,18 +53,20 @@ func TestAStormPutsFoldsOffButNotForEver(t *testing.T) {
 	grow(s, crew, interval)
 	store.Measure(time.Nanosecond)
 	expect("in a storm", 0, true)
+	grow(s, crew, stormTail-2*interval)
+	expect("with nearly a storm's tail", 0, true)
 	grow(s, crew, interval)
-	expect("with twice the tail", 20, false)
+	expect("with a storm's tail", 132, false)
 	grow(s, crew, interval*3/2)
-	expect("in the storm again", 20, true)
+	expect("in the storm again", 132, true)
 	for store.Load().Storm {
 		store.Measure(time.Second)
 	}
-	expect("after the storm", 32, false)
+	expect("after the storm", 144, false)
 }
 
 func TestFoldsLagOnlyIfManyTailsAreLong(t *testing.T) {
-	s := shardtest.New(t, nil, shardtest.Config{})
+	s := shardtest.New(t, nil, shardtest.Config{Store: machine.Config{LogBytes: 2 * interval}}) // which bounds a storm's interval too
 	store := s.Leading().Store
 	lag := func() float64 {
 		store.Measure(time.Hour)
