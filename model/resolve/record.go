@@ -49,6 +49,16 @@ func Open(record lens.Record, stored string) (*Record, error) {
 	return r, r.open(stored)
 }
 
+// Reopen is [Open] for a caller who passes many records through one, and has replaced its public part. If there is any room, the
+// history is copied there, and grows in it. So whatever is read from the record is valid only until that room is used again.
+func (r *Record) Reopen(stored string, room []byte) error {
+	err := r.open(stored)
+	if room != nil {
+		r.history = append(room[:0], r.history...)
+	}
+	return err
+}
+
 func (r *Record) open(stored string) error {
 	if r.ledger = (ledger{originals: len(r.Cells)}); stored == "" {
 		for i := range r.Cells {
@@ -70,14 +80,17 @@ func (r *Record) open(stored string) error {
 }
 
 // Pack prunes a record's cells, and returns its ledger. The two must be stored together.
-func (res *Resolver) Pack(table schema.Slot, r *Record) string {
+func (res *Resolver) Pack(table schema.Slot, r *Record) string { return res.PackIn(nil, table, r) }
+
+// PackIn is Pack for a caller who needs the ledger only until it releases an arena.
+func (res *Resolver) PackIn(arena *wire.Arena, table schema.Slot, r *Record) string {
 	if !r.Exists() {
 		return ""
 	}
 	if res.prune(table, r); r.unchecked > checkpointEntries {
 		r.checkpoint, r.unchecked = res.claimsOf(table, r).encode(), 0
 	}
-	b := make([]byte, 0, 32+len(r.checkpoint)+len(r.history))
+	b := arena.Room(32 + r.LedgerBytes())
 	for _, n := range [...]uint64{ledgerFormat, uint64(r.originals), r.last, r.sound, uint64(r.unchecked)} {
 		b = wire.AppendUint(b, n)
 	}

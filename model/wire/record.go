@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -64,11 +66,15 @@ func AppendCells(b []byte, cells []lens.Cell) []byte {
 	return b
 }
 
+// trustedCells is the most cells for which memory is set aside before they have been read.
+const trustedCells = 64
+
 // ReadCells appends to cells all that are left in r.
 func ReadCells(r *Reader, cells []lens.Cell) []lens.Cell {
 	for r.More() {
 		stamp := ReadStamp(r)
-		for n := r.Count(); n > 0 && !r.failed; n-- {
+		n := r.Count()
+		for cells = slices.Grow(cells, min(n, trustedCells)); n > 0 && !r.failed; n-- {
 			cells = append(cells, lens.Cell{Stamp: stamp, Set: lens.Set{Slot: readSlot(r), Value: r.Value()}})
 			if details := r.Text(); details != "" && !readCellDetails(&cells[len(cells)-1], details) {
 				r.Fail()

@@ -77,10 +77,6 @@ type encodedConflict struct {
 	encoded   string
 }
 
-func encodeConflict(record lens.Key, c *lens.Conflict) encodedConflict {
-	return fileConflict(record, c, wire.Freeze(wire.AppendConflict(c, wire.AppendKey(make([]byte, 0, 256), record))))
-}
-
 func fileConflict(record lens.Key, c *lens.Conflict, encoded string) encodedConflict {
 	return encodedConflict{record, c.Lost.Author, c.Won.Author, max(c.Lost.Position, c.Won.Position), encoded}
 }

@@ -133,10 +133,22 @@ func (p *packer) merge(page *Page, keys []lens.Key) (merged []storedRecord, chan
 		if old = old[len(conflicts):]; len(rest) > 0 && rest[0].Key == k {
 			stored, rest = rest[0], rest[1:]
 		}
-		merged = p.appendRecord(merged, k, p.view.install(stored, decodeConflicts(conflicts), own))
+		merged = p.appendRecord(merged, k, p.install(stored, decodeConflicts(conflicts), own))
 	}
 	p.conflicts = append(p.conflicts, old...)
 	return append(merged, rest...), true
+}
+
+// install is [View.install] for a record that is needed only until the next call.
+func (p *packer) install(stored storedRecord, conflicts []lens.Conflict, own []touch) *resolve.Record {
+	const usualCells, entryBytes = 64, 128
+	historyBytes := len(stored.ledger) + len(stored.Body)
+	for i := range own {
+		historyBytes += entryBytes + len(own[i].op)
+	}
+	p.cells, p.history = slices.Grow(p.cells, usualCells+len(own)), slices.Grow(p.history, historyBytes)
+	p.whole = resolve.Record{Record: lens.Record{Cells: p.cells}}
+	return p.view.installIn(&p.whole, p.history, stored, conflicts, own)
 }
 
 // closesConflicts reports whether a step may close conflicts that its record had before.

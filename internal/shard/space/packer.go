@@ -20,7 +20,7 @@ const (
 	LedgerDiscount = 4
 	// A page is joined to the next once it has shrunk to one part in sliverShare of the usual size.
 	sliverShare = 8
-	// New records share allocations of bodiesBytes.
+	// New records and conflicts share allocations of bodiesBytes.
 	bodiesBytes = 32 << 10
 )
 
@@ -43,6 +43,11 @@ type packer struct {
 	inHand         bool
 	arena          *wire.Arena
 	bodies         []byte // the part of an allocation that no record has yet
+
+	// Each record that is folded passes through this memory.
+	whole   resolve.Record
+	cells   []lens.Cell
+	history []byte
 }
 
 func newPacker(v *View, t *tail, maxBytes int, yield func(*Rewrite) bool) *packer {
@@ -102,16 +107,25 @@ func (p *packer) appendRecord(records []storedRecord, k lens.Key, whole *resolve
 	if p.core.Yield(); !whole.Exists() {
 		return records
 	}
-	ledger := p.view.facts.Resolver.Pack(k.Table, whole)
+	ledger := p.view.facts.Resolver.PackIn(p.arena, k.Table, whole)
 	for i := range whole.Conflicts {
-		p.conflicts = append(p.conflicts, encodeConflict(k, &whole.Conflicts[i]))
+		c := &whole.Conflicts[i]
+		p.conflicts = append(p.conflicts, fileConflict(k, c, p.keep(wire.AppendConflict(c, wire.AppendKey(p.room(), k)))))
 	}
+	return append(records, storedRecord{wire.KeyedRecord{Key: k, Body: p.keep(wire.AppendRecord(p.room(), &whole.Record))}, ledger})
+}
+
+// room returns memory to append to, and keep takes what has been appended. That lasts until the pages in hand are written.
+func (p *packer) room() []byte {
 	if cap(p.bodies) < bodiesBytes/8 {
 		p.bodies = p.arena.Room(bodiesBytes)
 	}
-	body := wire.AppendRecord(p.bodies, &whole.Record)
-	p.bodies = body[len(body):]
-	return append(records, storedRecord{wire.KeyedRecord{Key: k, Body: wire.Freeze(body)}, ledger})
+	return p.bodies
+}
+
+func (p *packer) keep(b []byte) string {
+	p.bodies = b[len(b):]
+	return wire.Freeze(b)
 }
 
 // take folds the steps on some keys into their page, and reports whether to go on. Pages come in order.

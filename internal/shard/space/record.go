@@ -89,12 +89,15 @@ type storedRecord struct {
 
 // install opens a record that has some conflicts, and makes steps on it.
 func (v *View) install(stored storedRecord, conflicts []lens.Conflict, own []touch) *resolve.Record {
-	whole := new(resolve.Record)
+	return v.installIn(new(resolve.Record), nil, stored, conflicts, own)
+}
+
+// installIn is install in the memory of a missing record, and with some room for the history.
+func (v *View) installIn(whole *resolve.Record, room []byte, stored storedRecord, conflicts []lens.Conflict, own []touch) *resolve.Record {
 	if stored.Body != "" {
-		var record lens.Record
-		err := wire.DecodeRecord(stored.Body, &record)
-		if record.Conflicts = conflicts; err == nil {
-			whole, err = resolve.Open(record, stored.ledger)
+		err := wire.DecodeRecord(stored.Body, &whole.Record)
+		if whole.Conflicts = conflicts; err == nil {
+			err = whole.Reopen(stored.ledger, room)
 		}
 		if v.Unreadable(err); err != nil {
 			return new(resolve.Record)
