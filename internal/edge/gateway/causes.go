@@ -36,6 +36,9 @@ func busy(reason string) *wire.Close {
 	return &wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(busyWait)}
 }
 
+// elsewhere names no wait, so the device backs off by itself: briefly if another node can serve it, and for longer if none can.
+func elsewhere(reason string) *wire.Close { return &wire.Close{Cause: wire.Busy, Reason: reason} }
+
 // jitter returns from a half to one and a half times d, in milliseconds, so that devices that are
 // told to wait together do not come back together.
 func jitter(d time.Duration) uint64 { return uint64((d/2 + rand.N(d)).Milliseconds()) }

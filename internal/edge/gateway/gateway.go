@@ -52,6 +52,9 @@ const (
 	shardTimeout   = 10 * time.Second // for a shard to answer, after which the device is told to wait
 	sweepEvery     = time.Second      // how often the timeouts above, and tokens, are looked at
 
+	// startTimeout is the longest that a node turns devices away while it catches up. Some may know of no other node.
+	startTimeout = 5 * time.Second
+
 	busyWait  = 2 * time.Second        // about how long a device that is turned away stays away
 	drainWait = 300 * time.Millisecond // and one that is sent to the other nodes, which have room for it
 	heldWait  = 5 * time.Second        // about how often a held app asks whether its version is published
@@ -84,6 +87,7 @@ type Config struct {
 // A Gateway serves devices at [wire.Path].
 type Gateway struct {
 	Config
+	began     time.Time
 	metrics   *metrics
 	admission *admission
 	pacers    []*pacer
@@ -115,7 +119,7 @@ func New(config Config) *Gateway {
 		config.FanOut = fanOutPerCore * runtime.GOMAXPROCS(0)
 	}
 	return &Gateway{
-		Config: config, metrics: newMetrics(config.Metrics),
+		Config: config, began: time.Now(), metrics: newMetrics(config.Metrics),
 		admission: &admission{window: newWindow(config.Load), queue: queueBudget(config.Budget)},
 		pacers:    newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
 		tickets:  newTickets(config.Cluster),
@@ -149,25 +153,32 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *Gateway) add(c *conn) *wire.Close {
-	select {
-	case <-g.Cluster.Formed():
-	default:
-		return busy("the node is starting")
+	if g.isStarting() {
+		return elsewhere("the node is starting")
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
 	case g.draining:
-		return busy("the node is stopping")
+		return elsewhere("the node is stopping")
 	case g.Cluster.Serving() != nil:
-		// With no wait the device backs off by itself: briefly if another node can serve it, and for longer if none can.
-		return &wire.Close{Cause: wire.Busy, Reason: cutOffReason}
+		return elsewhere(cutOffReason)
 	case len(g.conns) >= g.MaxConnections && !g.evictStranger():
-		return &wire.Close{Cause: wire.Busy, Reason: "the node has all the connections that it takes"} // with no wait, likewise
+		return elsewhere("the node has all the connections that it takes")
 	}
 	g.conns[c], c.arrival = struct{}{}, g.strangers.PushBack(c)
 	g.metrics.connections.Inc()
 	return nil
+}
+
+// isStarting reports whether the node cannot serve yet, or needs its cores to catch up on what it has missed.
+func (g *Gateway) isStarting() bool {
+	select {
+	case <-g.Cluster.Formed():
+		return time.Since(g.began) < startTimeout && g.Cluster.Ready() != nil
+	default:
+		return true
+	}
 }
 
 func (g *Gateway) remove(c *conn) {
