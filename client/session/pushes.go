@@ -23,6 +23,8 @@ type pushes struct {
 	// losses rises when a server has lost the start of a push, and falls with each push that is decided.
 	// Pushes shrink with it until one fits in a connection, so progress never depends on a server's memory.
 	losses int
+	// hasLost says that one has been lost since the last was decided. The first does not count, since any restart of a node causes one.
+	hasLost bool
 
 	decided Amount // of the present backlog
 
@@ -150,7 +152,10 @@ func (p *pushes) answered(outcomes []wire.Outcome) {
 	}
 	status := outcomes[len(outcomes)-1].Status
 	if status == wire.Incomplete {
-		p.losses = min(p.losses+2, maxLosses)
+		if p.hasLost {
+			p.losses = min(p.losses+2, maxLosses)
+		}
+		p.hasLost = true
 	}
 	first := p.flights[0]
 	if status != wire.Decided || len(outcomes) < len(first.runs) {
@@ -160,7 +165,7 @@ func (p *pushes) answered(outcomes []wire.Outcome) {
 	if first.inParts {
 		p.drops = append(p.drops, &wire.Drop{Name: first.Name})
 	}
-	p.flights, p.losses = slices.Delete(p.flights, 0, 1), max(p.losses-1, 0)
+	p.flights, p.losses, p.hasLost = slices.Delete(p.flights, 0, 1), max(p.losses-1, 0), false
 	if p.decided = p.decided.plus(Amount{first.edits, len(first.Frame)}); first.last == nil {
 		p.decided = Amount{}
 	}

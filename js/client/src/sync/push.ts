@@ -63,6 +63,8 @@ export class Pushes {
    * shrink with it until one fits in a connection, so progress never depends on a server's memory.
    */
   private losses = 0;
+  /** One has been lost since the last was decided. The first does not count, since any restart of a node causes one. */
+  private hasLost = false;
   /** What has been decided of the present backlog. */
   private decided = { edits: 0, bytes: 0 };
 
@@ -177,7 +179,10 @@ export class Pushes {
    */
   answered(outcomes: readonly Outcome[]): void {
     const [[first], status] = [this.flights, outcomes.at(-1)?.status];
-    if (status === INCOMPLETE) this.losses = Math.min(this.losses + 2, MAX_LOSSES);
+    if (status === INCOMPLETE) {
+      if (this.hasLost) this.losses = Math.min(this.losses + 2, MAX_LOSSES);
+      this.hasLost = true;
+    }
     if (status !== DECIDED || outcomes.length < first.runs.length) {
       // If it has only asked for a wait, the server still has their bytes.
       if (status !== undefined) this.flights = [];
@@ -186,7 +191,7 @@ export class Pushes {
     }
     if (first.name) this.dropped.push({ kind: "drop", name: first.name });
     this.flights.shift();
-    this.losses = Math.max(this.losses - 1, 0);
+    [this.losses, this.hasLost] = [Math.max(this.losses - 1, 0), false];
     this.count(first);
   }
 
