@@ -93,11 +93,13 @@ func (r *route) url(attempt int) string {
 }
 
 func (r *route) home() string {
-	if r.movedTo != "" || time.Now().Before(r.stayUntil) {
+	if r.movedTo != "" || !r.mayMove() {
 		return ""
 	}
 	return r.Home
 }
+
+func (r *route) mayMove() bool { return r.Home != "" && !time.Now().Before(r.stayUntil) }
 
 // measure takes note of how long an answer took. A slow one counts at once, and is forgotten gradually.
 func (r *route) measure(took time.Duration) { r.slowest = max(took, (3*r.slowest+took)/4) }
@@ -110,19 +112,19 @@ func (r *route) patience() time.Duration {
 // ended takes note of how a connection ended, and returns how long to wait. The Close is empty if there
 // was none. The wait is up to half as long as the outage has lasted, so a short gap is noticed promptly.
 func (r *route) ended(welcomed, useful bool, closed *wire.Close) time.Duration {
-	wasMoved := r.movedTo != ""
+	wasMoved, wasSecure := r.movedTo != "", wire.IsSecure(r.url(0))
+	moves := closed.Cause == wire.Moved && closed.URL != "" && r.mayMove()
 	r.movedTo = ""
 	switch {
-	case wasMoved && !welcomed:
+	case wasMoved && !welcomed && closed.Cause != wire.Busy: // a busy node has at least been reached
 		r.stayUntil = time.Now().Add(stayFor)
-	case wasMoved:
-	case closed.Cause == wire.Moved && wire.IsSecure(r.url(0)) && !wire.IsSecure(closed.URL):
+	case moves && wasSecure && !wire.IsSecure(closed.URL):
 		r.stayUntil = time.Now().Add(stayFor) // the token would travel in the clear
 		return 0
-	case closed.Cause == wire.Moved && closed.URL != "":
+	case moves:
 		r.movedTo = closed.URL
 		return 0
-	default:
+	case !wasMoved:
 		r.own = (r.own + 1) % len(r.URLs)
 	}
 	if useful {

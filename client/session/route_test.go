@@ -19,3 +19,24 @@ func TestAMoveNeverGivesUpTLS(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceIsMovedOnAndOnlyIfItWouldOffer(t *testing.T) {
+	to := func(url string) *wire.Close { return &wire.Close{Cause: wire.Moved, URL: url} }
+	r := route{Network: Network{URLs: []string{"http://own"}, Home: space}}
+	for i, step := range []struct {
+		welcomed  bool
+		closed    *wire.Close
+		url, home string
+	}{
+		{true, to("http://a"), "http://a", ""},
+		{true, to("http://b"), "http://b", ""},
+		{false, &wire.Close{Cause: wire.Busy}, "http://own", space},
+		{true, to("http://a"), "http://a", ""},
+		{false, new(wire.Close), "http://own", ""},
+		{true, to("http://a"), "http://own", ""},
+	} {
+		if r.ended(step.welcomed, false, step.closed); r.url(0) != step.url || r.home() != step.home {
+			t.Errorf("after step %d it goes to %s with the home %q", i, r.url(0), r.home())
+		}
+	}
+}

@@ -254,12 +254,15 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 	)
 }
 
-// Drain sends devices to other nodes and hands over the shards that this one leads.
+// Drain hands over the shards that this node leads, and then sends its devices after them.
 func (n *Node) Drain(ctx context.Context) error {
 	n.draining.Store(true)
 	n.api.Drain()
+	n.Gateway.Refuse()
+	err := n.Cluster.Drain(ctx)
+	n.Gateway.HandOver(ctx)
 	n.Gateway.Drain()
-	return n.Cluster.Drain(ctx)
+	return err
 }
 
 // Close stops the node.

@@ -11,7 +11,7 @@
 // uploads.go keeps pushes that arrive in parts, and tickets.go the tokens of devices whose connections are brief;
 // outbox.go and pacer.go write; admission.go queues work for each shard; subjects.go and unread.go
 // charge a subject's budget; rota.go says whose turn it is; steer.go sends a device to the leader
-// of its shard, and shed.go away from a slow node.
+// of its shard, shed.go away from a slow node, and drain.go away from one that is stopping.
 package gateway
 
 import (
@@ -160,7 +160,7 @@ func (g *Gateway) add(c *conn) *wire.Close {
 	defer g.mu.Unlock()
 	switch {
 	case g.draining:
-		return elsewhere("the node is stopping")
+		return elsewhere(stoppingReason)
 	case g.Cluster.Serving() != nil:
 		return elsewhere(cutOffReason)
 	case len(g.conns) >= g.MaxConnections && !g.evictStranger():
@@ -231,21 +231,5 @@ func (g *Gateway) Run(ctx context.Context) {
 				})
 			}
 		}
-	}
-}
-
-// Drain sends every device elsewhere, and turns new ones away.
-func (g *Gateway) Drain() {
-	g.mu.Lock()
-	g.draining = true
-	g.mu.Unlock()
-	g.sendAway("the node is stopping")
-}
-
-const cutOffReason = "the node can reach no shard"
-
-func (g *Gateway) sendAway(reason string) {
-	for _, c := range g.all() {
-		c.close(&wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(drainWait)})
 	}
 }

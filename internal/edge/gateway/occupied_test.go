@@ -24,6 +24,19 @@ func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
 	})
 }
 
+func TestAStoppingNodeKeepsADeviceUntilItsPushIsDecided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &conn{gateway: &Gateway{metrics: newMetrics(prometheus.NewRegistry())}}
+		c.ctx, c.cancel = context.WithCancel(t.Context())
+		c.gateway.conns, c.pushes, c.writing = map[*conn]struct{}{c: {}}, []*push{{}}, true
+		decided := false
+		time.AfterFunc(handOverTimeout/2, func() { c.locked(func() { c.pushes, decided = nil, !c.closing }) })
+		if c.gateway.HandOver(t.Context()); !decided || !c.closing {
+			t.Errorf("decided first: %v; closed: %v", decided, c.closing)
+		}
+	})
+}
+
 func TestByDefaultADeviceBehindALoadBalancerIsNotSteered(t *testing.T) {
 	const own = "https://n1.example.com:7400"
 	for steer, want := range map[Steer][2]bool{SteerNone: {false, false}, SteerDirect: {true, false}, SteerAll: {true, true}} {

@@ -82,8 +82,7 @@ func (c *conn) guessHome(space string) {
 	}
 }
 
-// steer lets go of a device whose shard is led elsewhere, once it is not in the midst of anything. One
-// that has been moved already is told only to come back, and then offers to move again.
+// steer lets go of a device whose shard is led elsewhere, once it is not in the midst of anything.
 func (c *conn) steer(now time.Time, leaderURL func(shard uint32) string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,20 +95,21 @@ func (c *conn) steer(now time.Time, leaderURL func(shard uint32) string) {
 	case c.leaveAt.IsZero():
 		c.leaveAt = now.Add(rand.N(steerSpread))
 	case now.Before(c.leaveAt) || c.occupied():
-	case c.offered:
-		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "another node leads this device's shard", URL: url})
 	default:
-		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: "another node now leads this device's shard", Wait: 1})
+		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "another node leads this device's shard", URL: url})
 	}
 }
 
 // occupied reports whether a device is sending, waits for verdicts, has yet to catch up or is being written
 // to: a Close would leave a slow link only closeTimeout for its last page. The caller holds c.mu.
-func (c *conn) occupied() bool {
+func (c *conn) occupied() bool { return c.awaitsAnswer() || c.writing || c.out.Bytes() > 0 }
+
+// awaitsAnswer reports whether a device is sending, waits for verdicts or has yet to catch up. The caller holds c.mu.
+func (c *conn) awaitsAnswer() bool {
 	for _, f := range c.follows {
 		if !f.caughtUp {
 			return true
 		}
 	}
-	return c.receiving || c.arriving != nil || len(c.pushes) > 0 || c.writing || c.out.Bytes() > 0
+	return c.receiving || c.arriving != nil || len(c.pushes) > 0
 }

@@ -41,8 +41,8 @@ func TestADeviceFollowsTheLeaderOfItsShard(t *testing.T) {
 	d, first := steered(t, servers)
 
 	must.Do(t, first.Cluster.Drain(t.Context())) // its gateway stays open
-	d.awaitClose(wire.Busy)
-	if _, second := steered(t, servers); second.URL == first.URL {
+	moved := d.awaitClose(wire.Moved)
+	if _, second := steered(t, servers); second.URL == first.URL || moved.URL == first.URL {
 		t.Error("the device was sent back to a node that does not lead")
 	}
 }

@@ -155,6 +155,25 @@ describe("connecting", () => {
     expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
   });
 
+  test("a device is moved on from node to node, but not once a move has failed", async () => {
+    const server = scripted();
+    await launch(1, { ...server.options, url: "http://own", home: SPACE });
+    const move = async (url: string) => {
+      const line = await server.accept();
+      await line.welcome();
+      await line.say(close("moved", { url }));
+    };
+    await move("http://a");
+    await move("http://b");
+    await (await server.accept()).say(close("busy"));
+    await move("http://a");
+    await (await server.accept()).emit("close");
+    await move("http://a");
+    await server.accept();
+    const hosts = server.lines.map((line) => new URL(line.url).host);
+    expect(hosts).toEqual(["own", "a", "b", "own", "a", "own", "own"]);
+  });
+
   test("a device whose disk is slow still takes what came before the socket closed", async () => {
     const server = scripted();
     let commitMs = 0;

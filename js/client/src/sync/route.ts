@@ -49,8 +49,11 @@ export class Route {
   }
 
   get home(): string {
-    const staying = Math.abs(Date.now() - this.failedMoveAt) < STAY_MS;
-    return this.movedTo || staying ? "" : this.homeSpace;
+    return this.movedTo || !this.mayMove ? "" : this.homeSpace;
+  }
+
+  private get mayMove(): boolean {
+    return this.homeSpace !== "" && Math.abs(Date.now() - this.failedMoveAt) >= STAY_MS;
   }
 
   /** Takes note of how long an answer took. A slow one counts at once, and is forgotten gradually. */
@@ -69,12 +72,13 @@ export class Route {
    * as the outage has lasted, so a short gap is noticed promptly.
    */
   next({ cause, wait, url, useful, mayBeSlow }: Ending, welcomed: boolean): number {
-    const moved = this.movedTo !== undefined;
+    // A busy node has at least been reached.
+    const failed = this.movedTo !== undefined && !welcomed && cause !== "busy";
     // The token would travel in the clear.
     const unsafe = cause === "moved" && isSecure(this.url(0)) && !isSecure(url ?? "");
-    this.movedTo = cause === "moved" && !moved && !unsafe ? url : undefined;
+    if (unsafe || failed) this.failedMoveAt = Date.now();
+    this.movedTo = (cause === "moved" && this.mayMove && url) || undefined;
     if (this.movedTo) return 0;
-    if (unsafe || (moved && !welcomed)) this.failedMoveAt = Date.now();
     if (mayBeSlow) this.measure(this.patienceMs / 2); // which doubles it
     if (useful) this.waitedMs = 0;
     if ([LOST, SILENT, "busy", "different_cluster"].includes(cause)) {
