@@ -19,7 +19,7 @@ import (
 const (
 	// maxAttempts is how many sockets race to open one connection.
 	maxAttempts = 3
-	// maxHeadStart bounds how long the first has to itself. Each later one has twice as long as the one before.
+	// maxHeadStart bounds how long the first has to itself. The bound doubles for each later one.
 	maxHeadStart = 4 * time.Second
 )
 
@@ -46,7 +46,9 @@ func (r *route) open(ctx context.Context) (*websocket.Conn, net.Conn, error) {
 				return nil, nil, fmt.Errorf("%s does not answer", r.url(0))
 			}
 			go r.race(ctx, started, r.url(started), ended)
-			next = time.After(headStart << started)
+			if next = time.After(headStart << started); started == 0 && r.url(1) != r.url(0) {
+				next = time.After(min(r.doubt(), headStart))
+			}
 			started, running = started+1, running+1
 		case a := <-ended:
 			if running--; a.err == nil {

@@ -405,7 +405,7 @@ func TestASmallBacklogIsSyncedInThreeRoundTrips(t *testing.T) {
 }
 
 func TestAFrozenNodeIsPassedOver(t *testing.T) {
-	if took, _ := (job{frozen: "1:80"}).sync(t, link.Link{}, 1); took > 2*time.Second {
+	if took, _ := (job{frozen: "1:80"}).sync(t, link.Link{}, 1); took > time.Second {
 		t.Errorf("it took %v", took)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	maxBackoff   = 10 * time.Second
 	// A server may say nothing for four times as long as answers have lately taken, within these limits.
 	minPatience, maxPatience = 3 * time.Second, time.Minute
+	// minDoubt is the least silence after which a device tries another node as well.
+	minDoubt = 500 * time.Millisecond
 	// stayFor is how long a device declines to move after a move has failed.
 	stayFor = 10 * time.Minute
 )
@@ -108,6 +110,10 @@ func (r *route) measure(took time.Duration) { r.slowest = max(took, (3*r.slowest
 func (r *route) patience() time.Duration {
 	return max(min(4*r.slowest, maxPatience), minPatience, r.Patience)
 }
+
+// doubt is how long a node may say nothing before another is tried as well. That gives nothing up, so it can be far sooner
+// than patience allows. It grows while attempts fail, in case they are crowding each other on a slow link.
+func (r *route) doubt() time.Duration { return max(2*r.slowest, r.waited, minDoubt, r.Patience/2) }
 
 // ended takes note of how a connection ended, and returns how long to wait. The Close is empty if there
 // was none. The wait is up to half as long as the outage has lasted, so a short gap is noticed promptly.

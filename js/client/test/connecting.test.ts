@@ -113,7 +113,7 @@ describe("connecting", () => {
       ...server.options,
       url: ["http://a.example", "http://b.example"],
     });
-    await pass(1500);
+    await pass(500);
     const [frozen, second] = server.lines;
     expect([frozen.closed, frozen.url === second.url]).toEqual([false, false]);
     await second.emit("open");

@@ -145,6 +145,8 @@ export class Connection {
     const [index, began] = [this.attempts++, this.now];
     this.nextAttemptMs = Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
     const url = route.url(index);
+    if (index === 0 && route.url(1) !== url)
+      this.nextAttemptMs = Math.min(route.doubtMs, this.nextAttemptMs);
     const base = url.replace(/^http/i, "ws").replace(/\/+$/, "");
     const socket = new WebSocket(base + PATH + route.query(url));
     this.sockets.push(socket);

@@ -10,6 +10,8 @@ const WAIT_JITTER = 0.25;
 /** A server may say nothing for four times as long as answers have lately taken, within these limits. */
 const MIN_PATIENCE_MS = 3000;
 const MAX_PATIENCE_MS = 60_000;
+/** The least silence after which a device tries another node as well. */
+const MIN_DOUBT_MS = 500;
 /** How long a device stays at its own URLs after a move that failed. */
 const STAY_MS = 10 * 60_000;
 
@@ -36,6 +38,14 @@ export class Route {
   /** How long a server that owes an answer may say nothing. */
   get patienceMs(): number {
     return Math.min(Math.max(4 * this.slowestMs, MIN_PATIENCE_MS), MAX_PATIENCE_MS);
+  }
+
+  /**
+   * How long a node may say nothing before another is tried as well. That gives nothing up, so it can be far
+   * sooner than patience allows. It grows while attempts fail, in case they are crowding each other on a slow link.
+   */
+  get doubtMs(): number {
+    return Math.max(2 * this.slowestMs, this.waitedMs, MIN_DOUBT_MS);
   }
 
   /** Returns where the first, the second or a later attempt at the next connection goes. */
