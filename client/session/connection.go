@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,11 +29,14 @@ type connection struct {
 	opened time.Time
 	heard  atomic.Int64 // when bytes last arrived, as a duration since opened
 	author string
+	end    context.CancelCauseFunc
 
 	// These belong to the sender.
-	out    []byte
-	sent   time.Time
-	pinged time.Time // since when there has been a Ping with no Pong
+	out     []byte
+	sent    time.Time
+	pinged  time.Time // since when there has been a Ping with no Pong
+	doubted time.Time // when the last silence began for which the link was checked
+	checks  sync.WaitGroup
 
 	// These belong to the receiver.
 	heardBytes int
@@ -90,6 +94,7 @@ func (c *connection) run(ctx context.Context) error {
 
 	running := ctx
 	ctx, end := context.WithCancelCause(ctx)
+	c.end = end
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastReportTimeout, func() { c.raw.Close() }) })() // it ends a write that is stuck
 	received := make(chan struct{})
 	go func() {
@@ -111,6 +116,7 @@ func (c *connection) run(ctx context.Context) error {
 	}
 	c.raw.Close()
 	<-received
+	c.checks.Wait()
 	_, refused := errors.AsType[*wire.Close](context.Cause(ctx))
 	c.mu.Lock()
 	defer c.mu.Unlock()

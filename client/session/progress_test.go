@@ -32,6 +32,7 @@ type model struct {
 	changes   []string
 	forgetful bool   // it keeps no parts from one connection to the next
 	frozen    string // a node that accepts connections, and does nothing more
+	mute      string // a node that opens WebSockets, and then says nothing
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -89,6 +90,9 @@ func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		var message []byte
 		if _, message, err = socket.Read(context.Background()); err != nil {
 			return
+		}
+		if r.Host == m.mute {
+			continue
 		}
 		v.handleMessage(string(message))
 		for message = v.out.Next(nil, time.Since(v.began)); len(message) > 0 && err == nil; message = v.out.Next(nil, time.Since(v.began)) {
@@ -267,7 +271,7 @@ type job struct {
 	edits, largestEdit, catalog, changes, changeBytes int
 	tokenBytes                                        int
 	forgetful                                         bool
-	frozen                                            string
+	frozen, mute                                      string
 	midway                                            func(sending, receiving Transfer)
 	midwayAt                                          time.Duration
 }
@@ -286,7 +290,7 @@ func (j job) sync(t *testing.T, shape link.Link, seed uint64) (took time.Duratio
 			return "\xff\xff\xff\xff\xff\xff\xff\xff" + string(b[min(n, 8):])
 		}
 		m := &model{
-			t: t, accepted: make(chan net.Conn), entry: noise(j.catalog), forgetful: j.forgetful, frozen: j.frozen,
+			t: t, accepted: make(chan net.Conn), entry: noise(j.catalog), forgetful: j.forgetful, frozen: j.frozen, mute: j.mute,
 			dice: dice, next: map[string]uint64{}, uploads: map[uint64]map[wire.Name][]byte{},
 		}
 		for i := range uint64(j.changes) {
@@ -406,6 +410,12 @@ func TestASmallBacklogIsSyncedInThreeRoundTrips(t *testing.T) {
 
 func TestAFrozenNodeIsPassedOver(t *testing.T) {
 	if took, _ := (job{frozen: "1:80"}).sync(t, link.Link{}, 1); took > time.Second {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestANodeThatFallsSilentIsLeftOnceAnotherAnswers(t *testing.T) {
+	if took, _ := (job{mute: "1"}).sync(t, link.Link{}, 1); took > 2*time.Second {
 		t.Errorf("it took %v", took)
 	}
 }

@@ -94,6 +94,23 @@ func (r *route) url(attempt int) string {
 	return cmp.Or(r.movedTo, r.URLs[(r.own+attempt)%len(r.URLs)])
 }
 
+// following returns the index of the URL that the device will go to, if it loses this connection.
+func (r *route) following() int {
+	next := (r.own + 1) % len(r.URLs)
+	if r.URLs[next] == r.movedTo {
+		next = (next + 1) % len(r.URLs)
+	}
+	return next
+}
+
+// alternative returns that URL, or "" if it is the present one.
+func (r *route) alternative() string {
+	if url := r.URLs[r.following()]; url != r.url(0) {
+		return url
+	}
+	return ""
+}
+
 func (r *route) home() string {
 	if r.movedTo != "" || !r.mayMove() {
 		return ""
@@ -118,7 +135,7 @@ func (r *route) doubt() time.Duration { return max(2*r.slowest, r.waited, minDou
 // ended takes note of how a connection ended, and returns how long to wait. The Close is empty if there
 // was none. The wait is up to half as long as the outage has lasted, so a short gap is noticed promptly.
 func (r *route) ended(welcomed, useful bool, closed *wire.Close) time.Duration {
-	wasMoved, wasSecure := r.movedTo != "", wire.IsSecure(r.url(0))
+	wasMoved, wasSecure, following := r.movedTo != "", wire.IsSecure(r.url(0)), r.following()
 	moves := closed.Cause == wire.Moved && closed.URL != "" && r.mayMove()
 	r.movedTo = ""
 	switch {
@@ -130,8 +147,8 @@ func (r *route) ended(welcomed, useful bool, closed *wire.Close) time.Duration {
 	case moves:
 		r.movedTo = closed.URL
 		return 0
-	case !wasMoved:
-		r.own = (r.own + 1) % len(r.URLs)
+	default:
+		r.own = following
 	}
 	if useful {
 		r.waited = 0

@@ -20,8 +20,9 @@ const (
 )
 
 var (
-	errSilent = errors.New("the server has gone silent")
-	errWrite  = errors.New("cannot send")
+	errSilent     = errors.New("the server has gone silent")
+	errPassedOver = errors.New("the server has gone silent, while another answers")
+	errWrite      = errors.New("cannot send")
 )
 
 // send writes whatever is due, and sleeps until it is woken or something else falls due.
@@ -30,7 +31,7 @@ func (c *connection) send(ctx context.Context) error {
 	defer timer.Stop()
 	for {
 		c.renewToken(ctx)
-		next, err := c.plan(time.Now())
+		next, err := c.plan(ctx, time.Now())
 		if err == nil && len(c.out) > 0 {
 			err = c.flush()
 		}
@@ -90,7 +91,7 @@ func (c *connection) renewToken(ctx context.Context) {
 }
 
 // plan makes the next message, if one is due, and returns when to look again.
-func (c *connection) plan(now time.Time) (time.Time, error) {
+func (c *connection) plan(ctx context.Context, now time.Time) (time.Time, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queue(c.pongs...)
@@ -109,7 +110,7 @@ func (c *connection) plan(now time.Time) (time.Time, error) {
 	if len(c.out) > 0 {
 		c.out, c.sent = c.window.Seal(c.out, now.Sub(c.opened)), now
 	}
-	next, err := c.planPing(now)
+	next, err := c.planPing(ctx, now)
 	for _, at := range []time.Time{c.pushAt, c.renewAt} {
 		if at.After(now) && at.Before(next) {
 			next = at
@@ -204,11 +205,15 @@ func (c *connection) defers(space string) bool {
 
 // planPing pings a server that owes an answer and has been quiet for a while, and gives up on one that has
 // said nothing at all since a Ping. No message is large for the link, so none can hold a Pong up for long.
-func (c *connection) planPing(now time.Time) (time.Time, error) {
+func (c *connection) planPing(ctx context.Context, now time.Time) (time.Time, error) {
 	heard, patience := c.opened.Add(time.Duration(c.heard.Load())), c.route.patience()
+	pingAfter, other := patience/3, c.route.alternative()
+	if other != "" {
+		pingAfter = min(pingAfter, c.route.doubt())
+	}
 	if c.window.Pings() == 0 {
 		due := c.sent.Add(idlePing)
-		if quiet := latest(heard, c.sent).Add(patience / 3); c.waiting() && quiet.Before(due) {
+		if quiet := latest(heard, c.sent).Add(pingAfter); c.waiting() && quiet.Before(due) {
 			due = quiet
 		}
 		if due.After(now) {
@@ -216,10 +221,43 @@ func (c *connection) planPing(now time.Time) (time.Time, error) {
 		}
 		c.out, c.sent = c.window.Ping(c.out, now.Sub(c.opened)), now
 	}
-	if end := latest(heard, c.pinged).Add(patience); end.After(now) {
-		return end, nil
+	since := latest(heard, c.pinged)
+	end, doubt := since.Add(patience), c.route.doubt()
+	switch {
+	case !end.After(now):
+		return now, errSilent
+	case other == "" || c.window.Brief || doubt >= patience || since.Equal(c.doubted):
+	case since.Add(doubt).After(now):
+		return since.Add(doubt), nil
+	default:
+		c.doubted = since
+		c.checks.Go(func() { c.checkLink(ctx, other, doubt) })
 	}
-	return now, errSilent
+	return end, nil
+}
+
+// checkLink opens a socket to another node, to tell a silent node from a slow link. If that opens and this node
+// still says nothing, it ends the connection.
+func (c *connection) checkLink(ctx context.Context, other string, doubt time.Duration) {
+	heard := c.heard.Load()
+	opening, cancel := context.WithTimeout(ctx, minPatience)
+	defer cancel()
+	socket, _, err := c.route.Open(opening, other, wire.Path)
+	if err != nil {
+		return
+	}
+	socket.CloseNow()
+	select {
+	case <-time.After(doubt / 2):
+	case <-ctx.Done():
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.heard.Load() == heard {
+		c.route.measure(doubt) // which doubles it, in case every node is slow
+		c.end(errPassedOver)
+	}
 }
 
 func latest(a, b time.Time) time.Time {

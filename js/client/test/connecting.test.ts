@@ -129,6 +129,23 @@ describe("connecting", () => {
     ]);
   });
 
+  test.each([
+    ["is left once another answers", true, false, true],
+    ["is kept while the link carries nothing", false, false, false],
+    ["is kept if it speaks when the link recovers", true, true, false],
+  ])("a silent node %s", async (_, otherOpens, speaks, isLeft) => {
+    const server = scripted();
+    await launch(1, { ...server.options, url: ["http://a.example", "http://b.example"] });
+    const line = await server.accept();
+    await pass(1000);
+    const other = server.lines[1];
+    expect(other.url).not.toBe(line.url);
+    if (otherOpens) await other.emit("open");
+    if (speaks) await line.say({ kind: "pong", at: 0 });
+    await pass(500);
+    expect([line.closed, other.closed, other.messages]).toEqual([isLeft, otherOpens, []]);
+  });
+
   test("the wait between connections stays short while each of them is of use", async () => {
     const { line, server } = await editing();
     for (let [last, i] = [line, 0]; i < 30; i++) {

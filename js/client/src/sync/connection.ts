@@ -6,7 +6,6 @@ import { device, QUEUE } from "../store/layout.js";
 import { makeRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import { PATH } from "../wire/frames.js";
 import type { DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
 import { batchLength, inPieces, restoredTo } from "./batches.js";
 import { BRIEF_BYTES } from "./brevity.js";
@@ -14,7 +13,8 @@ import { Channel } from "./channel.js";
 import { Reporter } from "./reporter.js";
 import type { Route } from "./route.js";
 import type { Session, Want } from "./session.js";
-import { LOST, SILENT, type Ending, type Socket, type SocketClass } from "./socket.js";
+import { LinkCheck, LOST, SILENT, socketUrl } from "./socket.js";
+import type { Ending, Socket, SocketClass } from "./socket.js";
 
 /** Silence is counted in ticks, so that neither a wrong clock nor a sleeping tablet can upset it. */
 const TICK_MS = 500;
@@ -80,6 +80,8 @@ export class Connection {
   private heardBytes = 0;
   private sinceSentMs = 0;
   private sinceHeardMs = 0;
+  /** Of the present silence. */
+  private linkCheck?: LinkCheck;
   private renewInMs = Infinity;
   private useful = false;
   /** A Pong or Verdicts have come. */
@@ -127,6 +129,7 @@ export class Connection {
     clearInterval(this.ticker);
     clearTimeout(this.pause);
     for (const socket of this.sockets) socket.close();
+    this.linkCheck?.stop();
     this.resolve({ ...ending, useful: this.useful });
   }
 
@@ -147,8 +150,7 @@ export class Connection {
     const url = route.url(index);
     if (index === 0 && route.url(1) !== url)
       this.nextAttemptMs = Math.min(route.doubtMs, this.nextAttemptMs);
-    const base = url.replace(/^http/i, "ws").replace(/\/+$/, "");
-    const socket = new WebSocket(base + PATH + route.query(url));
+    const socket = new WebSocket(socketUrl(url) + route.query(url));
     this.sockets.push(socket);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {
@@ -207,7 +209,8 @@ export class Connection {
 
   private receive(message: Uint8Array): void {
     if (this.state !== "open") return;
-    this.sinceHeardMs = 0;
+    this.linkCheck?.stop();
+    [this.sinceHeardMs, this.linkCheck] = [0, undefined];
     this.useful = this.session.welcomed;
     this.attempt(() => {
       this.session.carried.download.received(message.length);
@@ -312,13 +315,21 @@ export class Connection {
     if (refusal) return this.end({ cause: "upgrade_required", reason: refusal });
     this.stuckMs = this.session.stuck ? this.stuckMs + TICK_MS : 0;
     if (this.stuckMs >= STUCK_MS) return this.fail("the storage is full");
-    const [{ pinged }, { patienceMs }] = [this.channel, this.options.route];
+    const { route, WebSocket } = this.options;
+    const [{ pinged }, { patienceMs, doubtMs, alternative }] = [this.channel, route];
     this.sinceSentMs += TICK_MS;
     this.sinceHeardMs = pinged || this.session.waiting ? this.sinceHeardMs + TICK_MS : 0;
     if (pinged && this.sinceHeardMs >= patienceMs) {
       return this.end({ cause: SILENT, reason: this.silence, mayBeSlow: !this.answered });
     }
-    if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= patienceMs / 3) this.probe();
+    if (this.linkCheck?.hasPassed(doubtMs / 2)) {
+      route.measure(doubtMs); // which doubles it, in case every node is slow
+      return this.end({ cause: SILENT, reason: this.silence });
+    }
+    if (pinged && alternative && !route.brevity.brief && this.sinceHeardMs >= doubtMs)
+      this.attempt(() => (this.linkCheck ??= new LinkCheck(WebSocket, alternative)));
+    const pingMs = Math.min(patienceMs / 3, alternative ? doubtMs : Infinity);
+    if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= pingMs) this.probe();
     this.report();
     if ((this.renewInMs -= TICK_MS) <= 0) {
       this.renewInMs = RENEW_AGAIN_MS;

@@ -53,6 +53,17 @@ export class Route {
     return this.movedTo ?? this.urls[(this.index + attempt) % this.urls.length];
   }
 
+  /** Where the device will go if it loses this connection, unless that is where it is now. */
+  get alternative(): string | undefined {
+    const url = this.urls[this.following];
+    return url === this.url(0) ? undefined : url;
+  }
+
+  private get following(): number {
+    const next = (this.index + 1) % this.urls.length;
+    return this.urls[next] === this.movedTo ? (next + 1) % this.urls.length : next;
+  }
+
   /** Returns the query that tells a node which URL was dialled, if the device may offer to move. */
   query(url: string): string {
     return this.homeSpace && `?at=${encodeURIComponent(url)}`;
@@ -87,13 +98,11 @@ export class Route {
     // The token would travel in the clear.
     const unsafe = cause === "moved" && isSecure(this.url(0)) && !isSecure(url ?? "");
     if (unsafe || failed) this.failedMoveAt = Date.now();
+    if ([LOST, SILENT, "busy", "different_cluster"].includes(cause)) this.index = this.following;
     this.movedTo = (cause === "moved" && this.mayMove && url) || undefined;
     if (this.movedTo) return 0;
     if (mayBeSlow) this.measure(this.patienceMs / 2); // which doubles it
     if (useful) this.waitedMs = 0;
-    if ([LOST, SILENT, "busy", "different_cluster"].includes(cause)) {
-      this.index = (this.index + 1) % this.urls.length;
-    }
     if (wait) return wait * (1 + WAIT_JITTER * Math.random());
     const ms =
       Math.min(Math.max(this.waitedMs / 2, FIRST_BACKOFF_MS), MAX_BACKOFF_MS) * Math.random();
