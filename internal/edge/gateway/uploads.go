@@ -182,10 +182,15 @@ func (us *uploads) fetch(ctx context.Context, holder uint64, key uploadKey) stri
 	if i < 0 {
 		return ""
 	}
+	peers, address := us.cluster.Peers(), nodes[i].Address
+	if peers.Down(address) { // which is probably why the device has left it
+		peers.Hurry(address)
+		return ""
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	request := append(wire.AppendString(wire.AppendString(nil, key.subject), key.author), key.name[:]...)
-	data, _ := us.cluster.Peers().Call(ctx, nodes[i].Address, fetchMethod, request)
+	data, _ := peers.Call(ctx, address, fetchMethod, request)
 	return wire.Freeze(data)
 }
 
