@@ -21,6 +21,8 @@ const (
 	maxAttempts = 3
 	// maxHeadStart bounds how long the first has to itself. The bound doubles for each later one.
 	maxHeadStart = 4 * time.Second
+	// openRoundTrips is how many it takes at most to open a WebSocket over TLS.
+	openRoundTrips = 4
 )
 
 // An attempt is one try at opening a WebSocket.
@@ -38,18 +40,36 @@ func (r *route) open(ctx context.Context) (*websocket.Conn, net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ended := make(chan attempt)
+	began, due := time.Now(), time.Duration(0)
 	headStart, running := min(r.patience()/2, maxHeadStart), 0
+	// The second attempt starts early if the link is known to be quick: from earlier answers, or from TCP's own handshake.
+	reached := make(chan time.Duration, 1)
+	if r.slowest > 0 {
+		reached <- 0
+	}
+	network := r.Network
+	network.Dial = func(ctx context.Context, kind, address string) (net.Conn, error) {
+		raw, err := r.dial(ctx, kind, address)
+		select {
+		case reached <- time.Since(began):
+		default:
+		}
+		return raw, err
+	}
 	for started, next := 0, time.After(0); ; {
 		select {
 		case <-next:
 			if started == maxAttempts {
 				return nil, nil, fmt.Errorf("%s does not answer", r.url(0))
 			}
-			go r.race(ctx, started, r.url(started), ended)
-			if next = time.After(headStart << started); started == 0 && r.url(1) != r.url(0) {
-				next = time.After(min(r.doubt(), headStart))
-			}
+			go network.race(ctx, started, r.url(started), ended)
+			due += headStart << started
+			next = time.After(due - time.Since(began))
 			started, running = started+1, running+1
+		case roundTrip := <-reached:
+			if started == 1 && r.url(1) != r.url(0) {
+				next = time.After(min(max(openRoundTrips*roundTrip, r.doubt()), due) - time.Since(began))
+			}
 		case a := <-ended:
 			if running--; a.err == nil {
 				r.own = (r.own + a.index) % len(r.URLs)
@@ -89,16 +109,12 @@ func (n *Network) syncPath(dialled string) string {
 // Open opens a WebSocket at one node. It keeps the connection under the WebSocket, since deadlines on that cost far less than a context for
 // each message.
 func (n *Network) Open(ctx context.Context, url, path string) (*websocket.Conn, net.Conn, error) {
-	dial := n.Dial
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
 	dialed := make(chan net.Conn, 1)
 	transport := &http.Transport{
 		TLSClientConfig: n.TLS,
 		// A transport lets a dial outlive its request, so this uses ours and not its context.
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			raw, err := dial(ctx, network, address)
+			raw, err := n.dial(ctx, network, address)
 			select {
 			case dialed <- raw:
 			default:
@@ -115,6 +131,13 @@ func (n *Network) Open(ctx context.Context, url, path string) (*websocket.Conn, 
 	}
 	socket.SetReadLimit(wire.MaxServerMessageBytes)
 	return socket, <-dialed, nil
+}
+
+func (n *Network) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if n.Dial == nil {
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	return n.Dial(ctx, network, address)
 }
 
 func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

@@ -129,8 +129,8 @@ func (r *route) patience() time.Duration {
 }
 
 // doubt is how long a node may say nothing before another is tried as well. That gives nothing up, so it can be far sooner
-// than patience allows. It grows while attempts fail, in case they are crowding each other on a slow link.
-func (r *route) doubt() time.Duration { return max(2*r.slowest, r.waited, minDoubt, r.Patience/2) }
+// than patience allows.
+func (r *route) doubt() time.Duration { return max(2*r.slowest, minDoubt, r.Patience/2) }
 
 // ended takes note of how a connection ended, and returns how long to wait. The Close is empty if there
 // was none. The wait is up to half as long as the outage has lasted, so a short gap is noticed promptly.

@@ -107,13 +107,22 @@ describe("connecting", () => {
     expect([line.sent("ping").length, line.closed]).toEqual([2, false]);
   });
 
+  test("on a link that is known to be quick, the next node is tried sooner", async () => {
+    const server = scripted();
+    await launch(1, { ...server.options, url: ["http://a.example", "http://b.example"] });
+    await (await server.accept()).emit("close");
+    await pass(750);
+    const [, frozen, next] = server.lines;
+    expect([frozen.closed, frozen.url === next.url]).toEqual([false, false]);
+  });
+
   test("a node that is slow to open races the next, and only the winner is heard", async () => {
     const server = scripted();
     const { db } = await launch(1, {
       ...server.options,
       url: ["http://a.example", "http://b.example"],
     });
-    await pass(500);
+    await pass(1500);
     const [frozen, second] = server.lines;
     expect([frozen.closed, frozen.url === second.url]).toEqual([false, false]);
     await second.emit("open");

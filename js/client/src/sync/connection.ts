@@ -58,6 +58,8 @@ export class Connection {
   private sockets: Socket[] = [];
   private attempts = 0;
   private nextAttemptMs = 0;
+  /** What the attempts so far have left unused of their time. The next one has it. */
+  private headStartsMs = 0;
   private url: string;
   private readonly began = performance.now();
   private readonly ticker = setInterval(() => this.tick(), TICK_MS);
@@ -146,10 +148,11 @@ export class Connection {
     if (this.attempts === MAX_ATTEMPTS)
       return this.end({ cause: LOST, reason: this.silence, mayBeSlow: true });
     const [index, began] = [this.attempts++, this.now];
-    this.nextAttemptMs = Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
+    this.headStartsMs += Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
     const url = route.url(index);
-    if (index === 0 && route.url(1) !== url)
-      this.nextAttemptMs = Math.min(route.doubtMs, this.nextAttemptMs);
+    const mayHurry = index === 0 && route.url(1) !== url;
+    this.nextAttemptMs = Math.min(this.headStartsMs, mayHurry ? route.doubtMs : Infinity);
+    this.headStartsMs -= this.nextAttemptMs;
     const socket = new WebSocket(socketUrl(url) + route.query(url));
     this.sockets.push(socket);
     socket.binaryType = "arraybuffer";

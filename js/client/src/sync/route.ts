@@ -25,6 +25,7 @@ export class Route {
   private waitedMs = 0;
   /** Of the link's recent answers. */
   private slowestMs = 0;
+  private isMeasured = false;
   private movedTo?: string;
   private failedMoveAt = -Infinity;
 
@@ -42,10 +43,10 @@ export class Route {
 
   /**
    * How long a node may say nothing before another is tried as well. That gives nothing up, so it can be far
-   * sooner than patience allows. It grows while attempts fail, in case they are crowding each other on a slow link.
+   * sooner than patience allows. A link that has yet to be measured is taken to be slow.
    */
   get doubtMs(): number {
-    return Math.max(2 * this.slowestMs, this.waitedMs, MIN_DOUBT_MS);
+    return this.isMeasured ? Math.max(2 * this.slowestMs, MIN_DOUBT_MS) : Infinity;
   }
 
   /** Returns where the first, the second or a later attempt at the next connection goes. */
@@ -79,6 +80,7 @@ export class Route {
 
   /** Takes note of how long an answer took. A slow one counts at once, and is forgotten gradually. */
   measure(ms: number): void {
+    this.isMeasured = true;
     this.slowestMs = Math.max(ms, (3 * this.slowestMs + ms) / 4);
   }
 
