@@ -180,6 +180,7 @@ func (e encoder) places(places map[string]placement, wishes map[*wish]int) {
 		p := places[name]
 		e.Text(name)
 		e.bool(p.isBirth)
+		e.bool(p.isRepeat)
 		if e.Uint(uint64(wishes[p.wish])); wishes[p.wish] == 0 {
 			wishes[p.wish] = len(wishes) + 1
 			e.Actor(p.by)
@@ -191,7 +192,7 @@ func (e encoder) places(places map[string]placement, wishes map[*wish]int) {
 
 func (d decoder) places(wishes *[]*wish) (places map[string]placement) {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
-		name, isBirth, number := d.Text(), d.Bool(), d.Uint()
+		name, isBirth, isRepeat, number := d.Text(), d.Bool(), d.Bool(), d.Uint()
 		if number == 0 || number > uint64(len(*wishes)) {
 			*wishes = append(*wishes, &wish{d.Actor(), readEach(d, d.Text), readEach(d, d.Text)})
 			number = uint64(len(*wishes))
@@ -199,7 +200,7 @@ func (d decoder) places(wishes *[]*wish) (places map[string]placement) {
 		if places == nil {
 			places = map[string]placement{}
 		}
-		places[name] = placement{(*wishes)[number-1], isBirth}
+		places[name] = placement{(*wishes)[number-1], isBirth, isRepeat}
 	}
 	return places
 }

@@ -298,7 +298,11 @@ func (l *listing) place(id string, undone []string) bool {
 	for _, other := range ended {
 		n := l.node(l.form, l.path(other))
 		for _, c := range n.claims {
-			if c.kind == placed && (l.isStale(&c) || !l.saw(l.site, l.paths(l.form, l.path(other)), &c, false)) {
+			if c.kind != placed {
+				continue
+			}
+			isStale := l.isStale(&c) && l.arrangement().mayPredate(l.wanted, other)
+			if isStale || !l.saw(l.site, l.paths(l.form, l.path(other)), &c, false) {
 				l.losePlace(c.by, l.by, id, l.earlier)
 			}
 		}

@@ -25,6 +25,8 @@ type wish struct {
 type placement struct {
 	*wish
 	isBirth bool
+	// isRepeat says that it took the place of a placement other than the item's addition.
+	isRepeat bool
 }
 
 // An arrangement is the work on the order of one list.
@@ -59,6 +61,26 @@ func (a arrangement) supersedes(p placement) bool {
 	return p.wish != nil && a.by.First.Before(p.by.First) && a.follows(p.by, a.by)
 }
 
+// mayPredate reports whether a copy with some order may be older than the reordering of an item. It cannot be if that was the
+// item's only one, and the copy has the item past all that it was taken past.
+func (a arrangement) mayPredate(copied []string, id string) bool {
+	p := a.placementOf(id)
+	if p.wish == nil || p.isBirth || p.isRepeat || !slices.Contains(p.shown, id) {
+		return true
+	}
+	wanted, has, from, kept := indexesOf(p.wanted), indexesOf(copied), slices.Index(p.shown, id), 0
+	for i, other := range p.shown {
+		at, isCopied := has[other]
+		if precedes := wanted[id] < wanted[other]; !isCopied || precedes == (from < i) {
+			continue
+		} else if precedes != (has[id] < at) {
+			return true
+		}
+		kept++
+	}
+	return kept == 0
+}
+
 // honour notes the author's wish for the items that she has placed, each of which is true if it is new. It returns the order,
 // changed as far as is needed to meet the wishes that are due, and the losses of those whose wishes it does not meet.
 func (a arrangement) honour(order []string, placed map[string]bool, shown, wanted []string) ([]string, []loss) {
@@ -77,7 +99,7 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 			if e.places == nil {
 				e.places = map[string]placement{}
 			}
-			e.places[a.name(a.form, p)] = placement{own, isBirth}
+			e.places[a.name(a.form, p)] = placement{own, isBirth, standing.wish != nil && !standing.isBirth}
 		}
 	}
 	mended := a.mend(order, own, placed)
