@@ -18,8 +18,21 @@ type claims struct {
 	offset int
 	cells  []lens.Cell
 	// birth is the record's create, or nil if it is older than any history.
-	birth  *field.Actor
-	fields []fieldClaims
+	birth *field.Actor
+	// creates has the last later create of each writer, oldest first. Each is work, even if it changed no value.
+	creates []*field.Actor
+	fields  []fieldClaims
+}
+
+// maxCreates is how many later creates a record remembers.
+const maxCreates = 64
+
+// addCreate notes a create of a record that exists.
+func (c *claims) addCreate(by *field.Actor) {
+	kept := slices.DeleteFunc(slices.Clone(c.creates), func(old *field.Actor) bool {
+		return old.Op.Writer == by.Op.Writer && !by.First.Before(old.First)
+	})
+	c.creates = append(kept[max(len(kept)+1-maxCreates, 0):], by)
 }
 
 // fieldClaims are the claims of one field, or of a part of one that a lens has since joined to others.
@@ -51,7 +64,7 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 
 // clone returns claims whose fields can be replaced, and to whose cells more can be appended.
 func (c *claims) clone() *claims {
-	return &claims{cells: slices.Clip(c.cells), birth: c.birth, fields: slices.Clone(c.fields)}
+	return &claims{cells: slices.Clip(c.cells), birth: c.birth, creates: c.creates, fields: slices.Clone(c.fields)}
 }
 
 // scratch returns a copy of the claims for [Resolver.follow] to change.
@@ -160,6 +173,20 @@ func (c *claims) all(yield func(schema.Slot, *field.Actor) bool) {
 	}
 }
 
+// work is [claims.all] followed by the record's creates, whose slot is 0.
+func (c *claims) work(yield func(schema.Slot, *field.Actor) bool) {
+	for slot, by := range c.all {
+		if !yield(slot, by) {
+			return
+		}
+	}
+	for _, by := range append([]*field.Actor{c.birth}, c.creates...) {
+		if by != nil && !yield(0, by) {
+			return
+		}
+	}
+}
+
 // Claims ranges over the slot and the op of each claim that stands in a record. An op may come more than once.
 func (res *Resolver) Claims(table schema.Slot, r *Record) iter.Seq2[schema.Slot, *lens.Stamp] {
 	return func(yield func(schema.Slot, *lens.Stamp) bool) {
@@ -177,6 +204,10 @@ func (c *claims) encode() string {
 	if e.Bytes = wire.AppendBool(e.Bytes, c.birth != nil); c.birth != nil {
 		e.Actor(c.birth)
 	}
+	e.Uint(uint64(len(c.creates)))
+	for _, by := range c.creates {
+		e.Actor(by)
+	}
 	for _, f := range c.fields {
 		e.Uint(uint64(f.slot))
 		e.Book(f.book)
@@ -191,6 +222,9 @@ func decodeClaims(checkpoint string) *claims {
 	count := d.Count()
 	if d.Bool() {
 		c.birth = d.Actor()
+	}
+	for range d.Count() {
+		c.creates = append(c.creates, d.Actor())
 	}
 	for range count {
 		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), array.DecodeBook(&d)})

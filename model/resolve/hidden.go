@@ -169,14 +169,14 @@ func (d *decision) isSuperseded() bool {
 	return false
 }
 
-// unseenWork returns a conflict for each op that has a claim in a record, and that the step's delete had not seen.
+// unseenWork returns a conflict for each op that has created a record or has a claim in it, and that the step's delete had not seen.
 func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflicts []lens.Conflict) {
 	whole := s.by.View(s.lineage, func(x *lens.Exception) bool { return x.Record == below })
 	if whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: s.by.Epoch, Position: r.last}}) {
 		return nil
 	}
 	places := map[lens.OpKey]int{} // an op may have several actors
-	for slot, by := range s.claimsOf(table, r).all {
+	for slot, by := range s.claimsOf(table, r).work {
 		view := s.by.View(s.lineage, s.aboutField(below, slot))
 		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || by.Program && by.Op.Writer == s.by.Op.Writer {
 			continue

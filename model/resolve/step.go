@@ -75,6 +75,7 @@ func (s *step) writesFromNote() bool { return s.op == nil || s.op.Settle != nil 
 
 // createAgain makes a create of a record that exists. What its author left out is not written.
 func (s *step) createAgain() {
+	s.claims.addCreate(s.by)
 	kept := s.t.CreateAgain(s.claims.cells, s.op.Writes)
 	for i := range s.op.Writes {
 		if w := &s.op.Writes[i]; !w.Fill {

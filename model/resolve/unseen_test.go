@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
@@ -213,5 +215,41 @@ func TestANullThatIsTypedAgainAfterARejectedCreateIsItsAuthors(t *testing.T) {
 	ana.Send(refused, lens.RuleRefused)
 	ana.Send(second, "")
 	saveJob(bo, 1, "create", values{"title": "Valve"})
+	needLoser(t, s, "ana")
+}
+
+func TestACreateThatChangesNoValueLosesToADeleteInEitherOrder(t *testing.T) {
+	for _, order := range []string{"create, delete", "create, trim, delete", "delete, create"} {
+		t.Run(order, func(t *testing.T) {
+			s := newJobs()
+			saveJob(s.NewDevice("office"), 1, "create", values{"title": "Roof"})
+			ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+			ana.Sync()
+			bo.Sync()
+			for step := range strings.SplitSeq(order, ", ") {
+				switch step {
+				case "create":
+					saveJob(ana, 1, step, values{"title": "Roof"})
+				case "delete":
+					saveJob(bo, 1, step, nil)
+				default:
+					s.Trim(s.Head().Position)
+					key := s.Keys()[0]
+					record := s.Record(key.Table, key.ID)
+					ledger := s.Resolver().Pack(key.Table, record)
+					*record = *must.Get(resolve.Open(record.Record, ledger))
+				}
+			}
+			needLoser(t, s, "ana")
+		})
+	}
+}
+
+func TestTheCreateOfAnEmptyRecordLosesToADeleteThatHadNotSeenIt(t *testing.T) {
+	s := newJobs()
+	ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+	saveJob(ana, 1, "create", nil)
+	must.Get(bo.Edit(1, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "j"}}, false))
+	saveJob(bo, 1, "delete", nil)
 	needLoser(t, s, "ana")
 }

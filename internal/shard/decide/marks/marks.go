@@ -181,6 +181,9 @@ func (s *Space) takeOriginal(n uint32, c *lens.Cell) {
 
 func (s *Space) takeWrites(n uint32, step *lens.Step, effect *lens.Effect, e *Edit) {
 	by := s.authorOf(&step.Stamp)
+	if r := &s.records[n]; step.Op.Create { // it is work whatever it writes, so a delete must have seen it
+		r.floor, r.flags = step.Stamp.Position, r.flags&^onlyBorn
+	}
 	for i := range step.Op.Writes {
 		w := &step.Op.Writes[i]
 		slot := s.layout.slot(w.Slot)
