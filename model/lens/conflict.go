@@ -43,6 +43,8 @@ type Conflict struct {
 	Settled bool
 	// Digest is set by [Conflict.SetDigest]. It differs if a restore or an amendment gives the same two ops more or less to differ in.
 	Digest uint32
+	// Repaired is the position of the repair that opened it or changed its digest, or 0.
+	Repaired uint64
 	// Extra is for later releases. Readers keep it and ignore it.
 	Extra string
 }
@@ -65,8 +67,11 @@ func (c *Conflict) Settlement(lost bool) *Settlement {
 	return &Settlement{Conflict: c.ID(), Digest: c.Digest, Lost: lost}
 }
 
-// Position returns that of the later side, at which the conflict was opened.
+// Position returns that of the later side.
 func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Position) }
+
+// Since returns the position from which the conflict has been open as it now is.
+func (c *Conflict) Since() uint64 { return max(c.Position(), c.Repaired) }
 
 // Concerns reports whether a device made either side.
 func (c *Conflict) Concerns(author string) bool {

@@ -100,7 +100,7 @@ func TestAHistoryCanBeReplayedExpiredAndErased(t *testing.T) {
 		for _, key := range s.Keys() {
 			r := reopen(res, key.Table, s.Record(key.Table, key.ID))
 			before := r.Clone()
-			replayed := res.Repair(key, r, func(k lens.Key) *resolve.Record { return s.Record(k.Table, k.ID) }).Effects[0].Whole
+			replayed := res.Repair(key, r, 0, func(k lens.Key) *resolve.Record { return s.Record(k.Table, k.ID) }).Effects[0].Whole
 			law(sameViews(res, key, replayed, before), "the same lenses replay to the same values", key, story.Show(replayed), story.Show(before))
 			law(reflect.DeepEqual(conflictIDs(replayed), conflictIDs(before)), "the same lenses replay to the same conflicts", key, conflictIDs(replayed), conflictIDs(before))
 

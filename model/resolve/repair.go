@@ -92,10 +92,39 @@ type Repair struct {
 	Visible bool
 }
 
+// Conflicts ranges over the conflicts that the repair logs, with their records.
+func (r *Repair) Conflicts(yield func(lens.Key, *lens.Conflict) bool) {
+	for _, e := range r.Effects {
+		conflicts := e.Opened
+		if e.Whole != nil {
+			conflicts = e.Whole.Conflicts
+		}
+		for i := range conflicts {
+			if !yield(e.Record.Key, &conflicts[i]) {
+				return
+			}
+		}
+	}
+}
+
+// date gives the repair's position to each of its conflicts, unless the repaired record had that with the same digest.
+func (r *Repair) date(position uint64, before []lens.Conflict) {
+	known := make(map[lens.ConflictID]*lens.Conflict, len(before))
+	for i := range before {
+		known[before[i].ID()] = &before[i]
+	}
+	for _, c := range r.Conflicts {
+		c.Repaired = position
+		if old := known[c.ID()]; old != nil && old.Digest == c.Digest {
+			c.Repaired = old.Repaired
+		}
+	}
+}
+
 // Repair decides a record's history again with the present lenses, each op among the versions that were published in its time.
 // It changes no record. Settled conflicts stay settled, unless their digests change. Overwrites are found anew, and work that now stands under a delete
-// gains its conflict. find gives the records above this one.
-func (res *Resolver) Repair(key lens.Key, r *Record, find func(lens.Key) *Record) Repair {
+// gains its conflict. position is where the repair is to be logged, and find gives the records above this one.
+func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(lens.Key) *Record) Repair {
 	replayed := map[lens.OpKey]bool{}
 	for _, raw := range r.entries(0) {
 		if e, _ := raw.head(); e.kind == stepEntry {
@@ -135,10 +164,10 @@ func (res *Resolver) Repair(key lens.Key, r *Record, find func(lens.Key) *Record
 			effects = append(effects, lens.Effect{Op: len(effects), Record: lens.Address{Key: above}, Opened: opened})
 		}
 	}
-	return Repair{
-		Effects: effects, Note: note,
-		Visible: len(effects) > 1 || !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts),
-	}
+	repair := Repair{Effects: effects, Note: note}
+	repair.date(position, r.Conflicts)
+	repair.Visible = len(effects) > 1 || !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts)
+	return repair
 }
 
 // unreportedWork returns the conflicts between a live record's work and the deletes of an ancestor, except those that the ancestor has had.

@@ -116,7 +116,7 @@ func (s *Space) setResolver(t *lens.Translator) {
 	s.resolver = resolve.New(t, s.lineage)
 	for _, key := range s.Keys() {
 		if s.resolver.NeedsRepair(key.Table, s.records[key]) {
-			repair := s.resolver.Repair(key, s.records[key], func(k lens.Key) *resolve.Record { return s.records[k] })
+			repair := s.resolver.Repair(key, s.records[key], s.position+1, func(k lens.Key) *resolve.Record { return s.records[k] })
 			s.append(wire.OwnChange(repair.Effects...), []string{repair.Note}).Install(s.records)
 		}
 	}

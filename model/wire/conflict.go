@@ -14,6 +14,7 @@ const (
 	conflictLeftFor
 	conflictSettled
 	conflictDigest
+	conflictRepaired
 )
 
 // AppendConflict appends c.
@@ -31,7 +32,8 @@ func AppendConflict(c *lens.Conflict, b []byte) []byte {
 	if c.Settled {
 		b = append(b, byte(conflictSettled), 0)
 	}
-	return end(append(appendNumberField(b, conflictDigest, uint64(c.Digest)), c.Extra...), start)
+	b = appendNumberField(appendNumberField(b, conflictDigest, uint64(c.Digest)), conflictRepaired, c.Repaired)
+	return end(append(b, c.Extra...), start)
 }
 
 // ReadConflict reads what [AppendConflict] wrote.
@@ -49,6 +51,8 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 			c.Settled = true
 		case conflictDigest:
 			c.Digest = ReadConflictDigest(r)
+		case conflictRepaired:
+			c.Repaired = r.Uint()
 		case conflictLeftFor:
 			c.LeftFor = ReadAddress(r)
 		default:

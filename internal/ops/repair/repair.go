@@ -20,6 +20,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -155,7 +156,7 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 			if !resolver.Amends(k.Table) {
 				continue
 			}
-			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record, v.Whole).Visible {
+			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record, v.Head()+1, v.Whole).Visible {
 				keys = append(keys, lens.Key{Table: k.Table, ID: strings.Clone(k.ID)})
 			}
 		}
@@ -192,7 +193,7 @@ func repairAll(tx *lead.Tx, keys []lens.Key) (undone error) {
 		case record.Frozen != 0:
 			undone = errFrozen
 		default:
-			tx.Repair(k)
+			notice.Repair(tx, k)
 		}
 	}
 	return undone

@@ -262,7 +262,7 @@ func (w *work) repair(areReadWhole bool) {
 			}
 			if record := w.marks.Record(key.Table, key.ID); w.resolver.NeedsRepair(key.Table, record) {
 				w.flush()
-				w.tx.Repair(key)
+				w.repairRecord(key)
 				w.marks.CatchUp()
 			}
 		}

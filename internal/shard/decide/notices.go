@@ -38,6 +38,9 @@ func (w *work) tellLosers() {
 	}
 }
 
+// repairRecord repairs a record after an amendment, and notes whether that has queued notices.
+func (w *work) repairRecord(key lens.Key) { w.hasNotices = notice.Repair(w.tx, key) || w.hasNotices }
+
 // TakeNotices reports whether a shard has queued notices for other spaces since the last call.
 func (d *Decider) TakeNotices(shard uint32) bool {
 	_, ok := d.noticed.LoadAndDelete(shard)

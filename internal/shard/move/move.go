@@ -241,7 +241,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	}
 	// A lens may have been amended on the way. A repair reads a record's ancestors, so it waits until they have all arrived.
 	for _, key := range unrepaired {
-		tx.Repair(key)
+		notice.Repair(tx, key)
 	}
 	return first
 }

@@ -39,6 +39,17 @@ func Send(tx *lead.Tx, record lens.Address, c lens.Conflict) bool {
 	return true
 }
 
+// Repair repairs a record after an amendment, and sends a notice of each conflict that this opens. It reports whether it has queued any.
+func Repair(tx *lead.Tx, key lens.Key) (hasQueued bool) {
+	for on, c := range tx.Repair(key).Conflicts {
+		if seats := seat.Read(tx.View, on); seats != nil && c.Repaired == tx.Head() {
+			owner, _ := seats.Owner()
+			hasQueued = Send(tx, lens.Address{Key: on, Home: owner.Home}, c.Notice(false)) || hasQueued
+		}
+	}
+	return hasQueued
+}
+
 // A Batch is some queued notices for one space.
 type Batch struct {
 	To      string

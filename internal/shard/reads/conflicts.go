@@ -50,9 +50,9 @@ func (s *scene) notices(through uint64) (page []model.Conflict) {
 	return page
 }
 
-// listedAt returns the position by which a conflict is listed: that of its later side, or of its record's arrival if that is later.
+// listedAt returns the position by which a conflict is listed: that at which it was opened, or that of its record's arrival if that is later.
 func listedAt(c *lens.Conflict, record *lens.Record) uint64 {
-	return max(c.Position(), record.Arrived)
+	return max(c.Since(), record.Arrived)
 }
 
 // A conflicted record has its open conflicts by the positions at which they are listed.

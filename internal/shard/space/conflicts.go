@@ -74,11 +74,12 @@ type encodedConflict struct {
 	record    lens.Key
 	lost, won string // authors
 	opened    uint64
+	since     uint64
 	encoded   string
 }
 
 func fileConflict(record lens.Key, c *lens.Conflict, encoded string) encodedConflict {
-	return encodedConflict{record, c.Lost.Author, c.Won.Author, max(c.Lost.Position, c.Won.Position), encoded}
+	return encodedConflict{record, c.Lost.Author, c.Won.Author, c.Position(), c.Since(), encoded}
 }
 
 // byRecord orders conflicts by record, and then by their later sides.
@@ -120,7 +121,7 @@ func (p *Page) Conflicts(record lens.Key) []lens.Conflict {
 
 func (p *Page) encodedConflicts() []encodedConflict {
 	return cached(p.view, p.cacheKey(cachedConflicts), func() ([]encodedConflict, int) {
-		const perConflict = 80
+		const perConflict = 88
 		all, size := p.unpackConflicts()
 		return all, size + perConflict*len(all)
 	})

@@ -43,7 +43,7 @@ type Opening struct {
 	Position uint64
 }
 
-// Openings returns, in no order, one for each open conflict whose later side is after a position. It may return others too, and
+// Openings returns, in no order, one for each open conflict that was opened after a position. It may return others too, and
 // some twice. It unpacks no record.
 func (v *View) Openings(after uint64) (found []Opening) {
 	add := func(record lens.Key, position uint64) {
@@ -54,7 +54,7 @@ func (v *View) Openings(after uint64) (found []Opening) {
 	if v.layout.ConflictBytes > 0 && after < v.layout.Newest {
 		for p := range v.Pages(lens.Key{}) {
 			for _, c := range p.encodedConflicts() {
-				add(c.record, c.opened)
+				add(c.record, c.since)
 			}
 		}
 	}
@@ -72,14 +72,14 @@ func (v *View) Openings(after uint64) (found []Opening) {
 	return found
 }
 
-// openings ranges over the positions of the later sides of the conflicts that a touch's effect opens.
+// openings ranges over [lens.Conflict.Since] of the conflicts that a touch's effect opens.
 func (t *touch) openings(yield func(uint64) bool) {
 	e, opened := t.effect, t.effect.Opened
 	if e.Whole != nil {
 		opened = e.Whole.Conflicts
 	}
 	for i := range opened {
-		if !yield(max(cmp.Or(opened[i].Lost.Position, t.position), cmp.Or(opened[i].Won.Position, t.position))) {
+		if !yield(max(cmp.Or(opened[i].Lost.Position, t.position), cmp.Or(opened[i].Won.Position, t.position), opened[i].Repaired)) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -110,10 +111,11 @@ func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
 	tx.head, tx.end, tx.size, tx.appended = e.Last, e.End, tx.size+len(e.Frame)+len(e.Note), append(tx.appended, e)
 }
 
-// Repair decides a record's history again after an amendment, and logs the result.
-func (tx *Tx) Repair(key lens.Key) {
-	repair := tx.facts.Resolver.Repair(key, tx.Whole(key), tx.Whole)
+// Repair decides a record's history again after an amendment, and logs the result. It tells no other space: see notice.Repair.
+func (tx *Tx) Repair(key lens.Key) *resolve.Repair {
+	repair := tx.facts.Resolver.Repair(key, tx.Whole(key), tx.head+1, tx.Whole)
 	tx.Append(new(wire.OwnChange(repair.Effects...)), Note{Text: repair.Note})
+	return &repair
 }
 
 // Finish closes the transaction, and returns what to propose, in order. changes says whether that does more than check the basis.
