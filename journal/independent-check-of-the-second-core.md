@@ -39,7 +39,7 @@ The first three were reduced to small tests.
 - **Season 41006.2: an addition changed sides with its neighbour.** An older plain list returned after the one that had replaced it. It was the loser of their conflict, but still brought back its order.
 - **Season 41020.2: an addition came before the item that it should follow.** That item had been removed, and a `keep` brought it back. It happens to the first item of a list and not to the second, and needs no restore.
 - **Seed 41071: a delete hid an unseen create, with no conflict.** By the times of the verdicts, that was a second create, all of whose writes were fills. It repeated a name that its author had written long before the deleter's last download.
-  So no unseen value was hidden, but the judge counts every create as work. This is read from the history, and has no test.
+  So no unseen value was hidden, but the judge counts every create as work. This was read from the history. [The judge turned out to be right](needless-conflicts.md#a-create-that-changes-nothing).
 
 ## The runs at `9158c94a`
 

@@ -168,6 +168,8 @@ export type Event =
   | Keep
   | { type: "retry"; user: string; save: number }
   | { type: "move-job"; job: string; refusal?: string }
+  /** The dispatcher has granted or withdrawn a permit. */
+  | { type: "permit"; job: string }
   /** Something that only appears in traces: those with its job and its user, if it names them. */
   | { type: "notice"; text: string; job?: string; user?: string }
   | { type: "backup" }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { YES, type Action, type Sync } from "./history.ts";
+import { DISPATCHER, YES, type Action, type Sync } from "./history.ts";
 import { failures, judgeSeason } from "./report.ts";
 import { add, conflict, deleteJob, hours, item, note, onItem, remove } from "./story.ts";
 import { status, Story, tick, ticked, told, type Changes } from "./story.ts";
@@ -45,6 +45,30 @@ test("it finds a loser who is not told, and a bystander who is", () => {
   race(told(conflict("cy", "bo", "status")))
     .sync("ana")
     .finds("needless-conflict", "untold");
+});
+
+test("the dispatcher loses to a delete only if that had not seen her permit", () => {
+  const permit = (job = "job1") => new Story().add({ type: "permit", job });
+  const deletes = (story: Story) =>
+    story
+      .save("bo", [deleteJob])
+      .sync(
+        "bo",
+        { deleted: true },
+        told(conflict(DISPATCHER, "bo", undefined, { kind: "delete" })),
+      );
+  deletes(permit()).finds();
+  deletes(permit().sync("bo")).finds("needless-conflict");
+  deletes(permit("job2")).finds("needless-conflict");
+});
+
+test("a conflict that is listed again under another job is not a new one", () => {
+  const listedAgain = (more = {}) =>
+    race(told(anaLost))
+      .sync("ana", {}, told(anaLost))
+      .sync("ana", {}, told({ ...anaLost, key: "again", job: undefined, ...more }));
+  listedAgain().finds();
+  listedAgain({ times: "later" }).finds("needless-conflict");
 });
 
 test("a conflict over another field does not excuse a loss", () => {

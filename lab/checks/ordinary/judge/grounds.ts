@@ -1,6 +1,6 @@
 // The reasons for which a user would accept a conflict or a rejection. Any other is needless.
 
-import { fact, type ShownConflict, type Sync } from "../history.ts";
+import { DISPATCHER, fact, type ShownConflict, type Sync } from "../history.ts";
 import { areUnaware, changesList, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
 import type { Delivery, Entry, Ledger } from "./ledger.ts";
 
@@ -57,6 +57,14 @@ export function hasGrounds(conflict: ShownConflict, since: number, ledger: Ledge
   const isRecent = ({ delivery }: Entry) => delivery.step > since;
   // To keep a side can set it against any later work.
   if (near.some((entry) => entry.verb === "keep" && isRecent(entry))) return true;
+  const hidesPermit = (entry: Entry) =>
+    entry.verb === "delete" &&
+    entry.job === conflict.job &&
+    entry.user === conflict.won &&
+    isRecent(entry) &&
+    entry.delivery.save.seen <= (ledger.permits.get(entry.job) ?? -1);
+  if (conflict.kind === "delete" && conflict.lost === DISPATCHER && near.some(hidesPermit))
+    return true;
   const explains = (a: Entry, b: Entry) =>
     restsOnFailure(a, b) || mayBeStale(b, a) || (areUnaware(a, b) && collide(a, b, ledger));
   return near.some(

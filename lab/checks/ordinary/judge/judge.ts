@@ -72,6 +72,8 @@ class Judge {
         return this.sync(event);
       case "move-job":
         return this.moveJob(event.job, event.refusal);
+      case "permit":
+        return void this.ledger.permits.set(event.job, this.step);
       case "absence": {
         const expected = `a conflict for ${event.user}, although ${event.cause} before she synced`;
         const finding = { step: this.step, job: "", items: [], expected, read: "none" };
@@ -237,7 +239,8 @@ class Judge {
     this.counted.add(name);
     this.activity.conflicts++;
     // The removal of an item is an overwrite to a version that has the array, and a delete to one that has rows.
-    const twin = [job, topic, lost, won, times].join();
+    // The conflicts of an item go with it to another job.
+    const twin = [topic, lost, won, times].join();
     const since = this.firstSince.get(twin) ?? lastSync;
     this.firstSince.set(twin, since);
     const isReplayed = this.step === this.recoveryStep || lastSync <= this.recoveryStep;

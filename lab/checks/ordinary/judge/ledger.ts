@@ -46,6 +46,8 @@ export const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, 
 export class Ledger {
   readonly entries: Entry[] = [];
   readonly deliveries: Delivery[] = [];
+  /** For each job, the step after which its permit last changed. */
+  readonly permits = new Map<string, number>();
   private readonly index = new Map<string, Entry[]>();
   private readonly wordings = new Map<string | null, string>();
 

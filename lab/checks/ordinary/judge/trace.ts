@@ -48,6 +48,8 @@ class Story {
       this.say(`${event.user} keeps "${event.side}" where ${this.sides(event.conflicts)}`);
     } else if (event.type === "move-job" && event.job === job && !event.refusal) {
       this.say(`${job} moves to the other space`);
+    } else if (event.type === "permit" && event.job === job) {
+      this.say(`the permit of ${job} changes`);
     } else if (event.type === "notice" && (event.job ?? job) === job) {
       if (!event.user || this.unsent.some(({ user }) => user === event.user)) this.say(event.text);
     } else if (event.type === "backup" || event.type === "restore") {

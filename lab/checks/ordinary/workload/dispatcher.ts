@@ -62,7 +62,8 @@ export class Dispatcher {
       set: { permit },
       base: { permit: found.permit },
     };
-    await this.write(found.space, [op], found.cursor);
+    const { status } = await this.write(found.space, [op], found.cursor);
+    if (status === "applied") this.history.push({ type: "permit", job: id });
   }
 
   anyJob(): string {
