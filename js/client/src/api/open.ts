@@ -82,7 +82,7 @@ async function loadTables({ rows }: Store): Promise<void> {
   for (const space of rows.all(SPACES).keys()) {
     for (const { table } of rows.copy(space).unloaded()) {
       const start = performance.now();
-      rows.copy(space).load(table, 1);
+      rows.copy(space).load(table);
       await pace.spend(start);
     }
   }

@@ -12,6 +12,9 @@ import { Chunk, CHUNK_RECORDS, type NamedBytes } from "./chunk.js";
 import { HashIndex } from "./hashes.js";
 import { chunks, STAGED } from "./layout.js";
 
+/** A table takes these in within a few milliseconds. Each step goes through its list of chunks, so steps must be few. */
+const CHUNKS_PER_STEP = 128;
+
 export class Table {
   /** Oldest first, each with how many of its records no later chunk has replaced. */
   readonly chunks = new Map<Chunk, number>();
@@ -153,7 +156,7 @@ export class Copy {
   }
 
   /** Brings a table up to date, or as near as it gets by taking in so many chunks. */
-  load(slot: Slot, limit: number): void {
+  load(slot: Slot, limit = CHUNKS_PER_STEP): void {
     if (this.fresh.has(slot)) return;
     const installed = new Set(this.installed.filter((chunk) => chunk.table === slot));
     let table = this.tables.get(slot);

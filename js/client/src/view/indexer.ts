@@ -109,12 +109,12 @@ export class Indexer {
     for (const space of rows.all(SPACES).keys()) {
       const [copy, from] = [rows.copy(space), rows.get(STAGED, space)?.from];
       for (const { bytes, table } of copy.unloaded()) {
-        tasks.push({ bytes: bytes.length, staged: false, run: () => copy.load(table, 1) });
+        tasks.push({ bytes: bytes.length, staged: false, run: () => copy.load(table) });
       }
       // The end of a download applies the log to the staged records, and has to look them up.
       const download = from === undefined ? undefined : rows.staged(space).copy;
       for (const { bytes, table } of download?.unloaded() ?? []) {
-        tasks.push({ bytes: bytes.length, staged: true, run: () => download!.load(table, 1) });
+        tasks.push({ bytes: bytes.length, staged: true, run: () => download!.load(table) });
       }
       for (const columns of this.views.space(space).allColumns()) {
         const { slot } = columns.shape;
