@@ -9,12 +9,16 @@ import { invalid } from "../base/errors.js";
 import { Pace } from "../base/pace.js";
 import { decodeUtf8, encodeUtf8, randomBytes } from "../base/platform.js";
 import { Reader, Writer } from "../wire/codec.js";
-import { UNREADABLE, type Row, type RowWrite, type Storage } from "./storage.js";
+import { isBulky, ON_DISK, UNREADABLE } from "./storage.js";
+import type { Row, RowWrite, Storage } from "./storage.js";
 
 const KEY_BYTES = 32;
 const NONCE_BYTES = 12;
+const TAG_BYTES = 16;
 
 const SEALED = "sealed";
+/** Has the values of bulky rows. Each has an empty twin among the others, from which `load` learns its bucket and key. */
+const SEALED_BULK = "bodies sealed";
 /** These cannot be had again. They are stored as objects, which `sqlite()` can find in a file that it cannot open. */
 const PRECIOUS = ["queue", "rejected"];
 /**
@@ -62,8 +66,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
             sealed.subarray(0, NONCE_BYTES),
             sealed.subarray(NONCE_BYTES),
           );
-          const r = new Reader(plain);
-          return [r.text(), r.text(), r.flag() ? r.bytes() : JSON.parse(decodeUtf8(r.bytes()))];
+          return decodeRow(plain);
         } catch {
           return [SEALED, name, UNREADABLE];
         }
@@ -81,28 +84,58 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
 
       /** Rows that the storage underneath could not read, by the names that they have been given. */
       const unreadable = new Map<string, RowWrite>();
+      const sealWrite = async (write: RowWrite): Promise<RowWrite[]> => {
+        const [bucket, key, value] = write;
+        if (bucket === SEALED && unreadable.has(key)) return [unreadable.get(key)!];
+        const sealed = await seal(write);
+        // A row that could not be unsealed may have been a bulky one.
+        if (!isBulky(bucket) && bucket !== SEALED) return [sealed];
+        return [await seal([bucket, key, value && ON_DISK]), [SEALED_BULK, sealed[1], sealed[2]]];
+      };
+      const decrypt = synchronousCipher(valueKey);
+      const read =
+        inner.read &&
+        decrypt &&
+        ((bucket: string, key: string) => {
+          const sealed = inner.read!(SEALED_BULK, nameOf(bucket, key));
+          if (typeof sealed === "number") return sealed;
+          try {
+            const row = decodeRow(decrypt(sealed));
+            return row[0] === bucket && row[1] === key ? (row[2] as Uint8Array) : 0;
+          } catch {
+            return 0;
+          }
+        });
       return {
-        async load() {
-          const { revision, rows: stored } = await inner.load();
+        read,
+        sweep: async () => inner.sweep?.(),
+        async load(asked) {
+          const { rows: stored, ...loaded } = await inner.load(asked && !!read);
           const notice = stored.find(([bucket]) => bucket === NOTICE[0])?.[2];
           if (notice && "author" in notice) throw new Error("it was made without encryption");
           const sealed = stored.filter(([bucket]) => bucket === SEALED);
-          const rows = await mapPaced(sealed, unseal);
+          const bulk = new Map(
+            stored.filter(([bucket]) => bucket === SEALED_BULK).map((row) => [row[1], row]),
+          );
+          const rows = await mapPaced(sealed, (row) => {
+            const whole = !loaded.onDemand && bulk.get(row[1]);
+            bulk.delete(row[1]);
+            return unseal(whole || row);
+          });
           // To take a wrong key for damage would be to throw every pending edit away.
           if (rows.length > 0 && rows.every(([bucket]) => bucket === SEALED)) {
             throw new Error("the key is not the one that it was encrypted with");
           }
           for (const [bucket, key] of stored) {
             if (bucket === SEALED || bucket === NOTICE[0]) continue;
+            if (bucket === SEALED_BULK && !bulk.has(key)) continue;
             unreadable.set(`${bucket} ${key}`, [bucket, key, undefined]);
             rows.push([SEALED, `${bucket} ${key}`, UNREADABLE]);
           }
-          return { revision, rows: rows.sort((a, b) => (a[1] < b[1] ? -1 : 1)) };
+          return { ...loaded, rows: rows.sort((a, b) => (a[1] < b[1] ? -1 : 1)) };
         },
         async commit(expected, writes, erases) {
-          const sealed = await mapPaced(writes, async (write) => {
-            return (write[0] === SEALED && unreadable.get(write[1])) || seal(write);
-          });
+          const sealed = (await mapPaced(writes, sealWrite)).flat();
           const device = writes.find(([bucket]) => bucket === NOTICE[0]);
           if (device) sealed.unshift(NOTICE, await seal(device, DEVICE_COPY));
           return inner.commit(expected, sealed, erases);
@@ -110,7 +143,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         discard:
           inner.discard &&
           (async (rows, expected) =>
-            inner.discard!(await mapPaced(rows, (row) => seal(row)), expected)),
+            inner.discard!((await mapPaced(rows, sealWrite)).flat(), expected)),
         close: () => inner.close(),
         lost: inner.lost,
         onRebuilt: (listener) => inner.onRebuilt?.(listener),
@@ -129,6 +162,31 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
       };
     },
   };
+}
+
+function decodeRow(plain: Uint8Array): Row {
+  const r = new Reader(plain);
+  return [r.text(), r.text(), r.flag() ? r.bytes() : JSON.parse(decodeUtf8(r.bytes()))];
+}
+
+/** Only Node has one. WebCrypto cannot answer at once, and JavaScript is too slow to decrypt a chunk for each read. */
+function synchronousCipher(key: Bytes) {
+  const crypto = globalThis.process?.getBuiltinModule?.("node:crypto");
+  return (
+    crypto &&
+    ((sealed: Uint8Array) => {
+      const decipher = crypto.createDecipheriv(
+        "aes-256-gcm",
+        key,
+        sealed.subarray(0, NONCE_BYTES),
+        { authTagLength: TAG_BYTES },
+      );
+      decipher.setAuthTag(sealed.subarray(-TAG_BYTES));
+      const plain = decipher.update(sealed.subarray(NONCE_BYTES, -TAG_BYTES));
+      decipher.final();
+      return new Uint8Array(plain.buffer, plain.byteOffset, plain.length);
+    })
+  );
 }
 
 /** WebCrypto is many times quicker, but React Native and insecure origins do not have it. */

@@ -6,6 +6,7 @@ import type { Storage } from "./storage.js";
 export interface ExpoDatabase {
   readonly options?: { useNewConnection?: boolean };
   getAllAsync(source: string, parameters: SqlValue[]): Promise<unknown[]>;
+  getAllSync?(source: string, parameters: SqlValue[]): unknown[];
   closeAsync(): Promise<void>;
 }
 
@@ -29,6 +30,7 @@ export function expoSqlite(
     }
     return {
       query: (text, parameters) => db.getAllAsync(text, parameters),
+      querySync: db.getAllSync?.bind(db),
       close: () => db.closeAsync(),
     };
   }, damaged);

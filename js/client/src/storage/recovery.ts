@@ -1,6 +1,6 @@
 // A storage that starts a new SQLite file, with what is left of the old one, whichever call finds the damage.
 
-import { messageOf } from "../base/errors.js";
+import { messageOf, ShapeshiftError } from "../base/errors.js";
 import type { OpenStorage, Storage } from "./storage.js";
 
 /** Some drivers give SQLite's code, and others only its words. */
@@ -17,14 +17,18 @@ export function recovering(
     async open() {
       let storage: OpenStorage | undefined;
       let revision = 1;
+      /** What a read has found. It cannot wait for a new file, so the next call makes one. */
+      let damage: unknown;
       let onRebuilt = () => {};
       const attempt = async <T>(use: (storage: OpenStorage) => Promise<T>) => {
         try {
+          if (damage) throw damage;
           return await use((storage ??= await connect(revision)));
         } catch (error) {
           if (!isCorrupt(error)) throw error;
-          await storage?.close();
-          storage = undefined;
+          const old = storage;
+          storage = damage = undefined;
+          await old?.close();
           await replace(revision);
           onRebuilt();
           return use((storage = await connect(revision)));
@@ -38,11 +42,21 @@ export function recovering(
         return result;
       };
       const call = <T>(use: (storage: OpenStorage) => Promise<T>) => inTurn(() => attempt(use));
-      await call(async () => {});
+      const read = (bucket: string, key: string) => {
+        if (!storage) throw new ShapeshiftError("storage", "the storage is being repaired");
+        try {
+          return storage.read!(bucket, key);
+        } catch (error) {
+          if (isCorrupt(error)) damage = error;
+          throw error;
+        }
+      };
       return {
-        load: () =>
+        read: (await call(async (opened) => opened.read)) && read,
+        sweep: () => inTurn(async () => storage?.sweep!()),
+        load: (onDemand) =>
           call(async (storage) => {
-            const loaded = await storage.load();
+            const loaded = await storage.load(onDemand);
             revision = loaded.revision;
             return loaded;
           }),

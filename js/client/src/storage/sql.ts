@@ -1,10 +1,11 @@
 // Storage in SQLite, over the little that every driver has.
 
+import { isFull } from "../base/errors.js";
 import { Pace } from "../base/pace.js";
 import { hashText } from "../base/hash.js";
 import { Pages, type SqlRow } from "./pages.js";
 import { recovering } from "./recovery.js";
-import { isUnreadable, UNREADABLE } from "./storage.js";
+import { isBulky, isUnreadable, ON_DISK, UNREADABLE } from "./storage.js";
 import type { FileParts, OpenStorage, Row, RowWrite, Storage } from "./storage.js";
 
 export type SqlValue = string | number | Uint8Array;
@@ -13,6 +14,8 @@ export type SqlValue = string | number | Uint8Array;
 export interface SqlDriver {
   /** Runs a statement, and returns its rows by column name. */
   query(sql: string, parameters: SqlValue[]): unknown[] | Promise<unknown[]>;
+  /** The same, but always at once. With it, records stay on disk until they are read. */
+  querySync?(sql: string, parameters: SqlValue[]): unknown[];
   close(): unknown;
 }
 
@@ -48,8 +51,21 @@ const EMPTY_JOURNAL = "PRAGMA wal_checkpoint(TRUNCATE)";
 const OWE_VACUUM = "REPLACE INTO shapeshift_revision VALUES (1, 0)";
 const OWED_VACUUM = "FROM shapeshift_revision WHERE id = 1";
 
-const NEXT_ROWS = `SELECT bucket, key, value FROM shapeshift_rows
+const nextRows = (value: string) => `SELECT bucket, key, ${value} AS value FROM shapeshift_rows
   WHERE (bucket, key) > (?, ?) ORDER BY bucket, key LIMIT ${ROWS_PER_READ}`;
+const UNLESS_BULKY =
+  "CASE WHEN bucket GLOB 'bodies *' OR bucket GLOB 'indexes *' THEN 0 ELSE value END";
+const ONE_ROW = "FROM shapeshift_rows WHERE bucket=? AND key=?";
+
+/**
+ * A bulky row that is deleted stays for a while, since this process or another may still be reading the revision before.
+ * A mark says that it no longer counts: a row with this before the name of its bucket, whose value is that revision.
+ */
+const DROPPED = "dropped ";
+/** So many stay, which is about 32 MB. A process that is further behind must catch up before it reads. */
+const DROPPED_ROWS_KEPT = 256;
+const OLDER_MARKS = `SELECT bucket, key FROM shapeshift_rows WHERE bucket GLOB '${DROPPED}*'
+  ORDER BY value DESC LIMIT ? OFFSET ?`;
 
 /** What an app does with a file that SQLite finds corrupt, since a driver cannot. */
 export interface DamagedFile {
@@ -122,26 +138,50 @@ export class SqlStorage implements OpenStorage {
       ),
   };
 
+  /** Set only if the driver can answer at once. */
+  readonly read?: OpenStorage["read"];
+  /** The last load gave every row, so nothing will be read from the disk. */
+  private isLoaded = false;
+
   constructor(
     private readonly driver: SqlDriver,
     private readonly seal: () => string,
-  ) {}
+  ) {
+    if (!driver.querySync) return;
+    const select = `SELECT coalesce((SELECT value ${ONE_ROW}), revision) AS value
+      FROM shapeshift_revision WHERE id = 0`;
+    this.read = (bucket, key) => {
+      const [row] = driver.querySync!(select, [bucket, key]) as { value: SqlValue }[];
+      return !row || typeof row.value === "string" ? 0 : row.value;
+    };
+  }
 
-  async load() {
-    await this.vacuum();
+  async load(asked = false) {
+    const onDemand = asked && !!this.read;
+    this.isLoaded = !onDemand;
+    await this.sweep();
     return this.transaction("BEGIN", async () => {
       const revision = await this.revision();
-      const rows: Row[] = [];
-      const pace = new Pace();
-      for (let more = true; more;) {
+      const [rows, dropped] = [[] as Row[], new Set<string>()];
+      const [pace, select] = [new Pace(), nextRows(onDemand ? UNLESS_BULKY : "value")];
+      for (let last: Omit<SqlRow, "value"> = { bucket: "", key: "" }; last;) {
         const start = performance.now();
-        const [bucket = "", key = ""] = rows.at(-1) ?? [];
-        const found = await this.query<SqlRow>(NEXT_ROWS, [bucket, key]);
-        rows.push(...found.map(decodeRow));
-        more = found.length === ROWS_PER_READ;
+        const found = await this.query<SqlRow>(select, [last.bucket, last.key]);
+        for (const row of found) {
+          const { bucket, key } = row;
+          if (`${bucket}`.startsWith(DROPPED))
+            dropped.add(`${bucket.slice(DROPPED.length)}\n${key}`);
+          else rows.push(onDemand && isBulky(bucket) ? [bucket, key, ON_DISK] : decodeRow(row));
+        }
+        last = found[ROWS_PER_READ - 1];
         await pace.spend(start);
       }
-      return { revision, rows };
+      const counts = ([bucket, key]: Row) => !isBulky(bucket) || !dropped.has(`${bucket}\n${key}`);
+      return {
+        revision,
+        rows: dropped.size > 0 ? rows.filter(counts) : rows,
+        ...(onDemand && { onDemand }),
+      };
     });
   }
 
@@ -151,31 +191,57 @@ export class SqlStorage implements OpenStorage {
     erases?: boolean,
     next = expected + 1,
   ) {
-    const found = await this.transaction("BEGIN IMMEDIATE", async () => {
-      const found = await this.revision();
-      if (found !== expected) return found;
-      const puts: SqlValue[][] = [];
-      for (const [bucket, key, value] of writes) {
-        if (value)
-          puts.push([
-            bucket,
-            key,
-            isBytes(value) ? value : this.seal() + encodeRow([bucket, key, value]),
-          ]);
-        else
-          await this.query("DELETE FROM shapeshift_rows WHERE bucket=? AND key=?", [bucket, key]);
-      }
-      for (let i = 0; i < puts.length; i += ROWS_PER_INSERT) {
-        const rows = puts.slice(i, i + ROWS_PER_INSERT);
-        const values = rows.map(() => "(?, ?, ?)").join();
-        await this.query(`REPLACE INTO shapeshift_rows VALUES ${values}`, rows.flat());
-      }
-      await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [next]);
-      if (erases) await this.query(OWE_VACUUM);
-      return found;
+    const attempt = () =>
+      this.transaction("BEGIN IMMEDIATE", async () => {
+        const found = await this.revision();
+        if (found !== expected) return found;
+        await this.write(writes, expected);
+        await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [next]);
+        if (erases) await this.query(OWE_VACUUM);
+        return found;
+      });
+    const found = await attempt().catch(async (cause) => {
+      const makeRoom = () => this.transaction("BEGIN IMMEDIATE", () => this.purge());
+      if (isFull({ cause }) && (await makeRoom())) return attempt();
+      throw cause;
     });
-    if (erases) await this.vacuum();
+    if (erases && !writes.some((write) => this.isMarked(write))) await this.sweep();
     return found;
+  }
+
+  /** Reports whether a write deletes a row that has to stay readable. */
+  private isMarked([bucket, , value]: RowWrite): boolean {
+    return !!this.read && !this.isLoaded && !value && isBulky(bucket);
+  }
+
+  private async write(writes: readonly RowWrite[], revision: number): Promise<void> {
+    const bulky = writes.filter(([bucket]) => isBulky(bucket));
+    if (bulky.length > 0) await this.purge(2 * bulky.length, DROPPED_ROWS_KEPT);
+    for (const [bucket, key] of bulky)
+      await this.query(`DELETE ${ONE_ROW}`, [DROPPED + bucket, key]);
+    const puts: SqlValue[][] = [];
+    for (const write of writes) {
+      const [bucket, key, value] = write;
+      if (this.isMarked(write)) puts.push([DROPPED + bucket, key, revision]);
+      else if (!value) await this.query(`DELETE ${ONE_ROW}`, [bucket, key]);
+      else if (isBytes(value)) puts.push([bucket, key, value]);
+      else puts.push([bucket, key, this.seal() + encodeRow([bucket, key, value])]);
+    }
+    for (let i = 0; i < puts.length; i += ROWS_PER_INSERT) {
+      const rows = puts.slice(i, i + ROWS_PER_INSERT);
+      const values = rows.map(() => "(?, ?, ?)").join();
+      await this.query(`REPLACE INTO shapeshift_rows VALUES ${values}`, rows.flat());
+    }
+  }
+
+  /** Deletes rows that are marked as dropped, by default all, and reports whether there were any. */
+  private async purge(limit = -1, newestKept = 0): Promise<boolean> {
+    const marks = await this.query<SqlRow>(OLDER_MARKS, [limit, newestKept]);
+    for (const { bucket, key } of marks) {
+      await this.query(`DELETE ${ONE_ROW}`, [bucket.slice(DROPPED.length), key]);
+      await this.query(`DELETE ${ONE_ROW}`, [bucket, key]);
+    }
+    return marks.length > 0;
   }
 
   /** Fills a new database from a damaged one. The rows that `found` has count only where its pages have none. */
@@ -189,14 +255,20 @@ export class SqlStorage implements OpenStorage {
   }
 
   /** Overwrites old copies of rows, if that is owed. If it fails, as on a full disk, the next launch tries again. */
-  private vacuum(): Promise<void> {
-    return inTurn(async () => {
-      if ((await this.query(`SELECT id ${OWED_VACUUM}`)).length === 0) return;
+  sweep(): Promise<void> {
+    return this.vacuum().catch(() => {});
+  }
+
+  private async vacuum(): Promise<void> {
+    if ((await inTurn(() => this.query(`SELECT id ${OWED_VACUUM}`))).length === 0) return;
+    await this.transaction("BEGIN IMMEDIATE", () => this.purge());
+    await inTurn(async () => {
       await this.query(EMPTY_JOURNAL);
       await this.query("VACUUM");
       const [{ busy }] = await this.query<{ busy: number }>(EMPTY_JOURNAL);
-      if (!busy) await this.query(`DELETE ${OWED_VACUUM}`);
-    }).catch(() => {});
+      // Another process may have erased more since the purge, and then one is still owed.
+      if (!busy) await this.query(`DELETE ${OWED_VACUUM} AND NOT EXISTS (${OLDER_MARKS})`, [1, 0]);
+    });
   }
 
   async close() {

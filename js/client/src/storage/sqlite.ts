@@ -5,7 +5,7 @@ import { entry } from "../base/data.js";
 import { randomName } from "../base/random.js";
 import { Pages, type Bytes } from "./pages.js";
 import { recovering } from "./recovery.js";
-import { findRows, sealedSql, type SqlStorage } from "./sql.js";
+import { findRows, sealedSql, type SqlStorage, type SqlValue } from "./sql.js";
 import type { Row, Storage } from "./storage.js";
 
 /**
@@ -23,16 +23,14 @@ async function connect(file: string): Promise<SqlStorage> {
   const db = new (await driver())(file);
   const statements = new Map<string, Database.Statement>();
   let seal = "";
+  const query = (text: string, parameters: SqlValue[]) => {
+    const statement = entry(statements, text, () => db.prepare(text));
+    if (statement.reader) return statement.all(parameters);
+    statement.run(parameters);
+    return [];
+  };
   const storage = await sealedSql(
-    () => ({
-      query(text, parameters) {
-        const statement = entry(statements, text, () => db.prepare(text));
-        if (statement.reader) return statement.all(parameters);
-        statement.run(parameters);
-        return [];
-      },
-      close: () => db.close(),
-    }),
+    () => ({ query, querySync: query, close: () => db.close() }),
     () => seal,
   ).open();
   try {

@@ -1,4 +1,5 @@
-// What the SDK needs from a disk: read everything once, then write atomically.
+// What the SDK needs from a disk: read everything once, then write atomically. One that can
+// answer at once may keep the records and their indexes, and give them a row at a time.
 //
 // An adapter knows nothing of edits, records or versions, and has no schema that an upgrade could
 // change. test/storage/conformance.ts is the contract in executable form.
@@ -20,6 +21,12 @@ export const isUnreadable = (value: RowValue) =>
 /** Starts the name of each bucket that holds records from the server, which can be downloaded again. */
 export const CHUNKS_PREFIX = "chunks ";
 
+/** Reports whether a bucket has large rows of bytes, which a storage may leave on its disk until they are wanted. */
+export const isBulky = (bucket: string) => /^(bodies|indexes) /.test(bucket);
+
+/** Stands for the value of such a row. */
+export const ON_DISK = new Uint8Array();
+
 /** A place that holds one device's data. */
 export interface Storage {
   open(): Promise<OpenStorage>;
@@ -29,8 +36,18 @@ export interface OpenStorage {
   /**
    * Returns every row and the revision, as of one moment. The revision counts commits, from 0.
    * Within a bucket, keys made of digits come in ascending order.
+   *
+   * A storage that has `read` may be asked to load `onDemand`. If it agrees, it says so, and gives `ON_DISK` for
+   * each bulky row.
    */
-  load(): Promise<{ revision: number; rows: Row[] }>;
+  load(onDemand?: boolean): Promise<{ revision: number; rows: Row[]; onDemand?: boolean }>;
+  /**
+   * Returns a bulky row at once. If the row is missing it returns the storage's revision, and if it is damaged, 0.
+   * The SDK goes on reading while it commits, so a row must stay readable until the commit after the one that deletes it.
+   */
+  read?(bucket: string, key: string): Uint8Array | number;
+  /** Finishes a commit that `erases`, once the SDK has stopped reading the rows that it deleted. It never fails. */
+  sweep?(): Promise<void>;
   /**
    * Returns the revision that it found. If that is the one expected, it has also made all of the
    * writes and added one to the revision, atomically and durably. Otherwise it has done nothing.

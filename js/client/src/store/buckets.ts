@@ -10,6 +10,8 @@ export interface Readable {
   /** Names the tab whose mirror this is. */
   readonly tab: string;
   get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined;
+  /** Returns a bulky row, of which `get` may say only that it exists. It returns nothing if the row is damaged. */
+  read(bucket: Bucket<Uint8Array>, key: string): Uint8Array | undefined;
   /** In the order in which they were first written, or loaded. */
   all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]>;
 }

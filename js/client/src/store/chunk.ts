@@ -7,14 +7,20 @@
 //   the checksum of this header, the table, the count, the rows with the lowest and the highest id
 //   for each record, the hash of its id; then where each ends; then the checksum of each
 //   each record's id and body, padded to a whole word
+//
+// A large chunk is stored as two rows of this form. Its head has the ids and no bodies, and says so by having
+// the bits of its table inverted. The other is whole, and is read only when a record is wanted.
 
+import { entry } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { compareText } from "../expr/index.js";
 import { Reader, Writer } from "../wire/codec.js";
 
 /** A chunk stops growing at this size, which takes a few milliseconds to index. */
 export const CHUNK_BYTES = 128 << 10;
-/** Or at this many records. */
+/** A smaller chunk is kept in one row, and its index is not saved. It will soon be merged with others. */
+export const SMALL_CHUNK_BYTES = CHUNK_BYTES / 4;
+/** A chunk also stops at this many records. */
 export const CHUNK_RECORDS = 1 << 11;
 
 const FIXED_WORDS = 5;
@@ -22,11 +28,16 @@ const FIXED_WORDS = 5;
 /** The chunks that this launch has made. They have never been on a disk, so they need no checking. */
 const madeHere = new WeakSet<object>();
 
+/** By their bytes, so that each goes when those leave memory. */
+const wholes = new WeakMap<object, Chunk | undefined>();
+
 export type NamedBytes = readonly [id: string, body: Uint8Array];
 
 export class Chunk {
   readonly table: number;
   readonly count: number;
+  /** About how many bytes its records take. */
+  readonly size: number;
   readonly hashes: Int32Array;
   /** Marks the records that a later chunk has replaced. The table that holds this one keeps it. */
   readonly replaced: Uint8Array;
@@ -35,15 +46,20 @@ export class Chunk {
   private readonly sums: Int32Array;
   /** Marks the records whose checksums have been checked. */
   private readonly sound: Uint8Array;
+  private wasSound = false;
 
   private constructor(
     readonly key: string,
     readonly bytes: Uint8Array,
     private readonly words: Int32Array,
+    /** Set if this is a head. */
+    private readonly readWhole?: () => Uint8Array | undefined,
   ) {
     const count = (this.count = words[2]);
-    const column = (n: number) => words.subarray(FIXED_WORDS + n * count).subarray(0, count);
-    this.table = words[1];
+    const column = (n: number) =>
+      words.subarray(FIXED_WORDS + n * count, FIXED_WORDS + (n + 1) * count);
+    this.table = readWhole ? ~words[1] : words[1];
+    this.size = readWhole ? CHUNK_BYTES : bytes.length;
     this.hashes = column(0);
     this.ends = column(1);
     this.sums = column(2);
@@ -52,7 +68,7 @@ export class Chunk {
   }
 
   /** Returns nothing if the header is damaged. */
-  static read(key: string, stored: object): Chunk | undefined {
+  static read(key: string, stored: object, readWhole?: Chunk["readWhole"]): Chunk | undefined {
     if (!ArrayBuffer.isView(stored)) return undefined;
     const { byteOffset, byteLength } = stored;
     const unaligned = new Uint8Array(stored.buffer, byteOffset, byteLength);
@@ -60,7 +76,9 @@ export class Chunk {
     const words = new Int32Array(bytes.buffer, bytes.byteOffset, byteLength >> 2);
     const end = FIXED_WORDS + 3 * words[2];
     const sound = end >= FIXED_WORDS && end <= words.length && checksum(words, 1, end) === words[0];
-    const chunk = sound ? new Chunk(key, bytes, words) : undefined;
+    const chunk = sound
+      ? new Chunk(key, bytes, words, words[1] < 0 ? readWhole : undefined)
+      : undefined;
     if (madeHere.has(stored)) chunk?.sound.fill(1);
     return chunk;
   }
@@ -72,10 +90,18 @@ export class Chunk {
 
   /** Reports whether no record that counts is damaged. */
   isSound(): boolean {
-    for (let row = 0; row < this.count; row++) {
-      if (!this.replaced[row] && !this.check(row)) return false;
-    }
-    return true;
+    if (this.wasSound) return true;
+    const { whole } = this;
+    return (this.wasSound = this.replaced.every(
+      (gone, row) => gone || (this.check(row) && whole?.check(row)),
+    ));
+  }
+
+  /** The chunk that has the bodies, unless it is damaged. It may have to be read from the disk. */
+  get whole(): Chunk | undefined {
+    if (!this.readWhole) return this;
+    const bytes = this.readWhole();
+    return bytes && entry(wholes, bytes, () => Chunk.read(this.key, bytes));
   }
 
   /** Its lowest and highest id, unless those records are damaged. */
@@ -83,7 +109,13 @@ export class Chunk {
     return [this.id(this.words[3]), this.id(this.words[4])];
   }
 
-  /** The record must have an id. */
+  /** Returns nothing if the record is damaged. The chunk must be whole. */
+  record(row: number): NamedBytes | undefined {
+    const id = this.id(row);
+    return id === undefined ? id : [id, this.body(row)];
+  }
+
+  /** The chunk must be whole, and the record must have an id. */
   body(row: number): Uint8Array {
     const reader = new Reader(this.bytes, this.start(row) * 4);
     reader.skipText();

@@ -250,6 +250,9 @@ export const COUNTERS: Bucket<{ last: number }> = "counters";
 /** The server's cells, in chunks by number. */
 export const chunks = (space: string): Bucket<Uint8Array> => CHUNKS_PREFIX + space;
 
+/** The records of the large chunks, under the same keys. The chunks' own rows have only the ids. */
+export const bodies = (space: string): Bucket<Uint8Array> => `bodies ${space}`;
+
 /** Undoes `chunks`, if that made this name. */
 export function spaceOfChunks(bucket: string): string | undefined {
   return bucket.startsWith(CHUNKS_PREFIX) ? bucket.slice(CHUNKS_PREFIX.length) : undefined;

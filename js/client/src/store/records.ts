@@ -7,11 +7,18 @@ import { entry } from "../base/data.js";
 import { ShapeshiftError } from "../base/errors.js";
 import type { Key, Slot } from "../lens/index.js";
 import type { Readable, Writable } from "./buckets.js";
-import { CHUNK_BYTES, cut, encodeChunk, type Chunk, type NamedBytes } from "./chunk.js";
-import { arriving, chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
+import {
+  CHUNK_BYTES,
+  cut,
+  encodeChunk,
+  SMALL_CHUNK_BYTES,
+  type Chunk,
+  type NamedBytes,
+} from "./chunk.js";
+import { arriving, bodies, chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
 import { Copy, type Table } from "./table.js";
 
-/** This many chunks that are less than a quarter full are merged. */
+/** This many small chunks are merged. */
 const MAX_SMALL_CHUNKS = 16;
 /** A commit compacts at most this many times the bytes that it adds, or that of one chunk. */
 const COMPACTION_RATIO = 2;
@@ -86,7 +93,7 @@ export class RecordWrites {
   getStaged(space: string, table: Slot, id: string, since = ""): Uint8Array | undefined {
     let body = this.staged.get(space)?.get(table)?.get(id);
     const found = body ? undefined : this.stagedCopy(space).table(table).find(id);
-    if (found && found.chunk.key >= since) body = found.chunk.body(found.row);
+    if (found && found.chunk.key >= since) body = this.stagedCopy(space).table(table).get(id);
     return body?.length ? body : undefined;
   }
 
@@ -107,7 +114,7 @@ export class RecordWrites {
       const table = copy.table(chunk.table);
       if (!table.chunks.get(chunk) || (chunk.key >= from && chunk.key >= key) || !test(chunk))
         continue;
-      for (const [id] of table.current(chunk)) yield { table: chunk.table, id, chunk: chunk.key };
+      for (const id of table.currentIds(chunk)) yield { table: chunk.table, id, chunk: chunk.key };
     }
   }
 
@@ -193,7 +200,7 @@ export class RecordWrites {
 
   /** Adds to the records that are being written those of chunks that are mostly replaced, or small. */
   private compact(space: string, table: Table, records: Map<string, Uint8Array>): void {
-    const isSmall = (chunk: Chunk) => chunk.bytes.length < CHUNK_BYTES / 4;
+    const isSmall = (chunk: Chunk) => chunk.size < SMALL_CHUNK_BYTES;
     const tooManySmall = [...table.chunks.keys()].filter(isSmall).length >= MAX_SMALL_CHUNKS;
     let budget = 0;
     for (const body of records.values()) budget += COMPACTION_RATIO * body.length;
@@ -219,12 +226,20 @@ export class RecordWrites {
       // A number is never used twice, so it names a chunk's contents for good, and its index too.
       const last = this.lastChunk + 1;
       this.tx.put(COUNTERS, "chunks", { last });
-      this.tx.put(chunks(space), numbered(last), encodeChunk(table, run));
+      let chunk = encodeChunk(table, run);
+      if (chunk.length >= SMALL_CHUNK_BYTES) {
+        this.tx.put(bodies(space), numbered(last), chunk);
+        chunk = encodeChunk(
+          ~table,
+          run.map(([id]) => [id, ABSENT]),
+        );
+      }
+      this.tx.put(chunks(space), numbered(last), chunk);
     }
   }
 
   private drop(space: string, doomed: (chunk: string) => boolean): void {
-    for (const bucket of [chunks(space), indexes(space)]) {
+    for (const bucket of [chunks(space), bodies(space), indexes(space)]) {
       for (const [key] of this.tx.all(bucket)) {
         if (doomed(key.split(" ")[0])) this.tx.delete(bucket, key);
       }

@@ -3,11 +3,14 @@
 import { entry, equal } from "../base/data.js";
 import { Deferred } from "../base/pace.js";
 import { randomName } from "../base/random.js";
-import type { Row, RowValue, RowWrite } from "../storage/storage.js";
+import { isBulky, ON_DISK, type Row, type RowValue, type RowWrite } from "../storage/storage.js";
 import type { Bucket, Readable, Writable } from "./buckets.js";
 import { DAMAGED, QUEUE, spaceOfChunks, STAGED } from "./layout.js";
 import { RecordWrites } from "./records.js";
 import { Copy } from "./table.js";
+
+/** So many of the rows that have been read from the disk are kept, which is up to 16 MB. */
+const CACHED_ROWS = 128;
 
 const EMPTY: ReadonlyMap<string, never> = new Map<string, never>();
 
@@ -23,15 +26,28 @@ export class Rows implements Readable {
   onDamage: (space: string) => void = () => {};
   /** Results that are still being read from these rows. */
   readonly deferred = new Deferred();
+  /** Set if the bulky rows stay on the disk. */
+  readDisk?: Readable["read"];
 
   private readonly copies = new Map<string, Copy>();
   private readonly downloads = new Map<string, { copy: Copy; spoiled: boolean }>();
   private readonly buckets = new Map<string, Map<string, RowValue>>();
+  /** The one that was used last comes last. */
+  private readonly cache = new Map<string, Uint8Array | undefined>();
   /** The highest key that the queue has had. */
   private lastQueued = "";
 
   get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
     return this.all(bucket).get(key);
+  }
+
+  read(bucket: Bucket<Uint8Array>, key: string): Uint8Array | undefined {
+    const [{ cache }, known, name] = [this, this.get(bucket, key), `${bucket} ${key}`];
+    if (known !== ON_DISK) return known;
+    const bytes = cache.get(name) ?? this.readDisk!(bucket, key);
+    cache.delete(name);
+    if (cache.set(name, bytes).size > CACHED_ROWS) cache.delete(cache.keys().next().value!);
+    return bytes;
   }
 
   all<T extends RowValue>(bucket: Bucket<T>): ReadonlyMap<string, T> {
@@ -72,7 +88,9 @@ export class Rows implements Readable {
         if (key < this.lastQueued) isQueueInOrder = false;
         else this.lastQueued = key;
       }
-      if (value) entry(this.buckets, bucket, () => new Map()).set(key, value);
+      const isOnDisk = this.readDisk && isBulky(bucket);
+      if (isOnDisk && this.cache.size > 0) this.cache.delete(`${bucket} ${key}`);
+      if (value) entry(this.buckets, bucket, () => new Map()).set(key, isOnDisk ? ON_DISK : value);
       else this.buckets.get(bucket)?.delete(key);
       const space = changedCopy(bucket, key);
       if (space) this.copies.get(space)?.expire();
@@ -121,6 +139,11 @@ export class Transaction implements Writable {
   get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
     const written = this.written.get(bucket);
     return written?.has(key) ? (written.get(key) as T) : this.before.get(bucket, key);
+  }
+
+  read(bucket: Bucket<Uint8Array>, key: string): Uint8Array | undefined {
+    const value = this.get(bucket, key);
+    return value === ON_DISK ? this.before.read(bucket, key) : value;
   }
 
   *all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]> {

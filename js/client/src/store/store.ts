@@ -1,4 +1,4 @@
-// The device's durable state, mirrored in memory.
+// The device's durable state, mirrored in memory, except for the bulky rows that a storage reads on demand.
 //
 // Why a kill at any instruction is safe: the mirror changes only by taking writes that the storage
 // has already committed, and all that the SDK shows or sends about durable things is computed from
@@ -70,6 +70,8 @@ export class Store {
   private pause?: Promise<void>;
   private onAdvance = () => {};
   private lastTask: Promise<unknown> = Promise.resolve();
+  /** The revision that a read from the disk has found, if that was ahead of the mirror. */
+  private newest = 0;
   private alone = true;
   private lockIsStuck = false;
   private closed = false;
@@ -198,8 +200,15 @@ export class Store {
         for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
           const start = performance.now();
           const [tx, expected] = [new Transaction(this.rows), this.revision];
-          const result = step(tx);
-          const writes = tx.writes();
+          let result: T, writes: RowWrite[];
+          try {
+            result = step(tx);
+            writes = tx.writes();
+          } catch (error) {
+            if (this.newest <= expected) throw error;
+            await this.reload();
+            continue;
+          }
           const erases = writes.some(([, key]) => key === "erasures");
           const [stored, dropped] = this.withoutDiscarded(writes);
           const commit = () =>
@@ -211,6 +220,7 @@ export class Store {
             if (reading) await reading; // or `apply` would have to finish that work in one block
             committed?.(result);
             if (writes.length > 0) this.publish(found + 1, writes);
+            if (erases) await this.storage.sweep?.();
             this.pause = this.pace.spend(start);
             return result;
           }
@@ -336,8 +346,24 @@ export class Store {
     if (this.revision < revision) await this.reload();
   }
 
+  /** A row that cannot be read counts as damaged, unless another process has deleted it. */
+  private readDisk(bucket: string, key: string): Uint8Array | undefined {
+    let found: Uint8Array | number = 0;
+    if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+    try {
+      found = this.storage.read!(bucket, key);
+    } catch (error) {
+      if (error instanceof ShapeshiftError) throw error;
+    }
+    if (typeof found !== "number") return found;
+    if (found <= this.revision) return undefined;
+    this.reach((this.newest = found)).catch(() => {});
+    throw new ShapeshiftError("storage", "another process has changed the storage: try again");
+  }
+
   private async reload(): Promise<void> {
-    const { revision, rows } = await guard(() => this.storage.load());
+    const { revision, rows, onDemand } = await guard(() => this.storage.load(!!this.storage.read));
+    if (onDemand) this.rows.readDisk = (bucket, key) => this.readDisk(bucket, key);
     if (revision <= this.revision) return;
     if (this.revision >= 0 && rows.some(([, , value]) => isUnreadable(value))) {
       throw new ShapeshiftError("storage", "the storage is damaged: open it again to repair it");

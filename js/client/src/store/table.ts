@@ -10,7 +10,7 @@ import type { Slot } from "../lens/index.js";
 import type { Readable } from "./buckets.js";
 import { Chunk, CHUNK_RECORDS, type NamedBytes } from "./chunk.js";
 import { HashIndex } from "./hashes.js";
-import { chunks, STAGED } from "./layout.js";
+import { bodies, chunks, STAGED } from "./layout.js";
 
 /** A table takes these in within a few milliseconds. Each step goes through its list of chunks, so steps must be few. */
 const CHUNKS_PER_STEP = 128;
@@ -35,7 +35,8 @@ export class Table {
   /** Returns nothing if the record is missing or damaged. */
   get(id: string): Uint8Array | undefined {
     const found = this.find(id);
-    const body = found?.chunk.body(found.row);
+    const body = found?.chunk.whole?.record(found.row)?.[1];
+    if (found && !body) this.onDamage();
     return body?.length ? body : undefined;
   }
 
@@ -58,12 +59,24 @@ export class Table {
 
   /** Returns the records of a chunk that no later one has replaced. */
   current(chunk: Chunk): NamedBytes[] {
-    const records: NamedBytes[] = [];
+    const whole = this.chunks.get(chunk) === 0 ? undefined : chunk.whole;
+    return this.unreplaced(chunk, (row) => whole?.record(row));
+  }
+
+  /** Returns their ids, for which it needs no disk. */
+  currentIds(chunk: Chunk): string[] {
+    return this.unreplaced(chunk, (row) => chunk.id(row));
+  }
+
+  private unreplaced<T>(chunk: Chunk, read: (row: number) => T | undefined): T[] {
+    const all: T[] = [];
     for (let row = 0; row < chunk.count; row++) {
-      const id = chunk.replaced[row] ? undefined : this.id(chunk, row);
-      if (id) records.push([id, chunk.body(row)]);
+      if (chunk.replaced[row]) continue;
+      const found = read(row);
+      if (found) all.push(found);
+      else this.onDamage();
     }
-    return records;
+    return all;
   }
 
   /** Makes room for some chunks, and takes in the first few. They are the newest, in order. */
@@ -137,7 +150,9 @@ export class Copy {
     for (const key of this.parsed.keys()) if (!this.rows.get(bucket, key)) this.parsed.delete(key);
     this.listed = [];
     for (const [key, bytes] of this.rows.all(bucket)) {
-      const chunk = entry(this.parsed, key, () => Chunk.read(key, bytes));
+      const chunk = entry(this.parsed, key, () =>
+        Chunk.read(key, bytes, () => this.rows.read(bodies(this.space), key)),
+      );
       if (chunk) this.listed.push(chunk);
       else if (!this.staged || this.counts(key)) this.onDamage();
     }

@@ -134,7 +134,7 @@ export class Columns {
     let state = this.byChunk.get(chunk);
     if (!state) this.byChunk.set(chunk, (state = { read: new Map() }));
     if (!state.index) {
-      const saved = this.rows.get(indexes(this.space), this.key(chunk));
+      const saved = this.rows.read(indexes(this.space), this.key(chunk));
       state.index = saved && Chunk.read("", saved);
     }
     return state;
@@ -169,9 +169,8 @@ export class Columns {
 
   private record(chunk: Chunk, row: number): NamedBytes | undefined {
     if (chunk.replaced[row]) return undefined;
-    const id = chunk.id(row);
-    if (id === undefined) this.rows.reportDamage(this.space);
-    const body = id === undefined ? undefined : chunk.body(row);
-    return body?.length ? [id!, body] : undefined;
+    const record = chunk.whole?.record(row);
+    if (!record) this.rows.reportDamage(this.space);
+    return record?.[1].length ? record : undefined;
   }
 }

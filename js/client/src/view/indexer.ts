@@ -5,7 +5,7 @@
 
 import { Pace } from "../base/pace.js";
 import { CHUNK_BYTES } from "../store/chunk.js";
-import { chunks, indexes, QUERIED, SPACES, STAGED } from "../store/layout.js";
+import { bodies, indexes, QUERIED, SPACES, STAGED } from "../store/layout.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { LiveQuery } from "./space-view.js";
@@ -108,20 +108,20 @@ export class Indexer {
     const tasks: Task[] = [];
     for (const space of rows.all(SPACES).keys()) {
       const [copy, from] = [rows.copy(space), rows.get(STAGED, space)?.from];
-      for (const { bytes, table } of copy.unloaded()) {
-        tasks.push({ bytes: bytes.length, staged: false, run: () => copy.load(table) });
+      for (const { size, table } of copy.unloaded()) {
+        tasks.push({ bytes: size, staged: false, run: () => copy.load(table) });
       }
       // The end of a download applies the log to the staged records, and has to look them up.
       const download = from === undefined ? undefined : rows.staged(space).copy;
-      for (const { bytes, table } of download?.unloaded() ?? []) {
-        tasks.push({ bytes: bytes.length, staged: true, run: () => download!.load(table) });
+      for (const { size, table } of download?.unloaded() ?? []) {
+        tasks.push({ bytes: size, staged: true, run: () => download!.load(table) });
       }
       for (const columns of this.views.space(space).allColumns()) {
         const { slot } = columns.shape;
         for (const chunk of copy.chunks) {
           if (chunk.table !== slot || columns.isReady(chunk)) continue;
           const staged = from !== undefined && chunk.key >= from;
-          tasks.push({ bytes: chunk.bytes.length, staged, run: () => columns.prepare(chunk) });
+          tasks.push({ bytes: chunk.size, staged, run: () => columns.prepare(chunk) });
         }
       }
     }
@@ -132,8 +132,7 @@ export class Indexer {
   private save(): void {
     const commit = (step: (tx: Transaction) => void) => this.store.grow(step).catch(() => {});
     for (const space of this.store.rows.all(SPACES).keys()) {
-      if (this.store.rows.copy(space).chunks.every((c) => c.bytes.length < NEGLIGIBLE_BYTES))
-        continue;
+      if (this.store.rows.copy(space).chunks.every((c) => c.size < NEGLIGIBLE_BYTES)) continue;
       const { signature } = this.views.space(space).lenses;
       for (const columns of this.views.space(space).allColumns()) {
         const unsaved = [...columns.unsaved];
@@ -164,7 +163,6 @@ function saveIndexes(
     if (key.split(" ")[1] !== signature) tx.delete(indexes(space), key);
   }
   for (const [key, index] of batch) {
-    const chunk = tx.get(chunks(space), key.split(" ")[0]);
-    if (chunk && chunk.length >= NEGLIGIBLE_BYTES) tx.put(indexes(space), key, index);
+    if (tx.get(bodies(space), key.split(" ")[0])) tx.put(indexes(space), key, index);
   }
 }

@@ -106,7 +106,8 @@ export class SpaceView implements Source {
   ids(table: Slot): Set<string> {
     const { stored } = this.table(table);
     const ids = new Set(this.edited(table));
-    for (const chunk of stored.chunks.keys()) for (const [id] of stored.current(chunk)) ids.add(id);
+    for (const chunk of stored.chunks.keys())
+      for (const id of stored.currentIds(chunk)) ids.add(id);
     return ids;
   }
 
@@ -261,8 +262,10 @@ export class SpaceView implements Source {
       isDone = true;
       for (const [table, { dirty, records }] of this.tables) {
         for (const id of dirty) {
+          // If the disk cannot be read just now, the record stays in doubt.
+          const after = (this.inUse || records.has(id)) && this.merge(table, id);
           isDone = !dirty.delete(id);
-          if (this.inUse || records.has(id)) this.replace(table, id, this.merge(table, id));
+          if (after) this.replace(table, id, after);
         }
       }
     }
@@ -318,7 +321,7 @@ export class SpaceView implements Source {
       [cache.stored, cache.lastChunk] = [stored, stored.lastKey];
       if (!tracked) continue;
       const pending = this.replica.pending.in(table);
-      for (const [id] of added.flatMap((chunk) => stored.current(chunk))) {
+      for (const id of added.flatMap((chunk) => stored.currentIds(chunk))) {
         cache.dirty.add(id);
         // An item shows where it is moving only while its record has it.
         for (const { op } of pending.get(id) ?? []) if (op.move) cache.dirty.add(op.move.to.id);
