@@ -30,6 +30,8 @@ export class Lenses {
 
   /** Those of the catalog and of the bundles. */
   readonly versions: Map<number, Version>;
+  /** By number, a hash of all that decides what the slots of a bundled version hold. */
+  private readonly signatures = new Map<number, number>();
   private readonly writers = new Map<string, Translator>();
   private readonly formers = new Map<string, Lenses>();
   private readonly lacksBundle: boolean;
@@ -58,13 +60,22 @@ export class Lenses {
       return (written ?? fingerprint) !== fingerprint;
     });
     this.firstForeignSlot = Math.min(...foreign.map(({ number }) => number)) * MAX_SLOTS;
-    // A fingerprint leaves out the functions, which may be corrected between `gen` and `publish`.
-    const functions = bundle.versions.map(({ number }) => functionsOf(this.versions.get(number)!));
     const amendments = entries
       .filter(({ kind }) => kind === "amend" || kind === "rollback")
       .map(({ kind, number, version }) => [kind, number, version && functionsOf(version)]);
     const causes = [this.firstForeignSlot, this.tooNew, device(rows)?.restores, amendments];
-    this.signature = `${this.fingerprint}.${hashText(JSON.stringify([causes, functions]))}`;
+    let hash = hashText(JSON.stringify(causes));
+    for (const { number, fingerprint } of bundle.versions) {
+      // A fingerprint leaves out the functions, which may be corrected between `gen` and `publish`.
+      hash = hashText(JSON.stringify([hash, fingerprint, functionsOf(this.versions.get(number)!)]));
+      this.signatures.set(number, hash);
+    }
+    this.signature = `${this.fingerprint}.${hash}`;
+  }
+
+  /** Changes whenever the same cells might give a slot another value, formulas aside. A later version of the app leaves it as it is. */
+  signatureOf(slot: Slot): string {
+    return `${slot}.${this.signatures.get(Math.floor(slot / MAX_SLOTS)) ?? this.signature}`;
   }
 
   /** Returns the lenses for one space, whose records may be from before a restore. */

@@ -109,9 +109,9 @@ export class Chunk {
     return [this.id(this.words[3]), this.id(this.words[4])];
   }
 
-  /** Returns nothing if the record is damaged. The chunk must be whole. */
+  /** Returns nothing if the record is missing or damaged. The chunk must be whole. */
   record(row: number): NamedBytes | undefined {
-    const id = this.id(row);
+    const id = row < 0 ? undefined : this.id(row);
     return id === undefined ? id : [id, this.body(row)];
   }
 

@@ -222,7 +222,7 @@ export const DAMAGED: Bucket<{ behind?: boolean }> = "damaged";
 export const WHOLE: Bucket<object> = "whole";
 /** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
 export const FORMER: Bucket<Record<number, string>> = "former";
-/** By collection, the fields that the queries of the last launch used. */
+/** By collection, the columns that the queries of the last launch used. */
 export const QUERIED: Bucket<{ paths: string[] }> = "queried";
 /** By space, the users to whom the server has sent it. */
 export const READERS: Bucket<{ users: string[] }> = "readers";
@@ -272,6 +272,14 @@ export const arriving = (space: string): Bucket<Key> => `arriving ${space}`;
 
 /** Caches that make queries quick. Each key starts with that of a chunk, followed by a blank. */
 export const indexes = (space: string): Bucket<Uint8Array> => `indexes ${space}`;
+
+/** Under the key of each index, the least and the greatest value in each of its columns, as JSON in a chunk. */
+export const ranges = (space: string): Bucket<Uint8Array> => `ranges ${space}`;
+
+export function dropIndexes(tx: Writable, space: string): void {
+  tx.clear(indexes(space));
+  tx.clear(ranges(space));
+}
 
 /** Returns a key that sorts as its number does. */
 export const numbered = (n: number) => String(n).padStart(16, "0");

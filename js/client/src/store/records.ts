@@ -15,7 +15,8 @@ import {
   type Chunk,
   type NamedBytes,
 } from "./chunk.js";
-import { arriving, bodies, chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
+import { arriving, bodies, chunks, COUNTERS, dropIndexes, indexes, numbered } from "./layout.js";
+import { pieces, ranges, STAGED } from "./layout.js";
 import { Copy, type Table } from "./table.js";
 
 /** This many small chunks are merged. */
@@ -175,7 +176,7 @@ export class RecordWrites {
         add(this.staged, space, chunk.table, id, change && body.length ? change(body) : body);
     }
     this.drop(space, (key) => old.has(key));
-    this.tx.clear(indexes(space)); // that of a parent can hold its items' values
+    dropIndexes(this.tx, space); // that of a parent can hold its items' values
     this.flush(space);
     this.rearranged(space);
   }
@@ -239,7 +240,7 @@ export class RecordWrites {
   }
 
   private drop(space: string, doomed: (chunk: string) => boolean): void {
-    for (const bucket of [chunks(space), bodies(space), indexes(space)]) {
+    for (const bucket of [chunks(space), bodies(space), indexes(space), ranges(space)]) {
       for (const [key] of this.tx.all(bucket)) {
         if (doomed(key.split(" ")[0])) this.tx.delete(bucket, key);
       }

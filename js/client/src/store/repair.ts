@@ -8,7 +8,7 @@ import { isFull } from "../base/errors.js";
 import { isUnreadable, type Row } from "../storage/storage.js";
 import { discardPages, keep, markDamaged } from "./copies.js";
 import { dropHistory } from "./history.js";
-import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, indexes, initialize } from "./layout.js";
+import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, dropIndexes, initialize } from "./layout.js";
 import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
 import type { Transaction } from "./rows.js";
 import type { Store } from "./store.js";
@@ -43,7 +43,7 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   tx.put(COUNTERS, "chunks", { last: lastChunk });
   for (const [space] of tx.all(SPACES)) {
     markDamaged(tx, space);
-    tx.clear(indexes(space));
+    dropIndexes(tx, space);
   }
   return true;
 }
@@ -54,7 +54,7 @@ export async function makeRoom(store: Store, keepDownloads = false): Promise<voi
   const dropCaches = (tx: Transaction) => {
     for (const [space] of tx.all(SPACES)) {
       if (!keepDownloads) discardPages(tx, space);
-      tx.clear(indexes(space));
+      dropIndexes(tx, space);
     }
   };
   await store.transact(dropCaches).catch(() => {});

@@ -5,13 +5,16 @@
 // A chunk never changes, so neither does its index, and there is nothing to keep in step. The index is
 // only a cache. It is saved so that a launch need not run every record through the lenses again, and
 // one that is missing, damaged or made by other lenses is built anew.
+//
+// A column is named by its slot and the lenses that lead there, so most outlast an upgrade of the app. The range of each
+// is kept apart and in memory, so that a query can pass over a chunk without reading its index.
 
 import { entry, valueAt } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { NO_RECORDS, type Fields, type Shape } from "../lens/index.js";
 import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "../store/chunk.js";
-import { indexes, QUERIED } from "../store/layout.js";
+import { indexes, QUERIED, ranges } from "../store/layout.js";
 import type { Lenses } from "../replica/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { decodeText } from "../wire/record.js";
@@ -25,6 +28,8 @@ export const LINK = " link";
 
 /** A field whose text is longer than this on average, such as notes, is indexed only when asked. */
 const MAX_MEAN_LENGTH = 80;
+/** A longer range is not kept. */
+const MAX_RANGE_LENGTH = 400;
 
 /** Reports whether a shape's fields depend on nothing but their record, so that columns can hold them. */
 export function isIndexed(shape: Shape): boolean {
@@ -45,22 +50,41 @@ export function keyMaker(shape: Shape, path: string): (value: unknown) => unknow
   return kind === "timestamp" ? instantKeys : (value) => value;
 }
 
+/** A total order, as a binary search needs, even over a JSON field of mixed types. */
+export function compareValues(a: unknown, b: unknown): number {
+  if (a === b) return 0;
+  if (a === null || b === null) return a === null ? -1 : 1;
+  if (typeof a !== typeof b) return typeof a < typeof b ? -1 : 1;
+  if (typeof a === "object") return compareValues(JSON.stringify(a), JSON.stringify(b));
+  return a! < b! ? -1 : 1;
+}
+
+/** The rows in which a chunk's index is saved. */
+type Index = [columns: Uint8Array, ranges: Uint8Array];
+
 interface State {
-  index?: Chunk;
+  /** Set from when it is built until it is saved. */
+  built?: Index;
+  /** The signature of the lenses that built it, and its ranges by the names of their columns. */
+  summary?: [signature: string, ranges: Record<string, unknown[] | undefined>];
   /** The columns that have been decoded. */
   read: Map<string, unknown[]>;
-  ready?: boolean;
 }
 
 /** The columns of one shape, over all the chunks of its table. */
 export class Columns {
-  /** Indexes that have been built and not saved, with their keys in the storage. */
-  readonly unsaved = new Map<string, Uint8Array>();
+  /** The chunks whose indexes have been built, and have yet to be given to the store. */
+  readonly unsaved = new Set<Chunk>();
   /** The fields that this launch's queries have used. */
   readonly queried = new Set<string>();
+  /** Ends the key of each index. It changes with whatever may affect all of the columns. */
+  readonly suffix: string;
 
   private readonly byChunk = new WeakMap<Chunk, State>();
-  private readonly paths: string[];
+  /** Of the columns, by path. */
+  private readonly names = new Map<string, string>();
+  /** An upgrade has changed a field that the app queries, so the indexes of earlier versions will not do. */
+  private readonly needsOwnIndexes: boolean;
 
   constructor(
     private readonly space: string,
@@ -68,12 +92,29 @@ export class Columns {
     private lenses: Lenses,
     private readonly name: string,
   ) {
-    const { shape } = this;
-    this.paths = isIndexed(shape) ? [SHOWN, "id", ...shape.fields.map(({ path }) => path)] : [];
+    const { shape, names } = this;
+    const { slot, link, position, conditions, reading, tests } = shape;
+    if (isIndexed(shape)) {
+      names.set(SHOWN, SHOWN).set("id", "id");
+      for (const field of shape.fields) names.set(field.path, lenses.signatureOf(field.slot));
+    }
+    const formulas = [...reading.formulas, ...tests.formulas].map((f) =>
+      lenses.signatureOf(f.slot),
+    );
+    const causes = [lenses.signatureOf(slot), names.size > 0, link, position, conditions, formulas];
+    this.suffix = ` ${hashText(JSON.stringify(causes))} ${name}`;
+    this.needsOwnIndexes = !!rows
+      .get(QUERIED, name)
+      ?.paths.some((used) => ![...names.values()].includes(used));
   }
 
   get shape(): Shape {
     return this.lenses.reader.shape(this.lenses.version, this.name)!;
+  }
+
+  /** The names of the columns that this launch's queries have used. */
+  get used(): string[] {
+    return [...this.queried].flatMap((path) => this.names.get(path) ?? []);
   }
 
   /** The new lenses must have the same signature. */
@@ -81,84 +122,104 @@ export class Columns {
     this.lenses = lenses;
   }
 
+  /** Reports whether the app's usual queries can do without the chunk's records. */
   isReady(chunk: Chunk): boolean {
-    return this.byChunk.get(chunk)?.ready ?? false;
+    if (this.shape.link && !this.state(chunk).read.has(LINK)) return false;
+    return this.needsOwnIndexes ? this.isCurrent(chunk) : !!this.summary(chunk);
   }
 
-  /** Reads the columns that queries are likely to want, building the chunk's index if it has to. */
-  prepare(chunk: Chunk): void {
+  /** Makes a chunk ready. With `fully`, it also replaces an index that another version has built. */
+  prepare(chunk: Chunk, fully = this.needsOwnIndexes): void {
+    if (!(fully ? this.isCurrent(chunk) : this.summary(chunk))) this.build(chunk);
+    if (this.shape.link) this.get(chunk, LINK);
+  }
+
+  /** Returns the least and the greatest value of the records that a chunk shows, if those are known. */
+  range(chunk: Chunk, path: string): unknown[] | undefined {
+    return this.summary(chunk)?.[1][this.names.get(path)!];
+  }
+
+  /** Returns, for each path, one value for each row of the chunk. */
+  get(chunk: Chunk, ...paths: string[]): unknown[][] {
     const state = this.state(chunk);
-    const earlier = this.rows.get(QUERIED, this.name)?.paths ?? [];
-    const wanted = [SHOWN, "id", ...this.queried, ...earlier].filter((path) =>
-      this.paths.includes(path),
+    let index: Chunk | undefined;
+    return paths.map((path) =>
+      entry(state.read, path, () => {
+        if (!index) {
+          const bytes =
+            state.built?.[0] ?? this.rows.read(indexes(this.space), chunk.key + this.suffix);
+          index = (bytes && Chunk.read("", bytes)) ?? Chunk.read("", this.build(chunk)[0])!;
+        }
+        const name = this.names.get(path) ?? path;
+        const [found, values] = index.record(index.hashes.indexOf(hashText(name))) ?? [];
+        if (found === name) return JSON.parse(decodeUtf8(values!));
+        return path === LINK ? this.links(chunk) : this.values(chunk, [path])[0];
+      }),
     );
-    if (this.shape.link) wanted.push(LINK);
-    state.index ??= this.build(chunk, wanted);
-    for (const name of wanted) this.get(chunk, name);
-    // Damage is best found while the device may still be online, and not when the record is wanted.
-    if (!chunk.isSound()) this.rows.reportDamage(this.space);
-    state.ready = true;
   }
 
-  /** Returns one value for each row of the chunk. */
-  get(chunk: Chunk, name: string): unknown[] {
+  state(chunk: Chunk): State {
+    return entry(this.byChunk, chunk, () => ({ read: new Map() }));
+  }
+
+  private isCurrent(chunk: Chunk): boolean {
+    return this.summary(chunk)?.[0] === this.lenses.signature;
+  }
+
+  private summary(chunk: Chunk): State["summary"] {
     const state = this.state(chunk);
-    return entry(state.read, name, () => {
-      const index = (state.index ??= this.build(chunk));
-      const at = index.hashes.indexOf(hashText(name));
-      if (at >= 0 && index.id(at) === name) return JSON.parse(decodeUtf8(index.body(at)));
-      return name === LINK ? this.links(chunk) : this.values(chunk, [name])[0];
+    if (state.summary) return state.summary;
+    const bytes = state.built?.[1] ?? this.rows.get(ranges(this.space), chunk.key + this.suffix);
+    const found = bytes && Chunk.read("", bytes)?.record(0);
+    return (state.summary = found && [found[0], JSON.parse(decodeUtf8(found[1]))]);
+  }
+
+  private build(chunk: Chunk): Index {
+    const [columns, bounds, state] = [
+      [] as NamedBytes[],
+      {} as Record<string, unknown[]>,
+      this.state(chunk),
+    ];
+    const json = (name: string, value: unknown): NamedBytes => [
+      name,
+      encodeUtf8(JSON.stringify(value)),
+    ];
+    if (this.shape.link) columns.push(json(LINK, this.links(chunk)));
+    const all = this.values(chunk, [...this.names.keys()]);
+    [...this.names.values()].forEach((name, i) => {
+      const shown = all[i].filter((_, row) => all[0][row]);
+      let [least, greatest, length] = [shown[0], shown[0], 0];
+      for (const value of shown) {
+        if (typeof value === "string") length += value.length;
+        if (compareValues(value, greatest) > 0) greatest = value;
+        else if (compareValues(value, least) < 0) least = value;
+      }
+      if (length <= MAX_MEAN_LENGTH * chunk.count || name === "id")
+        columns.push(json(name, all[i]));
+      if (JSON.stringify([least, greatest]).length < MAX_RANGE_LENGTH)
+        bounds[name] = [least, greatest];
     });
-  }
-
-  /** It keeps the `wanted` columns, to save decoding them again. */
-  private build(chunk: Chunk, wanted: string[] = []): Chunk {
-    const columns: NamedBytes[] = [];
-    const add = (name: string, values: unknown[]) => {
-      const length = values.reduce<number>(
-        (sum, v) => sum + (typeof v === "string" ? v.length : 0),
-        0,
-      );
-      const long = length > MAX_MEAN_LENGTH * chunk.count && name !== "id";
-      if (wanted.includes(name)) this.state(chunk).read.set(name, values);
-      if (!long) columns.push([name, encodeUtf8(JSON.stringify(values))]);
-    };
-    if (this.shape.link) add(LINK, this.links(chunk));
-    this.values(chunk, this.paths).forEach((values, i) => add(this.paths[i], values));
-    const bytes = encodeChunk(chunk.table, columns);
-    this.unsaved.set(this.key(chunk), bytes);
-    return Chunk.read("", bytes)!;
-  }
-
-  private state(chunk: Chunk) {
-    let state = this.byChunk.get(chunk);
-    if (!state) this.byChunk.set(chunk, (state = { read: new Map() }));
-    if (!state.index) {
-      const saved = this.rows.read(indexes(this.space), this.key(chunk));
-      state.index = saved && Chunk.read("", saved);
-    }
-    return state;
-  }
-
-  private key(chunk: Chunk): string {
-    return `${chunk.key} ${this.lenses.signature} ${this.name}`;
+    state.summary = undefined;
+    this.unsaved.add(chunk);
+    return (state.built = [
+      encodeChunk(0, columns),
+      encodeChunk(0, [json(this.lenses.signature, bounds)]),
+    ]);
   }
 
   private links(chunk: Chunk): number[] {
     const { slot } = this.shape.link!;
     const foreign = slot >= this.lenses.firstForeignSlot;
-    return Array.from({ length: chunk.count }, (_, row) => {
-      const body = this.record(chunk, row)?.[1];
-      return hashText(body && !foreign ? decodeText(body, slot) : "");
-    });
+    return this.records(chunk).map((record) =>
+      hashText(record && !foreign ? decodeText(record[1], slot) : ""),
+    );
   }
 
   private values(chunk: Chunk, paths: string[]): unknown[][] {
     const { shape, lenses } = this;
     const readers = paths.map((path) => (path === SHOWN ? () => 1 : keyReader(shape, path)));
     const columns = paths.map(() => Array<unknown>(chunk.count).fill(0));
-    for (let row = 0; row < chunk.count && paths.length > 0; row++) {
-      const record = this.record(chunk, row);
+    for (const [row, record] of paths.length > 0 ? this.records(chunk).entries() : []) {
       if (!record) continue;
       const stored = lenses.decode(record[1]);
       const view = lenses.reader.document(shape, record[0], stored, NO_RECORDS);
@@ -167,10 +228,14 @@ export class Columns {
     return columns;
   }
 
-  private record(chunk: Chunk, row: number): NamedBytes | undefined {
-    if (chunk.replaced[row]) return undefined;
-    const record = chunk.whole?.record(row);
-    if (!record) this.rows.reportDamage(this.space);
-    return record?.[1].length ? record : undefined;
+  /** Returns, for each row, its record if that still counts. */
+  private records(chunk: Chunk): (NamedBytes | undefined)[] {
+    const { whole, replaced } = chunk;
+    return Array.from(replaced, (isGone, row) => {
+      if (isGone) return undefined;
+      const record = whole?.record(row);
+      if (!record) this.rows.reportDamage(this.space);
+      return record?.[1].length ? record : undefined;
+    });
   }
 }

@@ -1,18 +1,19 @@
 // Does ahead of time, a slice at a time, what the first query after a download or a launch would
-// otherwise do all at once: it indexes new chunks, reads the columns that the app has used before,
-// builds each table's hash index, and runs the live queries that have no limit. Nothing depends on it
-// but the screen's smoothness.
+// otherwise do all at once: it indexes new chunks, builds each table's hash index, and runs the live
+// queries that have no limit. Once the app is running, it also looks for damage, and replaces the
+// indexes that other versions have built.
 
 import { Pace } from "../base/pace.js";
-import { CHUNK_BYTES } from "../store/chunk.js";
-import { bodies, indexes, QUERIED, SPACES, STAGED } from "../store/layout.js";
+import { CHUNK_BYTES, SMALL_CHUNK_BYTES, type Chunk } from "../store/chunk.js";
+import { bodies, chunks, indexes, QUERIED, ranges, SPACES, STAGED } from "../store/layout.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
+import type { Columns } from "./columns.js";
 import type { LiveQuery } from "./space-view.js";
 import type { Views } from "./views.js";
 
 /** So few records are left to the next query, and the index of so small a chunk is not saved. */
-const NEGLIGIBLE_BYTES = CHUNK_BYTES / 4;
+const NEGLIGIBLE_BYTES = SMALL_CHUNK_BYTES;
 /** How many indexes one commit saves. */
 const INDEXES_PER_COMMIT = 32;
 
@@ -52,6 +53,8 @@ export class Indexer {
     for (const space of this.store.rows.all(SPACES).keys()) {
       await this.inSlices(this.views.space(space).readEdited()).catch(this.onError);
     }
+    // A query that needs the part which failed meets the error again.
+    setTimeout(() => this.inSlices(this.inspect()).catch(() => {}));
   }
 
   /** Follows a change to the records or the lenses. */
@@ -80,6 +83,23 @@ export class Indexer {
     for (const query of this.slowQueries()) {
       await this.inSlices(query.prepare()).catch(() => {}); // the app's filter throws again when it is read
       await this.index();
+    }
+  }
+
+  private *inspect(): Iterator<void> {
+    const { rows } = this.store;
+    for (const space of rows.all(SPACES).keys()) {
+      for (const chunk of rows.copy(space).chunks) {
+        if (!rows.get(chunks(space), chunk.key)) continue;
+        // Damage is best found while the device may still be online, and not when the record is wanted.
+        if (!chunk.isSound()) rows.reportDamage(space);
+        for (const columns of this.views.space(space).allColumns()) {
+          if (columns.shape.slot === chunk.table) columns.prepare(chunk, true);
+          if (columns.unsaved.size >= INDEXES_PER_COMMIT) this.save();
+        }
+        yield;
+      }
+      this.save();
     }
   }
 
@@ -121,7 +141,9 @@ export class Indexer {
         for (const chunk of copy.chunks) {
           if (chunk.table !== slot || columns.isReady(chunk)) continue;
           const staged = from !== undefined && chunk.key >= from;
-          tasks.push({ bytes: chunk.size, staged, run: () => columns.prepare(chunk) });
+          // By its turn the chunk may have been compacted away, and its records with it.
+          const run = () => rows.get(chunks(space), chunk.key) && columns.prepare(chunk);
+          tasks.push({ bytes: chunk.size, staged, run });
         }
       }
     }
@@ -130,19 +152,20 @@ export class Indexer {
 
   /** If this fails, as when the storage is full, the next launch builds the indexes again. */
   private save(): void {
-    const commit = (step: (tx: Transaction) => void) => this.store.grow(step).catch(() => {});
-    for (const space of this.store.rows.all(SPACES).keys()) {
-      if (this.store.rows.copy(space).chunks.every((c) => c.size < NEGLIGIBLE_BYTES)) continue;
-      const { signature } = this.views.space(space).lenses;
-      for (const columns of this.views.space(space).allColumns()) {
-        const unsaved = [...columns.unsaved];
+    const { store } = this;
+    for (const space of store.rows.all(SPACES).keys()) {
+      const all = this.views.space(space).allColumns();
+      for (const columns of all) {
+        const unsaved = [...columns.unsaved].filter(({ size }) => size >= NEGLIGIBLE_BYTES);
         columns.unsaved.clear();
         while (unsaved.length > 0) {
           const batch = unsaved.splice(0, INDEXES_PER_COMMIT);
-          void commit((tx) => saveIndexes(tx, space, signature, batch));
+          const release = () => batch.forEach((chunk) => (columns.state(chunk).built = undefined));
+          store.grow((tx) => saveIndexes(tx, space, all, columns, batch), release).catch(() => {});
         }
-        const paths = [...columns.queried];
-        if (paths.length > 0) void commit((tx) => tx.put(QUERIED, columns.shape.name, { paths }));
+        const paths = columns.used;
+        if (paths.length > 0 && store.rows.all(bodies(space)).size > 0)
+          store.grow((tx) => tx.put(QUERIED, columns.shape.name, { paths })).catch(() => {});
       }
     }
   }
@@ -152,17 +175,20 @@ function size(tasks: Task[]): number {
   return tasks.reduce((sum, { bytes }) => sum + bytes, 0);
 }
 
-/** The indexes of other versions go, since an app seldom returns to one. */
+/** The indexes that are of no use to this version go, since an app seldom returns to another. */
 function saveIndexes(
   tx: Transaction,
   space: string,
-  signature: string,
-  batch: [string, Uint8Array][],
+  all: Columns[],
+  columns: Columns,
+  batch: Chunk[],
 ) {
-  for (const [key] of tx.all(indexes(space))) {
-    if (key.split(" ")[1] !== signature) tx.delete(indexes(space), key);
-  }
-  for (const [key, index] of batch) {
-    if (tx.get(bodies(space), key.split(" ")[0])) tx.put(indexes(space), key, index);
-  }
+  [indexes(space), ranges(space)].forEach((bucket, part) => {
+    for (const [key] of tx.all(bucket))
+      if (!all.some(({ suffix }) => key.endsWith(suffix))) tx.delete(bucket, key);
+    for (const chunk of batch) {
+      const row = columns.state(chunk).built?.[part];
+      if (row && tx.get(chunks(space), chunk.key)) tx.put(bucket, chunk.key + columns.suffix, row);
+    }
+  });
 }

@@ -46,7 +46,7 @@ export class Links {
     const { hashes } = this;
     hashes.reserve(added.reduce((sum, chunk) => sum + chunk.count, 0));
     for (const chunk of added) {
-      const links = this.columns.get(chunk, LINK) as number[];
+      const [links] = this.columns.get(chunk, LINK) as number[][];
       this.chunks.push(chunk);
       this.starts.push(hashes.size);
       for (let row = 0; row < chunk.count; row++) hashes.add(links[row], hashes.size);

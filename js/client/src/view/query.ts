@@ -5,7 +5,7 @@ import { equal, isPlain } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Fields, Shape } from "../lens/index.js";
 import type { Query } from "./types.js";
-import { keyMaker, keyReader } from "./columns.js";
+import { compareValues, keyMaker, keyReader } from "./columns.js";
 
 /** The value of each of a plan's paths, for one record. The first is its id. */
 export type Row = unknown[];
@@ -28,6 +28,8 @@ const OPERATORS = new Map<string, (value: unknown, operand: unknown) => boolean>
 export class Plan {
   readonly paths = ["id"];
   readonly compare: (a: Row, b: Row) => number;
+  /** For each of the paths that it sorts by, which come first, whether the order is descending. */
+  readonly descending: boolean[] = [];
   /** The app's own function, which needs the whole document. */
   readonly filter?: (record: Fields) => boolean;
   /** The result is the matches from `start` up to `end`. */
@@ -98,6 +100,7 @@ export class Plan {
     const comparisons = terms.map(([path, direction]): Plan["compare"] => {
       if (direction !== "asc" && direction !== "desc") throw invalid('an order is "asc" or "desc"');
       const [column, sign] = [this.column(path), direction === "asc" ? 1 : -1];
+      this.descending[column] ??= sign < 0;
       return (a, b) => sign * compareValues(a[column], b[column]);
     });
     return comparisons.reduceRight((rest, first) => (a, b) => first(a, b) || rest(a, b));
@@ -114,13 +117,4 @@ export class Plan {
     if (!known) throw invalid(`${shape.name} has no field "${path}"`);
     return paths.push(path) - 1;
   }
-}
-
-/** A total order, as a binary search needs, even over a JSON field of mixed types. */
-function compareValues(a: unknown, b: unknown): number {
-  if (a === b) return 0;
-  if (a === null || b === null) return a === null ? -1 : 1;
-  if (typeof a !== typeof b) return typeof a < typeof b ? -1 : 1;
-  if (typeof a === "object") return compareValues(JSON.stringify(a), JSON.stringify(b));
-  return a! < b! ? -1 : 1;
 }

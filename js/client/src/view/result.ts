@@ -13,7 +13,7 @@ import type { SpaceView } from "./space-view.js";
 
 /** With more changed records than this, one sort is cheaper than placing each. */
 const MAX_SINGLE_CHANGES = 256;
-/** How many matches are kept beyond the limit, so that one which leaves has a successor at hand. */
+/** How many matches a live query keeps beyond its limit, so that one which leaves has a successor at hand. */
 const SPARE_MATCHES = 64;
 /** A result that would have to make more documents than this makes them when they are read. */
 const MAX_EAGER_DOCUMENTS = 2048;
@@ -156,20 +156,22 @@ export class Result {
     });
   }
 
-  /** Keeps the best so far, and sorts and trims them whenever there are twice as many as needed. It leaves the last unsorted. */
+  /** Keeps the best so far, and sorts and trims them whenever there are a quarter more than needed. It leaves the last unsorted. */
   private findAll(): void {
     const { compare, end } = this.plan;
     [this.matches, this.horizon, this.byId] = [[], undefined, undefined];
-    this.scan((row) => {
+    const needed = Math.ceil(end) + (this.view.live.has(this) ? SPARE_MATCHES : 1);
+    const visit = (row: Row) => {
       if ((this.horizon && compare(row, this.horizon) > 0) || !this.passesFilter(row)) return;
-      if (this.matches.push(row.slice()) < 2 * (end + SPARE_MATCHES)) return;
-      this.matches.sort(compare).length = Math.ceil(end) + SPARE_MATCHES;
+      if (this.matches.push(row.slice()) < 1.25 * needed) return;
+      this.matches.sort(compare).length = needed;
       this.horizon = this.matches.at(-1);
-    });
+    };
+    this.scan(visit, () => this.horizon);
   }
 
   /** Visits the rows that pass the plan's tests. The visitor must copy a row to keep it. */
-  private scan(visit: (row: Row) => unknown): void {
+  private scan(visit: (row: Row) => unknown, horizon?: () => Row | undefined): void {
     const { view, shape, plan, query } = this;
     const needsLists = shape.lists.some((child) => plan.paths.includes(child.list!.path));
     let rest: Iterable<string>;
@@ -177,7 +179,7 @@ export class Result {
     else if (query.parent !== undefined) rest = view.childIds(shape, query.parent);
     else if (needsLists || !isIndexed(shape)) rest = view.ids(shape.slot);
     else if (query.deleted) rest = hiddenIds(view, shape);
-    else rest = scan(view, shape, plan.paths, (row) => plan.test(row) && visit(row));
+    else rest = scan(view, shape, plan, (row) => plan.test(row) && visit(row), horizon);
     for (const id of rest) {
       const row = this.rowOf(id);
       if (row) visit(row);

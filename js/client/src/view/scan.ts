@@ -4,18 +4,22 @@ import { entry } from "../base/data.js";
 import { visible, type Shape } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { SHOWN } from "./columns.js";
-import type { Row } from "./query.js";
+import type { Plan, Row } from "./query.js";
 import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
 
 /**
  * Visits the indexed values of each record that a collection shows, in one array that it reuses.
  * It leaves out, and returns, the records of which the index may be wrong.
+ *
+ * If the plan has a limit, it begins with the chunks that may have the first records in its order, and
+ * stops at those whose records all come after the `horizon`.
  */
 export function scan(
   view: SpaceView,
   shape: Shape,
-  paths: readonly string[],
+  { paths, descending, compare, end }: Plan,
   visit: (row: Row) => unknown,
+  horizon?: () => Row | undefined,
 ): Set<string> {
   const { stored } = view.table(shape.slot);
   const unsure = doubtful(view, shape);
@@ -27,10 +31,18 @@ export function scan(
   const index = view.columns(shape);
   for (const path of paths) index.queried.add(path);
   const row: Row = [];
+  const [unbounded, bounded]: { chunk: Chunk; first?: Row }[][] = [[], []];
   for (const chunk of stored.chunks.keys()) {
+    const first = descending.map((isDown, i) => index.range(chunk, paths[i])?.[+isDown]);
+    if (end < Infinity && !first.includes(undefined)) bounded.push({ chunk, first });
+    else unbounded.push({ chunk });
+  }
+  bounded.sort((a, b) => compare(a.first!, b.first!));
+  for (const { chunk, first } of [...unbounded, ...bounded]) {
+    const last = horizon?.();
+    if (first && last && compare(first, last) > 0) break;
     const skip = skipped.get(chunk) ?? chunk.replaced;
-    const shown = index.get(chunk, SHOWN);
-    const columns = paths.map((path) => index.get(chunk, path));
+    const [shown, ...columns] = index.get(chunk, SHOWN, ...paths);
     for (let i = 0; i < chunk.count; i++) {
       if (skip[i] || !shown[i]) continue;
       for (let j = 0; j < columns.length; j++) row[j] = columns[j][i];
@@ -83,7 +95,7 @@ function unshown(view: SpaceView, shape: Shape): string[] {
   for (const chunk of stored.chunks.keys()) {
     view
       .columns(shape)
-      .get(chunk, SHOWN)
+      .get(chunk, SHOWN)[0]
       .forEach((shown, row) => {
         const id = shown || chunk.replaced[row] ? undefined : stored.id(chunk, row);
         if (id) ids.push(id);
