@@ -6,7 +6,7 @@ import type { Query } from "../src/api/types.js";
 import { install, NOBODY, prune, RESOLVE, text } from "../src/lens/index.js";
 import type { Fields, Op, Shape, Source, StoredRecord } from "../src/lens/index.js";
 import { Lenses } from "../src/replica/lenses.js";
-import { chunks, initialize } from "../src/store/layout.js";
+import { bodies, chunks, initialize } from "../src/store/layout.js";
 import { addReader } from "../src/store/readers.js";
 import { Rows, Transaction } from "../src/store/rows.js";
 import { Result } from "../src/view/result.js";
@@ -27,7 +27,12 @@ class World {
   private server = new Map<string, Uint8Array>();
   private position = 0;
 
-  constructor(schema: ReturnType<typeof jobs>) {
+  /** Has every row, where `rows` may have only the keys of the bulky ones. */
+  readonly disk = new Rows();
+
+  constructor(schema: ReturnType<typeof jobs>, where = "in memory") {
+    if (where === "on disk")
+      this.rows.readDisk = (bucket, key) => this.disk.get(bucket, key)?.slice();
     this.commit((tx) => initialize(tx, "tablet"));
     this.commit((tx) => addReader(tx, SPACE, ""));
     this.views = new Views(this.rows, schema, "");
@@ -40,6 +45,7 @@ class World {
     step(tx);
     const writes = tx.writes();
     this.rows.apply(writes);
+    this.disk.apply(writes);
     this.views?.update(writes, "");
   }
 
@@ -170,84 +176,127 @@ test.each([
   fc.assert(property, { seed: 1, numRuns: 300 });
 });
 
-test("a window of a large collection follows its changes, and the chunks stay compact", () => {
-  const world = new World(fernhollow(1));
-  const [shape] = world.shapes;
-  const random = fc.sample(fc.noBias(fc.nat(2999)), { seed: 1, numRuns: 20_000 });
-  const change = (id: string, kind: Change["kind"]): Change => {
-    const value = `${random.pop()}`.padEnd(100, ".");
-    return { table: 0, id, parent: "", value, kind, purged: false };
-  };
-  world.arrive(
-    Array.from({ length: 3000 }, (_, i) => change(`${i}`, CREATE)),
-    true,
-  );
-  const bytes = () => [...world.rows.all(chunks(SPACE)).values()].reduce((n, c) => n + c.length, 0);
-  const downloaded = bytes();
+const inBothModes = test.each(["in memory", "on disk"]);
 
-  const page = new Result(world.view, shape.name, { orderBy: "-title", offset: 5, limit: 10 });
-  world.view.observe(shape, page.expire);
-  for (let round = 1; round <= 200; round++) {
+inBothModes("any page of records %s is that part of the whole result", (mode) => {
+  const world = new World(fernhollow(1), mode);
+  const [shape] = world.shapes;
+  const random = fc.sample(fc.noBias(fc.nat(1499)), { seed: 1, numRuns: 10_000 });
+  const change = (kind: Change["kind"], id = random.pop()): Change => {
+    const value = `${random.pop() % 300}`.padEnd(60, ".");
+    return { table: 0, id: `${id}`, parent: "", value, kind, purged: false };
+  };
+  for (let batch = 0; batch < 5; batch++)
+    world.arrive(Array.from({ length: 500 }, (_, i) => change(CREATE, 500 * batch + i)));
+  const anyQuery = fc.record({
+    orderBy: fc.shuffledSubarray(["title", "-title", "-id", "notes"]),
+    where: fc.constantFrom({}, { title: { gt: "2" } }, { title: { lt: "11" } }),
+    offset: fc.nat(5),
+    limit: fc.nat(30),
+  });
+  for (const { offset, limit, ...all } of fc.sample(anyQuery, { seed: 1, numRuns: 100 })) {
+    world.arrive([change(UPDATE), change(DELETE)]);
+    world.edit(change(UPDATE));
     world.view.refresh();
-    // To delete the first of the window again and again uses up the matches kept in reserve.
-    const changes = [change(page.read()[0].id as string, DELETE)];
-    const count = round % 20 === 0 ? 600 : 1;
-    for (let i = 0; i < count; i++) changes.push(change(`${random.pop()}`, UPDATE));
-    world.arrive(changes);
-    if (round % 39 !== 0) continue;
-    world.view.refresh();
-    const sorted = world
-      .expected(shape)
-      .sort((a, b) => +(a.title! < b.title!) - +(a.title! > b.title!));
-    expect(page.read()).toEqual(sorted.slice(5, 15));
+    const ids = (query) => new Result(world.view, shape.name, query).read().map(({ id }) => id);
+    expect(ids({ ...all, offset, limit })).toEqual(ids(all).slice(offset, offset + limit));
   }
-  expect(bytes()).toBeLessThan(2.5 * downloaded);
-  expect(world.rows.all(chunks(SPACE)).size).toBeLessThan(40);
 });
 
-test("a long result makes few documents at first, and shows no later change", async () => {
-  const world = new World(fernhollow(1));
-  const [{ view, shapes }, made] = [world, vi.spyOn(world.lenses.reader, "document")];
-  const random = fc.sample(fc.noBias(fc.nat(2499)), { seed: 1, numRuns: 30_000 });
-  const change = (kind: Change["kind"], table = 0, id = `${random.pop()}`): Change => {
-    return { table, id, parent: `${random.pop()}`, value: `${random.pop()}`, kind, purged: false };
-  };
-  const expected = () =>
-    world
-      .expected(shapes[0])
-      .sort((a, b) => +(a.title! < b.title!) - +(a.title! > b.title!))
-      .slice(3);
-  for (const interrupt of [
-    () => world.rows.deferred.idle,
-    () => world.arrive([change(DELETE), change(UPDATE), change(CREATE, 1)]),
-    () => world.edit(change(CREATE, 1)),
-    () => world.dropEdit(),
-  ]) {
+inBothModes(
+  "a window of a large collection %s follows its changes, and the chunks stay compact",
+  (mode) => {
+    const world = new World(fernhollow(1), mode);
+    const [shape] = world.shapes;
+    const random = fc.sample(fc.noBias(fc.nat(2999)), { seed: 1, numRuns: 20_000 });
+    const change = (id: string, kind: Change["kind"]): Change => {
+      const value = `${random.pop()}`.padEnd(100, ".");
+      return { table: 0, id, parent: "", value, kind, purged: false };
+    };
     world.arrive(
-      Array.from({ length: 2500 }, (_, i) => change(CREATE, 0, `${i}`)),
+      Array.from({ length: 3000 }, (_, i) => change(`${i}`, CREATE)),
       true,
     );
-    view.refresh();
-    const all = new Result(view, shapes[0].name, { orderBy: "-title", offset: 3 });
-    const stop = view.observe(shapes[0], all.expire);
-    const before = expected();
-    all.count(); // indexes the download
-    made.mockClear();
-    const records = all.read();
-    expect([records[1200], records.at(-1)]).toEqual([before[1200], before.at(-1)]);
-    expect(made.mock.calls.length).toBeLessThan(10);
+    const bytes = () =>
+      [chunks, bodies]
+        .flatMap((bucket) => [...world.disk.all(bucket(SPACE)).values()])
+        .reduce((n, c) => n + c.length, 0);
+    const downloaded = bytes();
 
-    await interrupt();
-    view.refresh();
-    expect(all.read()).toEqual(expected());
-    expect(structuredClone(records)).toEqual(before);
-    expect(Object.isFrozen(records)).toBe(true);
-    stop();
-  }
-});
+    const page = new Result(world.view, shape.name, { orderBy: "-title", offset: 5, limit: 10 });
+    world.view.observe(shape, page.expire);
+    for (let round = 1; round <= 200; round++) {
+      world.view.refresh();
+      // To delete the first of the window again and again uses up the matches kept in reserve.
+      const changes = [change(page.read()[0].id as string, DELETE)];
+      const count = round % 20 === 0 ? 600 : 1;
+      for (let i = 0; i < count; i++) changes.push(change(`${random.pop()}`, UPDATE));
+      world.arrive(changes);
+      if (round % 39 !== 0) continue;
+      world.view.refresh();
+      const sorted = world
+        .expected(shape)
+        .sort((a, b) => +(a.title! < b.title!) - +(a.title! > b.title!));
+      expect(page.read()).toEqual(sorted.slice(5, 15));
+    }
+    expect(bytes()).toBeLessThan(2.5 * downloaded);
+    expect(world.rows.all(chunks(SPACE)).size).toBeLessThan(40);
+  },
+);
 
-test("a live query that is run in steps sees what changes between them", () => {
-  const world = new World(fernhollow(1));
+inBothModes(
+  "a long result %s makes few documents at first, and shows no later change",
+  async (mode) => {
+    const world = new World(fernhollow(1), mode);
+    const [{ view, shapes }, made] = [world, vi.spyOn(world.lenses.reader, "document")];
+    const random = fc.sample(fc.noBias(fc.nat(2499)), { seed: 1, numRuns: 30_000 });
+    const change = (kind: Change["kind"], table = 0, id = `${random.pop()}`): Change => {
+      return {
+        table,
+        id,
+        parent: `${random.pop()}`,
+        value: `${random.pop()}`,
+        kind,
+        purged: false,
+      };
+    };
+    const expected = () =>
+      world
+        .expected(shapes[0])
+        .sort((a, b) => +(a.title! < b.title!) - +(a.title! > b.title!))
+        .slice(3);
+    for (const interrupt of [
+      () => world.rows.deferred.idle,
+      () => world.arrive([change(DELETE), change(UPDATE), change(CREATE, 1)]),
+      () => world.edit(change(CREATE, 1)),
+      () => world.dropEdit(),
+    ]) {
+      world.arrive(
+        Array.from({ length: 2500 }, (_, i) => change(CREATE, 0, `${i}`)),
+        true,
+      );
+      view.refresh();
+      const all = new Result(view, shapes[0].name, { orderBy: "-title", offset: 3 });
+      const stop = view.observe(shapes[0], all.expire);
+      const before = expected();
+      all.count(); // indexes the download
+      made.mockClear();
+      const records = all.read();
+      expect([records[1200], records.at(-1)]).toEqual([before[1200], before.at(-1)]);
+      expect(made.mock.calls.length).toBeLessThan(10);
+
+      await interrupt();
+      view.refresh();
+      expect(all.read()).toEqual(expected());
+      expect(structuredClone(records)).toEqual(before);
+      expect(Object.isFrozen(records)).toBe(true);
+      stop();
+    }
+  },
+);
+
+inBothModes("a live query %s that is run in steps sees what changes between them", (mode) => {
+  const world = new World(fernhollow(1), mode);
   const [shape] = world.shapes;
   const random = fc.sample(fc.noBias(fc.nat(2999)), { seed: 1, numRuns: 20_000 });
   const change = (kind: Change["kind"], id = `${random.pop()}`): Change => {

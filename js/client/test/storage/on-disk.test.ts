@@ -1,0 +1,196 @@
+// A store of many chunks, whose records stay on the disk where the storage can read them at once.
+
+import "fake-indexeddb/auto";
+import Database from "better-sqlite3";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, expect, test, vi } from "vitest";
+import type { Storage } from "../../src/index.js";
+import { encrypted } from "../../src/storage/encrypted.js";
+import { expoSqlite } from "../../src/storage/expo-sqlite.js";
+import { indexeddb } from "../../src/storage/indexeddb.js";
+import { memory } from "../../src/storage/memory.js";
+import { sqlite } from "../../src/storage/sqlite.js";
+import { addReader } from "../../src/store/readers.js";
+import { Store } from "../../src/store/store.js";
+import { encodeRecord } from "../../src/wire/record.js";
+import { intercept, launch, scratchDir, SPACE, until } from "../support/device.js";
+import { likeExpo } from "../support/expo.js";
+import { inline } from "../support/schemas.js";
+import { CREATE, opOn, recordOf } from "../support/script.js";
+
+const JOBS = "{create: jobs, fields: {rank: int, crew: string, notes: string}}";
+const schema = inline(JOBS);
+/** They make about 40 chunks. */
+const [RECORDS, NOTES] = [2000, "Confidential. ".repeat(180)];
+const PAGE = { orderBy: "-rank", limit: 3 };
+
+const newFile = () => join(scratchDir(), "tablet.db");
+const rankOf = (i: number) => (i * 7919) % RECORDS;
+const ranks = (records) => records.map(({ rank }) => rank);
+
+/** Replaces the records, as a download would. */
+async function download(storage: Storage, lowestRank = 0) {
+  const store = await Store.open(storage);
+  const { slot: table, fields } = schema.versions[0].tables[0];
+  await store.transact((tx) => {
+    addReader(tx, SPACE, "");
+    tx.records.clear(SPACE);
+    for (let i = 0; i < RECORDS; i++) {
+      const job = { rank: lowestRank + rankOf(i), crew: `crew ${i % 5}`, notes: NOTES };
+      const sets = fields.map(({ slot, path }) => ({ slot, value: job[path] }));
+      tx.records.put(SPACE, table, `${i}`, encodeRecord(recordOf(opOn(CREATE, table, "", sets))));
+    }
+  });
+  await store.close();
+}
+
+/** Fills a storage, and has the app show its page once. */
+async function filled(storage: Storage) {
+  await (await launch(1, { schema, storage })).db.close();
+  await download(storage);
+  const { db, jobs } = await launch(1, { schema, storage });
+  jobs.list(PAGE);
+  await db.close();
+  return storage;
+}
+
+/** Launches an app, and counts the bulky rows that reach it. */
+async function counting(storage: Storage, bundle = schema) {
+  const counts = { bodies: 0, indexes: 0 };
+  const count = (bucket: string, value) => {
+    const [kind] = bucket.split(" ");
+    if (kind in counts && value.length > 0) counts[kind]++;
+    return value;
+  };
+  const open = async () => {
+    const inner = await storage.open();
+    return {
+      commit: (...args) => inner.commit(...args),
+      close: () => inner.close(),
+      read: (bucket, key) => count(bucket, inner.read(bucket, key)),
+      async load(onDemand) {
+        const loaded = await inner.load(onDemand);
+        for (const [bucket, , value] of loaded.rows) count(bucket, value);
+        return loaded;
+      },
+    };
+  };
+  return { ...(await launch(1, { schema: bundle, storage: { open } })), counts };
+}
+
+function throughExpo(file: string) {
+  return expoSqlite(async () => {
+    const db = new Database(file);
+    return { ...likeExpo(db), getAllSync: (text, values) => db.prepare(text).all(values) };
+  });
+}
+
+function query(file: string, text: string) {
+  const db = new Database(file);
+  const value = db.prepare(text).pluck().get();
+  db.close();
+  return value;
+}
+
+const ON_DEMAND: [string, (file: string) => Storage][] = [
+  ["SQLite", sqlite],
+  ["encrypted SQLite", (file) => encrypted(sqlite(file), new Uint8Array(32))],
+  ["expo-sqlite", throughExpo],
+];
+const IN_MEMORY: typeof ON_DEMAND = [
+  ["IndexedDB", () => indexeddb(randomUUID())],
+  ["encrypted memory", () => encrypted(memory(), new Uint8Array(32))],
+  ["a storage with three methods", (file) => intercept(sqlite(file), (commit) => commit())],
+];
+
+describe.each([...ON_DEMAND, ...IN_MEMORY])("%s", (_, make) => {
+  test("answers queries after a relaunch, with a pending edit on top", async () => {
+    const { jobs } = await launch(1, { schema, storage: await filled(make(newFile())) });
+    await jobs.update("7", { rank: 5000 });
+    expect(ranks(jobs.list(PAGE))).toEqual([5000, 1999, 1998]);
+    expect(jobs.get("8")).toEqual({ id: "8", rank: rankOf(8), crew: "crew 3", notes: NOTES });
+    expect(jobs.count({ where: { crew: "crew 1" } })).toBe(RECORDS / 5);
+    expect(jobs.count({ where: { notes: NOTES } })).toBe(RECORDS);
+  });
+
+  test("answers in the terms of each version that opens it", async () => {
+    const storage = await filled(make(newFile()));
+    const upgraded = async (...steps: string[]) => {
+      const { db, jobs } = await launch(1, { schema: inline(JOBS, ...steps), storage });
+      const page = ranks(jobs.list(PAGE));
+      await db.close();
+      return page;
+    };
+    const convert = (up: string, down: string) =>
+      `{convert: jobs, from: [rank], to: {place: int}, up: {place: ${up}}, down: {rank: ${down}}}`;
+    const rename = "{rename: jobs.place, to: rank}";
+    expect(await upgraded(convert("0 - rank", "0 - place"), rename)).toEqual([0, -1, -2]);
+    // A lens may be corrected before its version is published.
+    expect(await upgraded(convert("rank + 1", "place - 1"), rename)).toEqual([2000, 1999, 1998]);
+    expect(await upgraded()).toEqual([1999, 1998, 1997]);
+  });
+});
+
+describe.each(ON_DEMAND)("%s", (_, make) => {
+  test.each([
+    ["a relaunch", []],
+    ["an upgrade", ["{rename: jobs.crew, to: team}, {add: jobs.site, type: string}"]],
+  ])("reads only the chunks that a page needs after %s", async (_, steps) => {
+    const { jobs, counts } = await counting(await filled(make(newFile())), inline(JOBS, ...steps));
+    expect(counts).toEqual({ bodies: 0, indexes: 0 });
+    expect(ranks(jobs.list(PAGE))).toEqual([1999, 1998, 1997]);
+    expect(counts.bodies).toBeLessThanOrEqual(3);
+    expect(counts.indexes).toBeLessThanOrEqual(5);
+  });
+
+  test.each([
+    ["damaged", "UPDATE shapeshift_rows SET value = zeroblob(length(value))"],
+    ["missing", "DELETE FROM shapeshift_rows"],
+  ])("finds records that are %s, although the app reads none", async (_, harm) => {
+    const file = newFile();
+    const storage = await filled(make(file));
+    const largest = "SELECT rowid FROM shapeshift_rows ORDER BY length(value) DESC LIMIT 1";
+    query(file, `${harm} WHERE rowid = (${largest}) RETURNING key`);
+    const { db } = await launch(1, { schema, storage });
+    await until(db, () => db.details.storage);
+    expect(db.details.storage.message).toContain(`records of ${SPACE} may be missing`);
+  });
+
+  test("goes on reading its revision while another process replaces the records", async () => {
+    const storage = await filled(make(newFile()));
+    const reader = await Store.open(storage);
+    const [bucket, key] = [...reader.rows].find(([name]) => name.startsWith("bodies"));
+    await download(storage, 1);
+    expect(reader.rows.read(bucket, key).length).toBeGreaterThan(NOTES.length);
+    await reader.close();
+  });
+
+  test("catches up, and reports no damage, if another process has erased what it reads", async () => {
+    const storage = await filled(make(newFile()));
+    const [reader, writer] = [await Store.open(storage), await Store.open(storage)];
+    const { slot } = schema.versions[0].tables[0];
+    await (await launch(1, { schema, storage })).db.leave(SPACE);
+
+    const get = () => reader.rows.copy(SPACE).table(slot).get("7");
+    expect(get).toThrow("another process has changed the storage");
+    await vi.waitFor(() => expect(get()).toBeUndefined(), 100_000);
+    expect(await writer.transact((tx) => tx.records.get(SPACE, slot, "7"))).toBeUndefined();
+    expect([...reader.rows.damaged, ...writer.rows.damaged]).toEqual([]);
+    await Promise.all([reader.close(), writer.close()]);
+  });
+});
+
+test("replaced records do not pile up in the file, and leave it with their space", async () => {
+  const file = newFile();
+  const storage = await filled(sqlite(file));
+  for (let i = 1; i <= 12; i++) await download(storage, i);
+  const kept = query(file, "SELECT count(*) FROM shapeshift_rows WHERE bucket GLOB 'bodies *'");
+  expect(kept).toBeLessThan(350);
+  const { db, jobs } = await launch(1, { schema, storage });
+  expect(ranks(jobs.list(PAGE))).toEqual([2011, 2010, 2009]);
+  await db.leave(SPACE);
+  for (const each of [file, `${file}-wal`])
+    expect(readFileSync(each).includes("Confidential")).toBe(false);
+});
