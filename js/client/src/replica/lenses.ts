@@ -119,11 +119,6 @@ export class Lenses {
     return this.catalog.versions.get(version)?.fingerprint === fingerprint;
   }
 
-  /** Returns the fingerprint that a version has for the reader. */
-  fingerprintOf(version: number): string {
-    return this.versions.get(version)!.fingerprint;
-  }
-
   /** Reports whether an edit's slots mean to the reader what they meant to its writer. */
   canRead({ version, fingerprint }: Pick<WrittenEdit, "version" | "fingerprint">): boolean {
     return this.versions.get(version)?.fingerprint === fingerprint;

@@ -132,24 +132,26 @@ export class Chunk {
   }
 }
 
-/** Cuts records into runs that each make one chunk. */
-export function* cut(records: Iterable<NamedBytes>): Iterable<NamedBytes[]> {
-  let [run, bytes] = [[] as NamedBytes[], 0];
+/** Cuts records into runs that each make one chunk. A small remainder stays with the run before it. */
+export function* cut(records: readonly NamedBytes[]): Iterable<NamedBytes[]> {
+  let [run, bytes, left] = [[] as NamedBytes[], 0, sizeOf(records)];
   for (const record of records) {
     run.push(record);
-    bytes += record[0].length + record[1].length;
-    if (bytes < CHUNK_BYTES && run.length < CHUNK_RECORDS) continue;
+    bytes += sizeOf([record]);
+    const isFull = bytes >= CHUNK_BYTES && left - bytes >= SMALL_CHUNK_BYTES;
+    if (!isFull && run.length < CHUNK_RECORDS && bytes < left) continue;
     yield run;
-    [run, bytes] = [[], 0];
+    [run, bytes, left] = [[], 0, left - bytes];
   }
-  if (run.length > 0) yield run;
 }
+
+const sizeOf = (records: readonly NamedBytes[]) =>
+  records.reduce((sum, [id, body]) => sum + id.length + body.length + 8, 0);
 
 export function encodeChunk(table: number, records: readonly NamedBytes[]): Uint8Array {
   const count = records.length;
   const header = new Int32Array(FIXED_WORDS + 3 * count);
-  const size = records.reduce((sum, [id, body]) => sum + id.length + body.length + 8, 0);
-  const writer = new Writer(header.byteLength + size).raw(new Uint8Array(header.buffer));
+  const writer = new Writer(header.byteLength + sizeOf(records)).raw(new Uint8Array(header.buffer));
   const ends = records.map(([id, body]) => {
     const end = writer.text(id).raw(body).size;
     while (writer.size % 4 !== 0) writer.number(0);

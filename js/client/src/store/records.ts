@@ -223,7 +223,7 @@ export class RecordWrites {
   }
 
   private append(space: string, table: Slot, records: Iterable<NamedBytes>): void {
-    for (const run of cut(records)) {
+    for (const run of cut([...records])) {
       // A number is never used twice, so it names a chunk's contents for good, and its index too.
       const last = this.lastChunk + 1;
       this.tx.put(COUNTERS, "chunks", { last });

@@ -176,9 +176,11 @@ export class SpaceView implements Source {
     return !!shape.sources || this.cache(shape).documents.get(id)?.stale === false;
   }
 
-  /** Returns the index of every collection and list. */
+  /** Returns the index of every collection and list. No query reads that of an array's items. */
   allColumns(): Columns[] {
-    return this.shapes.map((shape) => this.columns(shape));
+    return this.shapes
+      .filter(({ source, link }) => link || source?.kind !== "items")
+      .map((shape) => this.columns(shape));
   }
 
   /** Returns a way to stop. */
