@@ -3,9 +3,11 @@
 // This is the design of Bitcask: a commit appends one chunk with all the records that it changed, a
 // hash index in memory finds the last copy, and chunks that are mostly replaced are compacted away.
 // The index is built from the hashes in the chunks' headers, so opening a table reads no record.
+// The chunks of a download hold consecutive ranges of ids, so they are searched as they lie, and need no index.
 
-import { entry } from "../base/data.js";
+import { entry, search } from "../base/data.js";
 import { hashText } from "../base/hash.js";
+import { compareText } from "../expr/index.js";
 import type { Slot } from "../lens/index.js";
 import type { Readable } from "./buckets.js";
 import { Chunk, CHUNK_RECORDS, type NamedBytes } from "./chunk.js";
@@ -13,7 +15,7 @@ import { HashIndex } from "./hashes.js";
 import { bodies, chunks, STAGED } from "./layout.js";
 
 /** A table takes these in within a few milliseconds. Each step goes through its list of chunks, so steps must be few. */
-const CHUNKS_PER_STEP = 128;
+const CHUNKS_PER_STEP = 64;
 
 export class Table {
   /** Oldest first, each with how many of its records no later chunk has replaced. */
@@ -21,6 +23,8 @@ export class Table {
   /** Of the newest chunk. */
   lastKey = "";
 
+  /** The oldest chunks, for as long as each has higher ids than the one before. The others are in the hash index. */
+  private sorted: { chunk: Chunk; highest: string }[] = [];
   /** A record's place is its chunk's index in here times CHUNK_RECORDS, plus its row. */
   private readonly placed: (Chunk | undefined)[] = [];
   private readonly places = new HashIndex();
@@ -47,6 +51,14 @@ export class Table {
       const { chunk, row } = this.locate(at);
       if (this.id(chunk, row) === id) return { chunk, row };
     }
+    return this.findSorted(id, hash);
+  }
+
+  private findSorted(id: string, hash: number) {
+    const { sorted } = this;
+    const chunk = sorted[search(sorted, ({ highest }) => compareText(highest, id) >= 0)]?.chunk;
+    for (let row = -1; chunk && (row = chunk.hashes.indexOf(hash, row + 1)) >= 0;)
+      if ((this.id(chunk, row) ?? id) === id) return { chunk, row };
     return undefined;
   }
 
@@ -79,23 +91,32 @@ export class Table {
     return all;
   }
 
-  /** Makes room for some chunks, and takes in the first few. They are the newest, in order. */
-  append(added: readonly Chunk[], limit: number): void {
-    const { places, placed } = this;
-    places.reserve(added.reduce((sum, chunk) => sum + chunk.count, 0));
-    for (const chunk of added.slice(0, limit)) {
-      const free = placed.indexOf(undefined);
-      const index = free < 0 ? placed.length : free;
-      placed[index] = chunk;
+  /** Takes in some chunks. They are the newest, in order. */
+  append(added: readonly Chunk[]): void {
+    const { places, placed, sorted } = this;
+    for (const chunk of added) {
       this.lastKey = chunk.key;
       chunk.replaced.fill(0);
       this.chunks.set(chunk, chunk.count);
+      const [lowest = "", highest] = chunk.bounds;
+      const isAbove = compareText(lowest, sorted.at(-1)?.highest ?? "") > 0;
+      if (isAbove && highest && places.size === 0) {
+        sorted.push({ chunk, highest });
+        continue;
+      }
+      const free = placed.indexOf(undefined);
+      const index = free < 0 ? placed.length : free;
+      placed[index] = chunk;
+      places.reserve(chunk.count);
       for (let row = 0; row < chunk.count; row++) {
         const hash = chunk.hashes[row];
         let earlier = places.find(hash);
         while (earlier && !this.replace(earlier, chunk, row)) earlier = places.find(hash, earlier);
         if (earlier) places.setValue(earlier, index * CHUNK_RECORDS + row);
         else places.add(hash, index * CHUNK_RECORDS + row);
+        const id = !earlier && !isAbove && chunk.id(row);
+        const first = id && this.findSorted(id, hash);
+        if (first) this.markReplaced(first.chunk, first.row);
       }
     }
   }
@@ -103,7 +124,9 @@ export class Table {
   /** Lets go of a chunk whose records have all been replaced. */
   remove(chunk: Chunk): void {
     this.chunks.delete(chunk);
-    this.placed[this.placed.indexOf(chunk)] = undefined;
+    const index = this.placed.indexOf(chunk);
+    if (index >= 0) this.placed[index] = undefined;
+    else this.sorted = this.sorted.filter((each) => each.chunk !== chunk);
   }
 
   /** Marks an earlier record as replaced, unless it only has the same hash as the new one. */
@@ -111,9 +134,13 @@ export class Table {
     const { chunk, row } = this.locate(at);
     const [earlier, later] = [chunk.id(row), by.id(byRow)];
     if (earlier && later && earlier !== later) return false;
+    this.markReplaced(chunk, row);
+    return true;
+  }
+
+  private markReplaced(chunk: Chunk, row: number): void {
     chunk.replaced[row] = 1;
     this.chunks.set(chunk, this.chunks.get(chunk)! - 1);
-    return true;
   }
 
   private locate(at: number): { chunk: Chunk; row: number } {
@@ -182,7 +209,7 @@ export class Copy {
       gone.length = 0;
     }
     const missing = [...installed].filter((chunk) => !table.chunks.has(chunk));
-    table.append(missing, limit);
+    table.append(missing.slice(0, limit));
     if (missing.length > limit) return;
     if (gone.some((chunk) => table.chunks.get(chunk)! > 0)) return void this.tables.delete(slot);
     for (const chunk of gone) table.remove(chunk);
