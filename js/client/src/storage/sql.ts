@@ -55,6 +55,7 @@ const nextRows = (value: string) => `SELECT bucket, key, ${value} AS value FROM 
   WHERE (bucket, key) > (?, ?) ORDER BY bucket, key LIMIT ${ROWS_PER_READ}`;
 const UNLESS_BULKY =
   "CASE WHEN bucket GLOB 'bodies *' OR bucket GLOB 'indexes *' THEN 0 ELSE value END";
+const REVISION = "SELECT revision FROM shapeshift_revision WHERE id = 0";
 const ONE_ROW = "FROM shapeshift_rows WHERE bucket=? AND key=?";
 
 /**
@@ -148,11 +149,12 @@ export class SqlStorage implements OpenStorage {
     private readonly seal: () => string,
   ) {
     if (!driver.querySync) return;
-    const select = `SELECT coalesce((SELECT value ${ONE_ROW}), revision) AS value
-      FROM shapeshift_revision WHERE id = 0`;
+    const first = (select: string, ...parameters: string[]) =>
+      (driver.querySync!(select, parameters) as Record<string, SqlValue>[]).at(0);
     this.read = (bucket, key) => {
-      const [row] = driver.querySync!(select, [bucket, key]) as { value: SqlValue }[];
-      return !row || typeof row.value === "string" ? 0 : row.value;
+      const found = first(`SELECT value ${ONE_ROW}`, bucket, key)?.value;
+      if (found === undefined) return Number(first(REVISION)?.revision) || 0;
+      return ArrayBuffer.isView(found) ? found : 0;
     };
   }
 
@@ -276,9 +278,7 @@ export class SqlStorage implements OpenStorage {
   }
 
   async revision(): Promise<number> {
-    const rows = await this.query<{ revision: number }>(
-      "SELECT revision FROM shapeshift_revision WHERE id = 0",
-    );
+    const rows = await this.query<{ revision: number }>(REVISION);
     return rows[0]?.revision ?? 0;
   }
 

@@ -9,8 +9,8 @@ import { DAMAGED, QUEUE, spaceOfChunks, STAGED } from "./layout.js";
 import { RecordWrites } from "./records.js";
 import { Copy } from "./table.js";
 
-/** So many of the rows that have been read from the disk are kept, which is up to 16 MB. */
-const CACHED_ROWS = 128;
+/** So many of the rows that have been read from the disk are kept, which is about 10 MB. */
+const CACHED_ROWS = 64;
 
 const EMPTY: ReadonlyMap<string, never> = new Map<string, never>();
 

@@ -59,14 +59,25 @@ export function compareValues(a: unknown, b: unknown): number {
   return a! < b! ? -1 : 1;
 }
 
+const json = (name: string, values: unknown[]): NamedBytes => [
+  name,
+  encodeUtf8(JSON.stringify(values)),
+];
+
+/** Undoes `json`, for one entry of a chunk. It returns nothing if that is missing or damaged. */
+function member(chunk?: Chunk, name = ""): unknown[] | undefined {
+  const found = chunk?.record(chunk.hashes.indexOf(hashText(name)));
+  return found?.[0] === name ? JSON.parse(decodeUtf8(found[1])) : undefined;
+}
+
 /** The rows in which a chunk's index is saved. */
 type Index = [columns: Uint8Array, ranges: Uint8Array];
 
 interface State {
   /** Set from when it is built until it is saved. */
   built?: Index;
-  /** The signature of the lenses that built it, and its ranges by the names of their columns. */
-  summary?: [signature: string, ranges: Record<string, unknown[] | undefined>];
+  /** Its ranges, and an entry that is named by the signature of the lenses that built it. */
+  summary?: Chunk;
   /** The columns that have been decoded. */
   read: Map<string, unknown[]>;
 }
@@ -136,7 +147,7 @@ export class Columns {
 
   /** Returns the least and the greatest value of the records that a chunk shows, if those are known. */
   range(chunk: Chunk, path: string): unknown[] | undefined {
-    return this.summary(chunk)?.[1][this.names.get(path)!];
+    return member(this.summary(chunk), this.names.get(path));
   }
 
   /** Returns, for each path, one value for each row of the chunk. */
@@ -150,10 +161,10 @@ export class Columns {
             state.built?.[0] ?? this.rows.read(indexes(this.space), chunk.key + this.suffix);
           index = (bytes && Chunk.read("", bytes)) ?? Chunk.read("", this.build(chunk)[0])!;
         }
-        const name = this.names.get(path) ?? path;
-        const [found, values] = index.record(index.hashes.indexOf(hashText(name))) ?? [];
-        if (found === name) return JSON.parse(decodeUtf8(values!));
-        return path === LINK ? this.links(chunk) : this.values(chunk, [path])[0];
+        return (
+          member(index, this.names.get(path) ?? path) ??
+          (path === LINK ? this.links(chunk) : this.values(chunk, [path])[0])
+        );
       }),
     );
   }
@@ -163,27 +174,19 @@ export class Columns {
   }
 
   private isCurrent(chunk: Chunk): boolean {
-    return this.summary(chunk)?.[0] === this.lenses.signature;
+    return !!member(this.summary(chunk), this.lenses.signature);
   }
 
   private summary(chunk: Chunk): State["summary"] {
     const state = this.state(chunk);
     if (state.summary) return state.summary;
     const bytes = state.built?.[1] ?? this.rows.get(ranges(this.space), chunk.key + this.suffix);
-    const found = bytes && Chunk.read("", bytes)?.record(0);
-    return (state.summary = found && [found[0], JSON.parse(decodeUtf8(found[1]))]);
+    return (state.summary = bytes && Chunk.read("", bytes));
   }
 
   private build(chunk: Chunk): Index {
-    const [columns, bounds, state] = [
-      [] as NamedBytes[],
-      {} as Record<string, unknown[]>,
-      this.state(chunk),
-    ];
-    const json = (name: string, value: unknown): NamedBytes => [
-      name,
-      encodeUtf8(JSON.stringify(value)),
-    ];
+    const [columns, bounds] = [[] as NamedBytes[], [json(this.lenses.signature, [])]];
+    const state = this.state(chunk);
     if (this.shape.link) columns.push(json(LINK, this.links(chunk)));
     const all = this.values(chunk, [...this.names.keys()]);
     [...this.names.values()].forEach((name, i) => {
@@ -194,17 +197,14 @@ export class Columns {
         if (compareValues(value, greatest) > 0) greatest = value;
         else if (compareValues(value, least) < 0) least = value;
       }
-      if (length <= MAX_MEAN_LENGTH * chunk.count || name === "id")
-        columns.push(json(name, all[i]));
-      if (JSON.stringify([least, greatest]).length < MAX_RANGE_LENGTH)
-        bounds[name] = [least, greatest];
+      if (length > MAX_MEAN_LENGTH * chunk.count && name !== "id") return;
+      columns.push(json(name, all[i]));
+      const range = json(name, [least, greatest]);
+      if (range[1].length < MAX_RANGE_LENGTH) bounds.push(range);
     });
     state.summary = undefined;
     this.unsaved.add(chunk);
-    return (state.built = [
-      encodeChunk(0, columns),
-      encodeChunk(0, [json(this.lenses.signature, bounds)]),
-    ]);
+    return (state.built = [encodeChunk(0, columns), encodeChunk(0, bounds)]);
   }
 
   private links(chunk: Chunk): number[] {

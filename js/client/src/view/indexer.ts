@@ -16,6 +16,8 @@ import type { Views } from "./views.js";
 const NEGLIGIBLE_BYTES = SMALL_CHUNK_BYTES;
 /** How many indexes one commit saves. */
 const INDEXES_PER_COMMIT = 32;
+/** The app draws its first screen before every record is read to look for damage. */
+const INSPECTION_DELAY_MS = 500;
 
 interface Task {
   /** Of the records that it goes through. */
@@ -29,6 +31,7 @@ export class Indexer {
   /** Set while it has work. */
   private working?: Promise<void>;
   private readonly pace = new Pace();
+  private inspection?: ReturnType<typeof setTimeout>;
   private stopped = false;
 
   constructor(
@@ -54,7 +57,10 @@ export class Indexer {
       await this.inSlices(this.views.space(space).readEdited()).catch(this.onError);
     }
     // A query that needs the part which failed meets the error again.
-    setTimeout(() => this.inSlices(this.inspect()).catch(() => {}));
+    this.inspection = setTimeout(
+      () => this.inSlices(this.inspect()).catch(() => {}),
+      INSPECTION_DELAY_MS,
+    );
   }
 
   /** Follows a change to the records or the lenses. */
@@ -73,6 +79,7 @@ export class Indexer {
   /** Asks the store to save what has been built. */
   stop(): void {
     this.stopped = true;
+    clearTimeout(this.inspection);
     this.save();
   }
 
