@@ -44,7 +44,7 @@ export class Conflicts {
   /** The list and its items keep their identity until they change. */
   read(): readonly Conflict[] {
     if (!this.stale) return this.list;
-    [this.stale, this.hasSettlements] = [false, false];
+    this.hasSettlements = false;
     const { rows } = this.store;
     const open = [...rows.all(CONFLICTS).values()].filter((row) => {
       const isThere =
@@ -59,6 +59,7 @@ export class Conflicts {
       .filter((row) => !row.notice || !withRecords.has(lastingName(row)))
       .sort((a, b) => positionOf(a) - positionOf(b))
       .flatMap((row) => entry(this.items, row, () => this.present(row)) ?? []);
+    this.stale = false;
     const isSame = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
     return isSame ? this.list : (this.list = Object.freeze(list));
   }

@@ -40,13 +40,13 @@ class Listing<Row extends object, Item extends { key: string }> {
 
   read(): readonly Item[] {
     if (!this.stale) return this.list;
-    this.stale = false;
     const list: Item[] = [];
     for (const [key, row] of this.store.rows.all(this.bucket)) {
       if (!this.items.has(row)) this.items.set(row, this.present(key, row));
       const item = this.items.get(row);
       if (item) list.push(item);
     }
+    this.stale = false;
     const same = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
     return same ? this.list : (this.list = Object.freeze(list));
   }

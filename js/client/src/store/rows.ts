@@ -28,6 +28,8 @@ export class Rows implements Readable {
   readonly deferred = new Deferred();
   /** Set if the bulky rows stay on the disk. */
   readDisk?: Readable["read"];
+  /** How often that has thrown, and so may have left some cache half up to date. */
+  failedReads = 0;
 
   private readonly copies = new Map<string, Copy>();
   private readonly downloads = new Map<string, { copy: Copy; spoiled: boolean }>();

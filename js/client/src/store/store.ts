@@ -255,9 +255,10 @@ export class Store {
     return this.inTurn(() => this.catchUp(revision));
   }
 
-  /** Lets the transactions that have been asked for finish first. */
+  /** Lets the transactions that have been asked for finish first, and the results that are still being read. */
   close(): Promise<void> {
     return this.inTurn(() => {
+      if (this.rows.readDisk) this.rows.deferred.finish();
       this.closed = true;
       return this.storage.close();
     });
@@ -348,17 +349,18 @@ export class Store {
 
   /** A row that cannot be read counts as damaged, unless another process has deleted it. */
   private readDisk(bucket: string, key: string): Uint8Array | undefined {
-    let found: Uint8Array | number = 0;
     if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
     try {
-      found = this.storage.read!(bucket, key);
+      const found = this.storage.read!(bucket, key);
+      if (typeof found !== "number") return found;
+      if (found <= this.revision) return undefined;
+      this.reach((this.newest = found)).catch(() => {});
+      throw new ShapeshiftError("storage", "another process has changed the storage: try again");
     } catch (error) {
-      if (error instanceof ShapeshiftError) throw error;
+      if (!(error instanceof ShapeshiftError)) return undefined;
+      this.rows.failedReads++;
+      throw error;
     }
-    if (typeof found !== "number") return found;
-    if (found <= this.revision) return undefined;
-    this.reach((this.newest = found)).catch(() => {});
-    throw new ShapeshiftError("storage", "another process has changed the storage: try again");
   }
 
   private async reload(): Promise<void> {

@@ -46,6 +46,7 @@ export class SpaceView implements Source {
   private readonly composites = new Map<string, Composed>();
   private readonly readers = new Readers();
   private behindStore = false;
+  private failedReads = 0;
 
   constructor(
     readonly name: string,
@@ -258,16 +259,16 @@ export class SpaceView implements Source {
 
   /** Takes in what has been invalidated. It must come between any change and the next read. */
   refresh(): void {
+    if (this.failedReads !== this.rows.failedReads) this.setLenses(this.lenses);
+    this.failedReads = this.rows.failedReads;
     if (this.behindStore) this.followStore();
     // To take in a record can put others in doubt.
     for (let isDone = false; !isDone;) {
       isDone = true;
       for (const [table, { dirty, records }] of this.tables) {
         for (const id of dirty) {
-          // If the disk cannot be read just now, the record stays in doubt.
-          const after = (this.inUse || records.has(id)) && this.merge(table, id);
           isDone = !dirty.delete(id);
-          if (after) this.replace(table, id, after);
+          if (this.inUse || records.has(id)) this.replace(table, id, this.merge(table, id));
         }
       }
     }

@@ -23,7 +23,7 @@ import { CREATE, opOn, recordOf } from "../support/script.js";
 const JOBS = "{create: jobs, fields: {rank: int, crew: string, notes: string}}";
 const schema = inline(JOBS);
 /** They make about 40 chunks. */
-const [RECORDS, NOTES] = [2000, "Confidential. ".repeat(180)];
+const [RECORDS, NOTES] = [2100, "Confidential. ".repeat(180)];
 const PAGE = { orderBy: "-rank", limit: 3 };
 
 const newFile = () => join(scratchDir(), "tablet.db");
@@ -109,10 +109,17 @@ describe.each([...ON_DEMAND, ...IN_MEMORY])("%s", (_, make) => {
   test("answers queries after a relaunch, with a pending edit on top", async () => {
     const { jobs } = await launch(1, { schema, storage: await filled(make(newFile())) });
     await jobs.update("7", { rank: 5000 });
-    expect(ranks(jobs.list(PAGE))).toEqual([5000, 1999, 1998]);
+    expect(ranks(jobs.list(PAGE))).toEqual([5000, 2099, 2098]);
     expect(jobs.get("8")).toEqual({ id: "8", rank: rankOf(8), crew: "crew 3", notes: NOTES });
     expect(jobs.count({ where: { crew: "crew 1" } })).toBe(RECORDS / 5);
     expect(jobs.count({ where: { notes: NOTES } })).toBe(RECORDS);
+  });
+
+  test("gives a long result that can be read after it has closed", async () => {
+    const { db, jobs } = await launch(1, { schema, storage: await filled(make(newFile())) });
+    const all = jobs.list();
+    await db.close();
+    expect(new Set(ranks(all)).size).toBe(RECORDS);
   });
 
   test("answers in the terms of each version that opens it", async () => {
@@ -128,8 +135,8 @@ describe.each([...ON_DEMAND, ...IN_MEMORY])("%s", (_, make) => {
     const rename = "{rename: jobs.place, to: rank}";
     expect(await upgraded(convert("0 - rank", "0 - place"), rename)).toEqual([0, -1, -2]);
     // A lens may be corrected before its version is published.
-    expect(await upgraded(convert("rank + 1", "place - 1"), rename)).toEqual([2000, 1999, 1998]);
-    expect(await upgraded()).toEqual([1999, 1998, 1997]);
+    expect(await upgraded(convert("rank + 1", "place - 1"), rename)).toEqual([2100, 2099, 2098]);
+    expect(await upgraded()).toEqual([2099, 2098, 2097]);
   });
 });
 
@@ -140,7 +147,7 @@ describe.each(ON_DEMAND)("%s", (_, make) => {
   ])("reads only the chunks that a page needs after %s", async (_, steps) => {
     const { jobs, counts } = await counting(await filled(make(newFile())), inline(JOBS, ...steps));
     expect(counts).toEqual({ bodies: 0, indexes: 0 });
-    expect(ranks(jobs.list(PAGE))).toEqual([1999, 1998, 1997]);
+    expect(ranks(jobs.list(PAGE))).toEqual([2099, 2098, 2097]);
     expect(counts.bodies).toBeLessThanOrEqual(3);
     expect(counts.indexes).toBeLessThanOrEqual(5);
   });
@@ -189,7 +196,7 @@ test("replaced records do not pile up in the file, and leave it with their space
   const kept = query(file, "SELECT count(*) FROM shapeshift_rows WHERE bucket GLOB 'bodies *'");
   expect(kept).toBeLessThan(350);
   const { db, jobs } = await launch(1, { schema, storage });
-  expect(ranks(jobs.list(PAGE))).toEqual([2011, 2010, 2009]);
+  expect(ranks(jobs.list(PAGE))).toEqual([2111, 2110, 2109]);
   await db.leave(SPACE);
   for (const each of [file, `${file}-wal`])
     expect(readFileSync(each).includes("Confidential")).toBe(false);
