@@ -29,7 +29,7 @@ const FIXED_WORDS = 5;
 const madeHere = new WeakSet<object>();
 
 /** By their bytes, so that each goes when those leave memory. */
-const wholes = new WeakMap<object, Chunk | undefined>();
+const wholes = new WeakMap<Uint8Array, Chunk | undefined>();
 
 export type NamedBytes = readonly [id: string, body: Uint8Array];
 
