@@ -80,9 +80,10 @@ export async function openWith<C extends SchemaTypes<C>>(
 async function loadTables({ rows }: Store): Promise<void> {
   const pace = new Pace();
   for (const space of rows.all(SPACES).keys()) {
-    for (const { table } of rows.copy(space).unloaded()) {
+    const copy = rows.copy(space);
+    for (let next; (next = copy.unloaded()[0]);) {
       const start = performance.now();
-      rows.copy(space).load(table);
+      copy.load(next.table);
       await pace.spend(start);
     }
   }

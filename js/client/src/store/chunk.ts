@@ -25,9 +25,6 @@ export const CHUNK_RECORDS = 1 << 11;
 
 const FIXED_WORDS = 5;
 
-/** The chunks that this launch has made. They have never been on a disk, so they need no checking. */
-const madeHere = new WeakSet<object>();
-
 /** By their bytes, so that each goes when those leave memory. */
 const wholes = new WeakMap<Uint8Array, Chunk | undefined>();
 
@@ -38,14 +35,8 @@ export class Chunk {
   readonly count: number;
   /** About how many bytes its records take. */
   readonly size: number;
-  readonly hashes: Int32Array;
-  /** Marks the records that a later chunk has replaced. The table that holds this one keeps it. */
-  readonly replaced: Uint8Array;
 
-  private readonly ends: Int32Array;
-  private readonly sums: Int32Array;
-  /** Marks the records whose checksums have been checked. */
-  private readonly sound: Uint8Array;
+  private marks?: Uint8Array;
   private wasSound = false;
 
   private constructor(
@@ -55,16 +46,18 @@ export class Chunk {
     /** Set if this is a head. */
     private readonly readWhole?: () => Uint8Array | undefined,
   ) {
-    const count = (this.count = words[2]);
-    const column = (n: number) =>
-      words.subarray(FIXED_WORDS + n * count, FIXED_WORDS + (n + 1) * count);
+    this.count = words[2];
     this.table = readWhole ? ~words[1] : words[1];
     this.size = readWhole ? CHUNK_BYTES : bytes.length;
-    this.hashes = column(0);
-    this.ends = column(1);
-    this.sums = column(2);
-    this.sound = new Uint8Array(count);
-    this.replaced = new Uint8Array(count);
+  }
+
+  get hashes(): Int32Array {
+    return this.words.subarray(FIXED_WORDS, FIXED_WORDS + this.count);
+  }
+
+  /** Marks the records that a later chunk has replaced. The table that holds this one keeps it. */
+  get replaced(): Uint8Array {
+    return (this.marks ??= new Uint8Array(this.count));
   }
 
   /** Returns nothing if the header is damaged. */
@@ -76,11 +69,7 @@ export class Chunk {
     const words = new Int32Array(bytes.buffer, bytes.byteOffset, byteLength >> 2);
     const end = FIXED_WORDS + 3 * words[2];
     const sound = end >= FIXED_WORDS && end <= words.length && checksum(words, 1, end) === words[0];
-    const chunk = sound
-      ? new Chunk(key, bytes, words, words[1] < 0 ? readWhole : undefined)
-      : undefined;
-    if (madeHere.has(stored)) chunk?.sound.fill(1);
-    return chunk;
+    return sound ? new Chunk(key, bytes, words, words[1] < 0 ? readWhole : undefined) : undefined;
   }
 
   /** Returns nothing if the record is damaged. */
@@ -119,16 +108,23 @@ export class Chunk {
   body(row: number): Uint8Array {
     const reader = new Reader(this.bytes, this.start(row) * 4);
     reader.skipText();
-    return this.bytes.subarray(reader.position, this.ends[row]);
+    return this.bytes.subarray(reader.position, this.end(row));
   }
 
-  private check(row: number): number {
-    const { words, ends, sums, sound } = this;
-    return (sound[row] ||= +(checksum(words, this.start(row), wordsFor(ends[row])) === sums[row]));
+  private check(row: number): boolean {
+    const { words, count } = this;
+    return (
+      checksum(words, this.start(row), wordsFor(this.end(row))) ===
+      words[FIXED_WORDS + 2 * count + row]
+    );
+  }
+
+  private end(row: number): number {
+    return this.words[FIXED_WORDS + this.count + row];
   }
 
   private start(row: number): number {
-    return row === 0 ? FIXED_WORDS + 3 * this.count : wordsFor(this.ends[row - 1]);
+    return row === 0 ? FIXED_WORDS + 3 * this.count : wordsFor(this.end(row - 1));
   }
 }
 
@@ -172,7 +168,6 @@ export function encodeChunk(table: number, records: readonly NamedBytes[]): Uint
     words[FIXED_WORDS + 2 * count + row] = checksum(words, start, wordsFor(ends[row]));
   }
   words[0] = checksum(words, 1, header.length);
-  madeHere.add(bytes);
   return bytes;
 }
 

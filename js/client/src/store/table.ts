@@ -14,8 +14,8 @@ import { Chunk, CHUNK_RECORDS, type NamedBytes } from "./chunk.js";
 import { HashIndex } from "./hashes.js";
 import { bodies, chunks, STAGED } from "./layout.js";
 
-/** A table takes these in within a few milliseconds. Each step goes through its list of chunks, so steps must be few. */
-const CHUNKS_PER_STEP = 64;
+/** A table indexes so many records within a few milliseconds. Each step goes through its list of chunks, so steps must be few. */
+const RECORDS_PER_STEP = 1 << 14;
 
 export class Table {
   /** Oldest first, each with how many of its records no later chunk has replaced. */
@@ -91,10 +91,11 @@ export class Table {
     return all;
   }
 
-  /** Takes in some chunks. They are the newest, in order. */
-  append(added: readonly Chunk[]): void {
+  /** Takes in the newest chunks, in order, until it has indexed so many records. It reports whether it took them all. */
+  append(added: readonly Chunk[], limit: number): boolean {
     const { places, placed, sorted } = this;
     for (const chunk of added) {
+      if (limit <= 0) return false;
       this.lastKey = chunk.key;
       chunk.replaced.fill(0);
       this.chunks.set(chunk, chunk.count);
@@ -108,8 +109,9 @@ export class Table {
       const index = free < 0 ? placed.length : free;
       placed[index] = chunk;
       places.reserve(chunk.count);
-      for (let row = 0; row < chunk.count; row++) {
-        const hash = chunk.hashes[row];
+      limit -= chunk.count;
+      for (let row = 0, { hashes } = chunk; row < chunk.count; row++) {
+        const hash = hashes[row];
         let earlier = places.find(hash);
         while (earlier && !this.replace(earlier, chunk, row)) earlier = places.find(hash, earlier);
         if (earlier) places.setValue(earlier, index * CHUNK_RECORDS + row);
@@ -119,6 +121,7 @@ export class Table {
         if (first) this.markReplaced(first.chunk, first.row);
       }
     }
+    return true;
   }
 
   /** Lets go of a chunk whose records have all been replaced. */
@@ -197,8 +200,8 @@ export class Copy {
     return this.installed.filter((chunk) => !this.tables.get(chunk.table)?.chunks.has(chunk));
   }
 
-  /** Brings a table up to date, or as near as it gets by taking in so many chunks. */
-  load(slot: Slot, limit = CHUNKS_PER_STEP): void {
+  /** Brings a table up to date, or as near as it gets by indexing so many records. */
+  load(slot: Slot, limit = RECORDS_PER_STEP): void {
     if (this.fresh.has(slot)) return;
     const installed = new Set(this.installed.filter((chunk) => chunk.table === slot));
     let table = this.tables.get(slot);
@@ -209,8 +212,7 @@ export class Copy {
       gone.length = 0;
     }
     const missing = [...installed].filter((chunk) => !table.chunks.has(chunk));
-    table.append(missing.slice(0, limit));
-    if (missing.length > limit) return;
+    if (!table.append(missing, limit)) return;
     if (gone.some((chunk) => table.chunks.get(chunk)! > 0)) return void this.tables.delete(slot);
     for (const chunk of gone) table.remove(chunk);
     this.fresh.add(slot);

@@ -30,6 +30,8 @@ export class Plan {
   readonly compare: (a: Row, b: Row) => number;
   /** For each of the paths that it sorts by, which come first, whether the order is descending. */
   readonly descending: boolean[] = [];
+  /** The index of the path that it sorts by first. */
+  lead!: number;
   /** The app's own function, which needs the whole document. */
   readonly filter?: (record: Fields) => boolean;
   /** The result is the matches from `start` up to `end`. */
@@ -100,6 +102,7 @@ export class Plan {
     const comparisons = terms.map(([path, direction]): Plan["compare"] => {
       if (direction !== "asc" && direction !== "desc") throw invalid('an order is "asc" or "desc"');
       const [column, sign] = [this.column(path), direction === "asc" ? 1 : -1];
+      this.lead ??= column;
       this.descending[column] ??= sign < 0;
       return (a, b) => sign * compareValues(a[column], b[column]);
     });

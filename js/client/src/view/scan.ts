@@ -3,7 +3,7 @@
 import { entry } from "../base/data.js";
 import { visible, type Shape } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
-import { SHOWN } from "./columns.js";
+import { compareValues, SHOWN } from "./columns.js";
 import type { Plan, Row } from "./query.js";
 import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
 
@@ -17,7 +17,7 @@ import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
 export function scan(
   view: SpaceView,
   shape: Shape,
-  { paths, descending, compare, end }: Plan,
+  { paths, descending, lead, compare, end }: Plan,
   visit: (row: Row) => unknown,
   horizon?: () => Row | undefined,
 ): Set<string> {
@@ -30,7 +30,7 @@ export function scan(
   }
   const index = view.columns(shape);
   for (const path of paths) index.queried.add(path);
-  const row: Row = [];
+  const [row, sign] = [[] as Row, descending[lead] ? -1 : 1];
   const [unbounded, bounded]: { chunk: Chunk; first?: Row }[][] = [[], []];
   for (const chunk of stored.chunks.keys()) {
     const first = descending.map((isDown, i) => index.range(chunk, paths[i])?.[+isDown]);
@@ -42,11 +42,15 @@ export function scan(
     const last = horizon?.();
     if (first && last && compare(first, last) > 0) break;
     const skip = skipped.get(chunk) ?? chunk.replaced;
-    const [shown, ...columns] = index.get(chunk, SHOWN, ...paths);
+    // Most records come after the horizon by their first key alone. The few others take their ids from the chunk.
+    const [shown, ...others] = index.get(chunk, SHOWN, ...paths.slice(1));
+    const ids = last && lead > 0 ? [] : index.get(chunk, "id")[0];
+    const columns = [ids, ...others];
     for (let i = 0; i < chunk.count; i++) {
       if (skip[i] || !shown[i]) continue;
+      if (last && sign * compareValues(columns[lead][i], last[lead]) > 0) continue;
       for (let j = 0; j < columns.length; j++) row[j] = columns[j][i];
-      visit(row);
+      if ((row[0] ??= stored.id(chunk, i))) visit(row);
     }
   }
   return unsure;
