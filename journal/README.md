@@ -231,6 +231,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The digest of a conflict](digest-of-a-conflict.md) | How does a settlement avoid deciding more than its author was shown? |
 | [Needless conflicts in ordinary use](needless-conflicts.md) | What causes them, and which can be avoided safely? |
 | [Changed grounds for conflicts](changed-grounds-for-conflicts.md) | Which rightful conflicts did the judge of ordinary use call needless? |
+| [A run with moves that did not drain](changed-creates-on-show.md) | Why did seed 51041 fail, and which rule of the judge changed? |
 | [The audits' rules that changed](changed-audit-checks.md) | Which mistakes did the second audit and the promise check make, and what replaced those rules? |
 | [Four rare histories, and the rule of the judge that changed](changed-lifecycle-judge.md) | Which were bugs, and why is a delete that was undone before an amendment excused? |
 | [A changed test of the first message](changed-first-message.md) | What may travel with Hello? |

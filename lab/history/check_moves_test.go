@@ -111,6 +111,22 @@ func TestAnOpMustLeaveTheShowOnceTheCopyHasPassedIt(t *testing.T) {
 	}
 }
 
+// Cy creates the record that has arrived, and the edit is lost before it is decided.
+func TestACreateOfARecordThatHasMovedIsNeverOnShow(t *testing.T) {
+	for address, isRight := range map[string]bool{"5 High St": true, "2 Mill Ln": false} {
+		s := newJourney(t)
+		s.edit("taken", EditID{north, "cy", 9, 1}, 1, Op{Op: "create", ID: "i1", Set: fields{"address": "2 Mill Ln"}}, 7, 4, 60, 500)
+		s.drop("taken verdict", "taken logged")
+		s.doc("cy east")["address"] = address
+		read := *s.events["cy east"]
+		s.drop("cy east")
+		s.add("cy east again", read)
+		if report := s.check(t, 1); report.OK() != isRight {
+			t.Errorf("with the address %q: %s", address, report)
+		}
+	}
+}
+
 // The record goes on from the east to the west, while Di's copy of the north still has it.
 func TestAnOldCopyStaysHiddenOnceANewerOneHasLeft(t *testing.T) {
 	const west = "west:crew"

@@ -36,7 +36,8 @@ func (r *replay) pendingOf(rd *read) (pending []shownEdit) {
 		shown.mayBeGone = e.rejected() || e.place != nil && !slices.ContainsFunc(shown.ops, func(op lens.Op) bool { return !r.has(rd, e, &op) })
 		shown.ops = slices.DeleteFunc(shown.ops, func(op lens.Op) bool {
 			record := r.record(op.Key)
-			return rd.ID != "" && r.nameOf(op.ID) != r.nameOf(rd.ID) ||
+			isTaken := op.Create && record != nil && record.Arrived != 0 // it can only be rejected, but may be lost before that
+			return isTaken || rd.ID != "" && r.nameOf(op.ID) != r.nameOf(rd.ID) ||
 				record != nil && (cmp.Or(record.Home, r.name) != cmp.Or(op.Home, e.Space) || r.hasPassed(e, &op))
 		})
 		if (!shown.mayBeGone || !isKnown) && len(shown.ops) > 0 {
