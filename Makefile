@@ -146,11 +146,12 @@ UNRELEASED := 0.2
 freeze: build $(SDK) $(SQLITE)
 	SHAPESHIFT_BIN=$(abspath $(BIN)) go test ./lab/compat -count 1 -run Frozen -freeze $(UNRELEASED)
 
-# The commands behind nginx, and the sink behind PgBouncer. On Debian it installs them if they are missing.
+# The commands and the SDK behind nginx, and the sink behind PgBouncer. On Debian it installs them if they are missing.
 test-surroundings: export PATH := $(PATH):/usr/sbin
-test-surroundings: build $(POSTGRES)
+test-surroundings: build $(POSTGRES) $(SDK)
 	{ which nginx && which pgbouncer; } || { apt-get update -qq && apt-get install -y -qq nginx pgbouncer; }
 	SHAPESHIFT_BIN=$(abspath $(BIN)) go test -tags surroundings -count 1 -v ./lab/surroundings
+	cd js && PROXY=nginx npm test -w client -- polling
 
 # The promises, checked from outside by a driver that shares no code with the system.
 PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js probes/recovery.test.js

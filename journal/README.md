@@ -81,6 +81,9 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Containment](containment.md) | How can what one token costs be bounded everywhere, and not attack by attack? *Partly replaced by [receipts and held edits](verdicts.md).* |
 | [Fairness](fairness.md) | Who waits when one crew or depot brings far more than the others on its shard? |
 | [The link](link.md) | How does a device sync when every connection is cut after a few seconds, and why does it send a ticket in place of its token? |
+| [Networks that block WebSockets](polling.md) | How does the protocol travel in plain requests, and why did that ruin its windows? |
+| [Syncing in a background task](sync-once.md) | In what order does a device spend half a minute? |
+| [The size of the SDK](size-of-the-sdk.md) | Where are its bytes, and why is it still over 90 KB? |
 | [The console](console.md) | How does a binary built with Go alone serve a web app? |
 | [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
 | [Two weeks away](two-weeks-away.md) | Where did the time of a device that returns with 2,000 edits go? |

@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/ops/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres"},
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
-	{"internal/edge/ownership", "internal/edge/pieces", "internal/ops/admin", "internal/shard/command"},
+	{"internal/edge/ownership", "internal/edge/pieces", "internal/edge/polling", "internal/ops/admin", "internal/shard/command"},
 	{"internal/shard/store"},
 	{"internal/shard/space"},
 	{"internal/shard/lead"},

@@ -3,14 +3,12 @@ import { ShapeshiftProvider, useDetails, usePending } from "@shapeshift-sync/rea
 import { useQuery, useSpace, useStatus } from "@shapeshift-sync/react";
 import { Suspense, use, useState } from "react";
 import { Button, FlatList, StyleSheet, Text, TextInput, View } from "react-native";
-import { openDevice, SPACE } from "./device";
+import { opening, SPACE } from "./device";
 import type { Collections, Inspections } from "./schema";
 
 type Inspection = Frozen<Inspections>;
 
 const PAGE = 50;
-
-const opening = openDevice();
 
 export function App() {
   return (

@@ -10,13 +10,21 @@ import { schema } from "./schema";
 export const SPACE = "north:crew-12";
 const FILE = "fernhollow.db";
 
-export async function openDevice() {
+/** The screen and the background task share one database. */
+export const opening = openDevice();
+
+async function openDevice() {
   const db = await open({
     url: process.env.EXPO_PUBLIC_SHAPESHIFT_URL ?? "http://127.0.0.1:7400",
     schema,
     storage: expoSqlite((options) => openDatabaseAsync(FILE, options), damagedFile(FILE)),
     spaces: [SPACE],
+    connect: false,
   });
   reconnectOnChange(db, { AppState, addNetworkStateListener });
+  // A launch for the background task stays offline, apart from its syncOnce.
+  const connectIfShown = () => AppState.currentState === "active" && db.connect();
+  AppState.addEventListener("change", connectIfShown);
+  connectIfShown();
   return db;
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/polling"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
@@ -94,6 +95,7 @@ type Node struct {
 	disk      *patientDisk
 	store     *machine.Store
 	api       *api.Server
+	polling   *polling.Server
 	upgrading *upgrade.Pending // nil unless the node began with data of release 0.1
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
@@ -178,14 +180,19 @@ func Start(config Config) (*Node, error) {
 		Options: config.API, Cluster: member, Shards: n.Shards, Leader: leader, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
 		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
+	n.polling = polling.New(member, config.Cluster.Logger)
 	n.registerMetrics(registry, shared, sweeper, decider)
 	registry.MustRegister(config.Collectors...)
 	routing.ServeCopies(member.Peers(), state)
 	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
-	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
-	mux.Handle("GET "+wire.FilesPath, n.api.FileSocket())
+	for path, sockets := range map[string]http.Handler{wire.Path: n.api.GuardSocket(n.Gateway), wire.FilesPath: n.api.FileSocket()} {
+		requests := n.api.GuardSocket(n.polling.Handler(sockets))
+		mux.Handle("GET "+path, sockets)
+		mux.Handle("POST "+path, requests)
+		mux.Handle("OPTIONS "+path, requests)
+	}
 	mux.Handle("/", n.api)
 	n.Handler = api.LimitUnreadBodies(n.closedWhileUpgrading(mux))
 
@@ -249,6 +256,8 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 			func() float64 { return float64(decider.Misfits(n.Shards.Translator())) }),
 		gauge("shapeshift_marks_bytes", "Memory in which the leaders on this node remember their spaces.",
 			func() float64 { return float64(n.Leader.MemoBytes()) }),
+		gauge("shapeshift_polling_connections", "Connections, for edits or files, that devices keep through plain requests in place of WebSockets.",
+			func() float64 { return float64(n.polling.Count()) }),
 		gauge("shapeshift_catalog_revision", "Catalog entries that this node knows of.",
 			func() float64 { return float64(n.Shards.Revision()) }),
 	)
@@ -262,6 +271,7 @@ func (n *Node) Drain(ctx context.Context) error {
 	err := n.Cluster.Drain(ctx)
 	n.Gateway.HandOver(ctx)
 	n.Gateway.Drain()
+	n.polling.Drain()
 	return err
 }
 

@@ -40,6 +40,11 @@ for (const line of past.split("\n").slice(0, -1)) {
 }
 const { open, sqlite } = await sdk(),
   { schema } = await import(pathToFileURL(`${o.dir}/v${v}.mjs`));
+// A third of all launches are on a network that refuses WebSockets.
+class Refused {
+  addEventListener = (type, listener) => type === "error" && setTimeout(listener);
+  close() {}
+}
 const db = await open({
   url: o.urls,
   schema,
@@ -47,6 +52,7 @@ const db = await open({
   spaces,
   token: o.token,
   connect: false,
+  ...(rng(`${seed}/network/${a}/${o.launch}`)() < 1 / 3 && { WebSocket: Refused, fetch }),
   onError: (e) => log("crash", { error: String(e?.stack ?? e) }),
 });
 const await_ = (n, verdict) => verdict.then((x) => log("verdict", { n, ...x }));

@@ -81,7 +81,7 @@ func startProxy(t *testing.T, upstream string) string {
 				server {
 					listen 127.0.0.1:%d;
 					location / { proxy_pass %s; }
-					location /v1/sync {
+					location ~ ^/v1/(sync|files)$ {
 						proxy_pass %[2]s;
 						proxy_http_version 1.1;
 						proxy_set_header Upgrade $http_upgrade;

@@ -84,7 +84,10 @@ func (o *Outbox) Live(change string, after Mark) Mark {
 // SetBrief says that the connection may carry only a few bytes.
 func (o *Outbox) SetBrief() { o.window.Brief = true }
 
-// IsBrief reports whether that has been said.
+// SetBatched says that the connection is made of requests. See [Window.Batched].
+func (o *Outbox) SetBatched() { o.window.Batched = true }
+
+// IsBrief reports whether SetBrief has been called.
 func (o *Outbox) IsBrief() bool { return o.window.Brief }
 
 // Holding notes that the device has the start of a frame, in case that frame is sent again.

@@ -13,6 +13,7 @@
 package flow
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -21,6 +22,8 @@ import (
 const (
 	// targetDelay is how long a queue the window allows to form on the link.
 	targetDelay = 100 * time.Millisecond
+	// maxSlack bounds what a batched connection adds to that, since on a slow link no round trip is free of queues.
+	maxSlack = 600 * time.Millisecond
 	// firstWindow is a little under what TCP itself sends before it hears anything.
 	firstWindow = 12 << 10
 	// liveWindow takes its place once the device is at work. At 256 kbit the first would be a queue of 375 ms.
@@ -43,7 +46,10 @@ const (
 type Window struct {
 	// Brief says that the connection may carry only a few bytes. See [Window.Cut].
 	Brief bool
-	sent  int // bytes
+	// Batched says that the connection is made of requests. Bytes then wait up to a round trip for the next one,
+	// however idle the link is, so that much delay is not taken for a queue.
+	Batched bool
+	sent    int // bytes
 
 	size     int // what the link has been seen to carry; 0 until the first Pong
 	live     bool
@@ -55,8 +61,9 @@ type Window struct {
 
 	// baseDelay is the one-way delay with no queue, plus whatever the two clocks differ by.
 	baseDelay time.Duration
-	based     bool // it has been measured
-	filled    bool // a queue has once been longer than the target
+	slack     time.Duration // the shortest round trip, if it is Batched
+	based     bool          // it has been measured
+	filled    bool          // a queue has once been longer than the target
 }
 
 type ping struct {
@@ -139,8 +146,11 @@ func (w *Window) Pong(f *wire.Pong, now time.Duration) (took time.Duration, ok b
 	} else if p.alone {
 		w.baseDelay = max(w.baseDelay, delay-targetDelay/2)
 	}
+	if w.Batched {
+		w.slack = min(took, cmp.Or(w.slack, maxSlack))
+	}
 	if p.ahead > 0 {
-		w.resize(p.ahead, took, min(delay-w.baseDelay, took))
+		w.resize(p.ahead, took, min(max(delay-w.baseDelay-w.slack, 0), took))
 	}
 	return took, true
 }

@@ -136,6 +136,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c := newConn(g, accepted)
+	if accepted.Batched() {
+		c.out.SetBatched()
+	}
 	c.movable = g.Steer.allows(r.URL.Query().Get(wire.DialledParameter), g.Cluster.Self().URL)
 	if refusal := g.add(c); refusal != nil {
 		c.close(refusal)

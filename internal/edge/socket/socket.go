@@ -91,6 +91,12 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 	return c, nil
 }
 
+// Batched reports whether the stream under the WebSocket carries its bytes in batches, one to a round trip.
+func (c *Conn) Batched() bool {
+	_, batched := c.transport.Conn.(interface{ Batched() })
+	return batched
+}
+
 // Next waits for a message to begin, and returns a reader that is good until the next call.
 func (c *Conn) Next() (io.Reader, error) {
 	for {

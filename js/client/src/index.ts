@@ -7,6 +7,7 @@ export * from "./browser.js";
 
 /** Opens a device's data. It needs no network, and connects in the background. */
 export const open: typeof openAnywhere = (options) => {
-  const socket = NodeSocket as unknown as new (url: string) => Socket;
-  return openAnywhere({ ...options, WebSocket: options.WebSocket ?? socket });
+  if (options.WebSocket) return openAnywhere(options);
+  const WebSocket = NodeSocket as unknown as new (url: string) => Socket;
+  return openAnywhere({ ...options, WebSocket, fetch: options.fetch ?? fetch });
 };

@@ -73,12 +73,13 @@ class Game {
     const [{ cluster, ledger, office }, { product, dir, seed }] = [this, this.setting];
     const app = await publishApp(this.setting, cluster);
     const sdk = await loadSdk(product);
+    let sdkDevices = 0;
     for (const { user, client, spaces } of USERS) {
       const token = cluster.token(user, spaces);
       const options = { user, spaces, app, token, urls: this.random.shuffle(cluster.proxyUrls) };
       const device = await (client === "go"
         ? GoDevice.open(go, options)
-        : SdkDevice.open(sdk, options));
+        : SdkDevice.open(sdk, { ...options, blocksWebSockets: sdkDevices++ % 2 === 0 }));
       const random = new Random(`${seed}/${user}`);
       this.technicians.push(new Technician(device, options, random, ledger, office));
     }

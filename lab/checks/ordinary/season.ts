@@ -38,6 +38,7 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
     const faults = new Faults(cluster, dir, new Random(`${seed}/faults`), isOn);
     await faults.publishFirstVersions();
     const sdk = isOn("sdk") ? await loadSdk(product) : undefined;
+    let sdkDevices = 0;
     const world: World = {
       seed,
       isOn,
@@ -45,7 +46,9 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
       apps: await buildApps(season, faults.migrations, isOn("migrations") ? 5 : 1),
       async openDevice(client, options) {
         if (client === "http") return new HttpDevice(options);
-        return client === "go" ? GoDevice.open(go!, options) : SdkDevice.open(sdk!, options);
+        if (client === "go") return GoDevice.open(go!, options);
+        const blocksWebSockets = isOn("polling") && sdkDevices++ % 3 === 0;
+        return SdkDevice.open(sdk!, { ...options, blocksWebSockets });
       },
     };
     const length = Math.ceil(season.saves / SAVES_PER_CREW);

@@ -10,7 +10,7 @@ export const SWITCHES = {
   actions: Object.keys(VERBS) as Verb[],
   lists: LISTS,
   styles: STYLES,
-  habits: ["offline", "stale-forms", "retries", "keeps", "upgrades", "job-moves"],
+  habits: ["offline", "stale-forms", "retries", "keeps", "upgrades", "job-moves", "polling"],
   events: ["migrations", "amendments", "rollbacks", "restores", "node-faults", "bad-links"],
 } as const;
 

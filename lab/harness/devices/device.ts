@@ -70,6 +70,8 @@ export interface DeviceOptions {
   urls: readonly string[];
   spaces: readonly string[];
   app: App;
+  /** The SDK must then sync through plain requests. Other clients ignore it. */
+  blocksWebSockets?: boolean;
 }
 
 /** One version of an app. */

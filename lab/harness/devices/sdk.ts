@@ -57,6 +57,15 @@ export async function loadSdk(product: Product): Promise<Sdk> {
   return { ...(await load("index.js")), ...(await load("storage/memory.js")) };
 }
 
+/** A WebSocket on a network that refuses every upgrade. */
+class RefusedSocket {
+  addEventListener(type: string, listener: () => void) {
+    if (type === "error") setTimeout(listener);
+  }
+
+  close() {}
+}
+
 export class SdkDevice implements Device {
   readonly client = "sdk";
   private readonly storage: unknown;
@@ -80,7 +89,9 @@ export class SdkDevice implements Device {
     await this.db?.close();
     const { urls: url, spaces, token, user } = this.options;
     const [schema, storage] = [app.schema, this.storage];
-    this.db = await this.sdk.open({ schema, storage, url, spaces, token, user, connect: false });
+    const network = this.options.blocksWebSockets && { WebSocket: RefusedSocket, fetch };
+    const options = { schema, storage, url, spaces, token, user, connect: false };
+    this.db = await this.sdk.open({ ...options, ...network });
     this.app = app;
   }
 

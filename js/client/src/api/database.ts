@@ -25,11 +25,14 @@ import { undecided } from "../store/queue.js";
 import { removeReader, signIn } from "../store/readers.js";
 import type { Store } from "../store/store.js";
 import { Credentials, type TokenSource } from "../sync/credentials.js";
+import { socketsFor } from "../sync/fallback.js";
 import { Link } from "../sync/link.js";
 import { askToMove } from "../sync/moves.js";
 import { Route } from "../sync/route.js";
 import type { Conflict, Details, Edit, Options, PendingEdit, RejectedEdit } from "./types.js";
 import type { SchemaTypes, SetAsideEdit, Space, SpaceWriter, Status, Untyped } from "./types.js";
+import type { SyncResult } from "./types.js";
+import { SyncOnce, type Milestones } from "./sync-once.js";
 import { Indexer } from "../view/indexer.js";
 import type { SpaceView } from "../view/space-view.js";
 import { Views } from "../view/views.js";
@@ -42,6 +45,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private readonly editor: Editor;
   private readonly link: Link;
   private readonly fileKeeper?: FileKeeper;
+  private readonly once = new SyncOnce();
   private readonly indexer: Indexer;
   private readonly listeners: Listeners;
   /** The listeners that watch records. */
@@ -85,11 +89,12 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     });
     const follows = (space: string) => this.followed.includes(space);
     this.ledger = new Ledger(store, this.views, this.user, this.editor, follows);
+    const WebSocket = socketsFor(options);
     this.link = new Link({
       store,
       credentials,
       route: new Route(this.urls, options.home),
-      WebSocket: options.WebSocket ?? globalThis.WebSocket,
+      WebSocket,
       hasFiles: !!keepFiles,
       lenses: () => this.views.lenses,
       onReport: () => this.notify(),
@@ -106,6 +111,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       spaces,
       closed,
       saved,
+      WebSocket,
+      holdsUploads: () => this.once.beforeUploads > 0,
     });
     this.indexer = new Indexer(store, this.views, () => this.notify(), options.onError);
     store.rows.onDamage = (space) => this.downloadAgain(space);
@@ -256,9 +263,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   /** Connects, or tries again now rather than after the wait. */
   connect(): void {
-    if (this.closing) throw new ShapeshiftError("closed", "the database is closed");
-    if (this.store.loss) throw this.store.loss;
-    if (this.urls.length === 0) throw invalid("the database was opened without a url");
+    this.checkCanConnect();
+    this.once.staysConnected = true;
     this.link.start();
   }
 
@@ -268,6 +274,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   }
 
   disconnect(): void {
+    this.once.interrupt();
     this.link.stop();
   }
 
@@ -323,26 +330,27 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
    * rejects only if the database is closed or the app needs an upgrade.
    */
   synced(): Promise<void> {
-    let { user } = this; // if they sign out, it waits until they are back and their edits have gone
-    const done = (async () => {
-      await this.editor.saved();
-      const last = numbered(device(this.store.rows).edits);
-      const passed = this.link.sync(); // beside the edits, and not a round trip after them
-      const hasVerdicts = () => {
-        const [front] = undecided(this.store.rows, (user ||= this.user));
-        return !front || front[0] > last;
-      };
-      // The feed brings an applied edit by itself, with its conflicts.
-      const level = () => {
-        const { situation } = this;
-        const holdsAll =
-          (passed("passed") && isCaughtUp(situation)) || (passed("reached") && isSound(situation));
-        return holdsAll && situation.lenses.published && !awaitsFeed(situation, last);
-      };
-      await this.until(() => hasVerdicts() && level());
-    })();
+    const done = this.milestones().then(({ hasVerdicts, hasReceived }) =>
+      this.until(() => hasVerdicts() && hasReceived()),
+    );
     done.catch(() => {}); // a caller that has stopped waiting should not crash when the app closes
     return done;
+  }
+
+  /**
+   * Syncs for at most `timeoutMs`, as a background task must, and says what is left. Edits go first, and files last.
+   * It connects if need be, and afterwards leaves the database connected only if the app has connected it.
+   */
+  async syncOnce(options: { timeoutMs: number }): Promise<SyncResult> {
+    this.checkCanConnect();
+    return this.once.run(options?.timeoutMs, {
+      link: this.link,
+      keeper: this.fileKeeper,
+      milestones: () => this.milestones(),
+      until: (holds) => this.until(holds),
+      status: () => statusOf(this.situation),
+      pending: () => this.pending.length,
+    });
   }
 
   /** Saves the edits that are on their way to the storage, and lets go of everything. */
@@ -359,6 +367,32 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       this.link.peers.close();
       await this.store.close();
     })());
+  }
+
+  private checkCanConnect(): void {
+    if (this.closing) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.store.loss) throw this.store.loss;
+    if (this.urls.length === 0) throw invalid("the database was opened without a url");
+  }
+
+  private async milestones(): Promise<Milestones> {
+    let { user } = this; // if they sign out, it waits until they are back and their edits have gone
+    await this.editor.saved();
+    const last = numbered(device(this.store.rows).edits);
+    const passed = this.link.sync(); // beside the edits, and not a round trip after them
+    return {
+      hasVerdicts: () => {
+        const [front] = undecided(this.store.rows, (user ||= this.user));
+        return !front || front[0] > last;
+      },
+      // The feed brings an applied edit by itself, with its conflicts.
+      hasReceived: () => {
+        const { situation } = this;
+        const holdsAll =
+          (passed("passed") && isCaughtUp(situation)) || (passed("reached") && isSound(situation));
+        return holdsAll && situation.lenses.published && !awaitsFeed(situation, last);
+      },
+    };
   }
 
   private async move(record: string[], to: string, cutOff?: boolean): Promise<void> {

@@ -5,6 +5,7 @@ import type { RejectionCode } from "../edit/types.js";
 import type { Storage } from "../storage/storage.js";
 import type { SetAsideReason } from "../store/layout.js";
 import type { TokenSource } from "../sync/credentials.js";
+import type { Fetch } from "../sync/polling.js";
 import type { Transfer } from "../sync/progress.js";
 import type { SocketClass } from "../sync/socket.js";
 import type { CollectionTypes, ConflictSide, Frozen, NamedOp, Path } from "../view/types.js";
@@ -49,6 +50,8 @@ export interface Options<C> {
   /** Bounds the files that the device keeps although the server has them. The default is 256 MiB. */
   fileCacheBytes?: number;
   WebSocket?: SocketClass;
+  /** Makes the requests that stand in for a blocked WebSocket. An app that gives `WebSocket` falls back only if it gives this too. */
+  fetch?: Fetch;
   /** Gets what the app's listeners and queries throw. The default is `console.error`. */
   onError?: (error: unknown) => void;
 }
@@ -80,6 +83,21 @@ export interface Details {
   /** How often this device has found the cluster restored from a backup, or adopted another. */
   readonly restores: number;
   readonly storage?: StorageProblem;
+}
+
+/** What `syncOnce` has left for the next time. */
+export interface SyncResult {
+  /** Nothing is left. */
+  readonly done: boolean;
+  /** How many of the user's edits have no verdict. */
+  readonly edits: number;
+  /** The device holds all that was acknowledged in its spaces before the call. */
+  readonly received: boolean;
+  /** How many of the user's files the server lacks. */
+  readonly uploads: number;
+  /** The status and its reason when the call ended, before it disconnected. */
+  readonly status: Status;
+  readonly reason?: string;
 }
 
 /** Something wrong with the device's storage, for the app to show. */

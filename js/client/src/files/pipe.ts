@@ -155,7 +155,7 @@ export class Pipe {
   }
 
   private connect(): Attempt {
-    const { credentials, options, link, store } = this.host;
+    const { credentials, WebSocket, link, store } = this.host;
     const attempt: Attempt = { user: credentials.user, unsent: [], waiters: [], heard: false };
     const [began, current] = [performance.now(), () => this.attempt === attempt];
     const lose = (reason: string) => current() && this.end(new Failure(LOST, reason));
@@ -166,11 +166,12 @@ export class Pipe {
       if (!link.isRunning) return lose("the app has disconnected");
       const { cluster } = device(store.rows);
       const url = this.route.url(0).replace(/^http/i, "ws").replace(/\/+$/, "") + PATH;
-      const socket: Socket = new (options.WebSocket ?? globalThis.WebSocket)(url);
+      const socket = new WebSocket(url);
       attempt.socket = socket;
       socket.binaryType = "arraybuffer";
       socket.addEventListener("open", () => {
         if (!current()) return;
+        this.window.batched = socket.batched;
         this.route.opened(0, performance.now() - began);
         attempt.waiters.unshift({ resolve() {}, reject: (why) => current() && this.end(why) });
         for (const message of [encode({ token, cluster }), ...attempt.unsent!])

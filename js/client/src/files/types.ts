@@ -66,7 +66,10 @@ export interface Host {
   credentials: Credentials;
   link: Link;
   urls: readonly string[];
-  options: { WebSocket?: SocketClass; onError?(error: unknown): void; fileCacheBytes?: number };
+  WebSocket: SocketClass;
+  /** No upload may start for now. */
+  holdsUploads(): boolean;
+  options: { onError?(error: unknown): void; fileCacheBytes?: number };
   spaces(): readonly string[];
   closed(): boolean;
   /** Resolves once each edit made so far is in the queue, or has failed. */

@@ -105,7 +105,7 @@ export class Uploads {
     const { store, link } = this.host;
     const full = !!store.failure && isFull(store.failure);
     const isSender = link.isLeading || (link.isRunning && link.report.noFiles);
-    if (!isSender) return undefined;
+    if (!isSender || (this.host.holdsUploads() && !full)) return undefined;
     const [own, last] = [this.own, numbered(device(store.rows).edits)];
     const [[front] = []] = own.length > 0 ? undecided(store.rows, this.host.credentials.user) : [];
     return own.find(([key, { edit, error }]) => {

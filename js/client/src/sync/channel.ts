@@ -16,7 +16,7 @@ export class Channel {
   /** Told how long each Pong took. */
   onMeasure: (ms: number) => void = () => {};
 
-  private readonly window = new Window();
+  readonly window = new Window();
   /** Small frames, which go in the next message whatever the window says. */
   private due: DeviceFrame[] = [];
   private welcome = { subject: "", node: 0, epoch: 0 };

@@ -185,6 +185,7 @@ export class Connection {
 
   private opened(): void {
     this.state = "open";
+    this.channel.window.batched = this.sockets[0].batched;
     const isQuiet = this.options.isRelay || this.options.route.brevity.brief;
     this.attempt(() =>
       this.write(this.channel.open(this.now, isQuiet ? [] : [this.reporter.first()])),

@@ -5,6 +5,8 @@ import { PATH, type Close } from "../wire/frames.js";
 /** The part of the standard WebSocket that is used. */
 export interface Socket {
   binaryType: string;
+  /** Set, once it is open, if it is made of requests. */
+  batched?: boolean;
   addEventListener(type: "open" | "close" | "error", listener: () => void): void;
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
   send(data: Uint8Array<ArrayBuffer>): void;

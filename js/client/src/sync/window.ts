@@ -5,6 +5,8 @@
 
 /** How long a queue the window allows to form on the link. */
 const TARGET_DELAY_MS = 100;
+/** The most that a batched connection adds to that, since on a slow link no round trip is free of queues. */
+const MAX_SLACK_MS = 600;
 /** A little under what TCP itself sends before it hears anything. */
 const FIRST_WINDOW = 12 << 10;
 /** A part is a quarter of the window, within these limits. */
@@ -30,6 +32,8 @@ export class Window {
   targetMs = TARGET_DELAY_MS;
   /** The connection may carry only a few bytes. */
   brief = false;
+  /** The connection is made of requests. Bytes wait up to a round trip for the next one, and that is no sign of a queue. */
+  batched?: boolean;
 
   private readonly unanswered: Ping[] = [];
   private sent = 0;
@@ -40,6 +44,7 @@ export class Window {
   private looseSince = 0;
   /** The one-way delay with no queue, plus whatever the two clocks differ by. */
   private baseDelay = 0;
+  private slackMs = MAX_SLACK_MS;
   /** A queue has once been longer than the target. */
   private filled = false;
 
@@ -95,7 +100,9 @@ export class Window {
     const [took, delay] = [Math.max(now - ping.sentAt, 1), at - ping.sentAt];
     // A Ping that had the link to itself measures the base afresh, so drifting clocks do no harm.
     if (ping.alone || delay < this.baseDelay) this.baseDelay = delay;
-    if (ping.ahead > 0) this.resize(ping.ahead, took, Math.min(delay - this.baseDelay, took));
+    this.slackMs = this.batched ? Math.min(this.slackMs, took) : 0;
+    const queued = Math.max(delay - this.baseDelay - this.slackMs, 0);
+    if (ping.ahead > 0) this.resize(ping.ahead, took, Math.min(queued, took));
     return took;
   }
 

@@ -12,6 +12,7 @@ import { json } from "node:stream/consumers";
 import { describe, expect, onTestFailed, onTestFinished, test } from "vitest";
 import type { Database } from "../../src/index.js";
 import { chunks, QUEUE } from "../../src/store/layout.js";
+import { blockingProxy } from "../support/proxy.js";
 import { scripts } from "../support/scripts.js";
 import { startCluster } from "../support/cluster.js";
 import { scratchDir, SPACE } from "../support/device.js";
@@ -104,26 +105,27 @@ const ENGINES: Record<string, (input: Input) => Promise<Report>> = {
   },
 };
 
-test.each((process.env.ENGINES ?? "chromium").split(","))(
-  "the SDK conforms on %s",
-  async (engine) => {
-    const { url, stop } = await startCluster("--migrations", MIGRATIONS);
-    onTestFinished(stop);
-    const expressions = readdirSync(EXPRESSIONS)
-      .filter((name) => name.endsWith(".json"))
-      .flatMap((name) => JSON.parse(readFileSync(join(EXPRESSIONS, name), "utf8")));
-    const schemas = { 1: fernhollow(1), 5: fernhollow(5) };
-    const report = await ENGINES[engine]({
-      url,
-      space: SPACE,
-      schemas,
-      expressions,
-      lenses: scripts(),
-    });
-    expect(report.failures).toEqual([]);
-    expect(report.checks).toBeGreaterThan(2 * expressions.length);
-  },
-);
+const RUNS = (process.env.ENGINES ?? "chromium")
+  .split(",")
+  .flatMap((engine) => ["allowed", "refused"].map((upgrades) => [engine, upgrades]));
+
+test.each(RUNS)("the SDK conforms on %s, where WebSockets are %s", async (engine, upgrades) => {
+  const { url, stop } = await startCluster("--migrations", MIGRATIONS);
+  onTestFinished(stop);
+  const expressions = readdirSync(EXPRESSIONS)
+    .filter((name) => name.endsWith(".json"))
+    .flatMap((name) => JSON.parse(readFileSync(join(EXPRESSIONS, name), "utf8")));
+  const schemas = { 1: fernhollow(1), 5: fernhollow(5) };
+  const report = await ENGINES[engine]({
+    url: upgrades === "refused" ? await blockingProxy([url]) : url,
+    space: SPACE,
+    schemas,
+    expressions,
+    lenses: scripts(),
+  });
+  expect(report.failures).toEqual([]);
+  expect(report.checks).toBeGreaterThan(2 * expressions.length);
+});
 
 // The worker stands for a tab, and is stuck for 20 s just after it has asked for a commit.
 test.runIf(process.env.ENGINES?.includes("firefox"))(

@@ -1,4 +1,4 @@
-// Runs inside Hermes, and gives it what React Native would: timers, a WebSocket and expo-sqlite. Each
+// Runs inside Hermes, and gives it what React Native would: timers, a WebSocket, fetch and expo-sqlite. Each
 // is a message to Node (hermes.ts). As on React Native, there is no TextDecoder and no `crypto`.
 
 import { expoSqlite } from "../../src/storage/expo-sqlite.js";
@@ -115,6 +115,16 @@ function ask(call: string, args: unknown[]): Promise<any> {
     });
   });
 }
+
+/** Like React Native's, it has no streams, and refuses a body that has no type. */
+global.fetch = async (url: string, { method, headers, body, signal }: any) => {
+  if (!headers["Content-Type"]) throw new TypeError("Network request failed");
+  const answer = ask("fetch", [url, method, headers, body]);
+  const id = lastId;
+  signal.addEventListener("abort", () => tell("abort", [id]));
+  const { status, type, bytes } = await answer;
+  return { status, headers: { get: () => type }, arrayBuffer: async () => unpack(bytes).buffer };
+};
 
 export const storage = (name: string) =>
   expoSqlite(async () => {

@@ -59,6 +59,18 @@ export function runOnHermes<T>(script: string, input: unknown, dir: string): Pro
       }
       open.set(id, socket);
     },
+    async fetch(id, url, method, headers, body) {
+      open.set(id, new AbortController());
+      try {
+        const response = await fetch(url, { method, headers, body, signal: open.get(id).signal });
+        const bytes = pack(Buffer.from(await response.arrayBuffer()));
+        const type = response.headers.get("Content-Type");
+        answer(id, { value: { status: response.status, type, bytes } });
+      } catch (error) {
+        answer(id, { error: `${error}` });
+      }
+    },
+    abort: (_, request) => open.get(request).abort(),
     send: (_, socket, data) => open.get(socket).send(data),
     close(id, handle) {
       open.get(handle).close();

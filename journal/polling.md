@@ -1,0 +1,53 @@
+# Networks that block WebSockets
+
+## The problem
+
+A tablet behind a proxy that refuses upgrades never synced. The replacement has to pass a proxy that buffers, a load balancer that sends each request to another node,
+and React Native's fetch, which has no streams. It must not become a second way in with limits of its own to forget.
+
+## The options
+
+| Option | |
+|---|---|
+| Server-sent events, or a streamed answer | A buffering proxy holds them back, and React Native cannot read them |
+| A whole short session in each request | No node would hold anything. But each request would check the token, follow every space again and lose its window, and files would need their own scheme |
+| Sticky sessions | An operator would have to set them up, and would find out only from a tablet that does not sync |
+| A second kind of connection in the gateway | Every write to a device would go through an interface, and the socket's guards against empty and tiny frames would be written twice |
+| **The socket's own bytes in long polls, passed on to the node that has the connection** | Chosen |
+
+Only the last was built. Package `polling` makes a `net.Conn` of the requests, and presents it to the existing handlers as an upgrade. So the limit on connections, the eviction of strangers, the
+sizes of messages, the budget and the timeouts are the same code. Each request names its offset, so a proxy or the device may repeat it. The connection's name is a secret, and is in the body so that no access log has it.
+A body is passed on 16 KiB at a time, since its sender may have no token.
+
+## The windows collapsed
+
+We thought that the transport could hide wholly behind the socket's interface. It passed every test on loopback, and was useless on a link with any delay. Each end's [window](link.md) shrinks when it sees a queue of
+100 ms, or as little as 10 ms for files. With one request at a time, bytes wait up to a round trip for the next request, so the windows saw a queue on an idle link and fell towards 2 KB.
+
+More requests at once would only divide that wait, and a browser allows six connections to a host. Instead a socket now says that it is batched, and the window takes its shortest round trip off the delay.
+
+These are seconds, through nginx and the lab's link, from single runs on a shared and busy machine. The backlog and the download are 2,000 records, and the photo is 1 MB.
+
+| Link | Work | WebSocket | Requests, at first | Requests, with that allowance |
+|---|---|---|---|---|
+| 10 Mbit/s, 60 ms | Download | 0.6 | 2.2 | 1.4 |
+| | Photo, up and down | 1.3 and 1.3 | Over 35 | 3.6 and 5.4 |
+| 2 Mbit/s, 300 ms | Backlog | 3.5 | 9.8 | 7.7 |
+| | Ten edits in turn | 3.1 | 3.4 | 3.5 |
+| | Download | 3.0 | 27.5 | 6.9 |
+| | Photo, up | 7.3 | Not reached | 21.5 |
+
+## Choosing the transport
+
+An outage looks like a blocked upgrade, and a fleet that fell back after each would load the nodes when they can least bear it. So the WebSocket always goes first, one failure after a
+WebSocket that worked is forgiven, and a device that has fallen back tries again every minute.
+
+A proxy that allows the upgrade and then carries nothing looks like a slow link, so the device doubles its patience each time. Waiting for three such connections, for edits and then again for files, did not finish a test of two devices in 40 s.
+Now two are enough, and files follow the edits' choice at once: 21 s. Connections that the network itself ends still need three, since the shortest connections need two tries to get a token through.
+For the same kind of proxy, the test for going back waits for a message, and not only for the socket to open.
+
+Our own guide to nginx passed upgrades for `/v1/sync` and not for `/v1/files`. That is corrected, and it is why the device keeps a history for each path.
+
+## Not done
+
+The Go client has no fallback. A polling device holds two TCP connections where the node's share of file descriptors reckons with one. No fleet has been run on requests.

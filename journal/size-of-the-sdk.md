@@ -1,0 +1,48 @@
+# The size of the SDK
+
+## The problem
+
+The core should be 90 KB gzipped. Release 0.1 had 145. Merging on the server alone brought the second core to 108.9 KB, under a guard of 110, with three features still to come.
+**This work gained 3.0 KB, and the target is missed.**
+
+Every figure is `core.ts` bundled and minified by esbuild, and gzipped at the default level, without the converter for stores of release 0.1, which is loaded on demand.
+
+## Where the bytes are
+
+Each row is what the bundle of 108,880 bytes lost when that part was left out.
+
+| Part | Bytes | Why it stays |
+|---|---|---|
+| Expressions | 9,650 | An old app evaluates the lenses of migrations that were written after it was built. So `shapeshift gen` cannot leave out the functions that today's schema does not use |
+| Lenses on items | 4,740 | Likewise |
+| fflate | 4,520 | Hermes has no `CompressionStream`, and a browser's cannot end a block between columns |
+| fzstd | 3,270 | Downloads are packed with zstd, which no platform's streams can be relied on to read |
+| Erasure | 1,830 | It must work offline |
+| fractional-indexing | 1,120 | Our own copy would save only part of that |
+| Most plain messages of errors | 950 | They are worth more than that |
+
+We expected one or two fat parts, and there are none. Without any of the three libraries the core would still have 100 KB. The rest is about 130 files, of which the largest has 7.5 KB before gzip.
+
+## What we tried
+
+| Change, by itself | Bytes | |
+|---|---|---|
+| Shorten every property's name | 101,530 | Only a bound: it breaks the API, stored rows and built-in objects |
+| Shorten private names that no type or literal shares, across the bundle | 107,280 | Common names such as `store` and `rows` have to stay |
+| The same for all members of classes | 106,460 | Nothing proves that a name is not also a built-in's or a library's |
+| **Shorten private names, class by class** | **105,890** | Chosen |
+| The last two together | 104,810 | 1 KB more, for that risk |
+| Minify again with Oxc | 104,640 | The minifier is the app's choice. Minifying ahead of it does not last: esbuild then gives 109,340 |
+
+Class by class beats the whole bundle because every class then uses the same few letters, which gzip likes, and because a name can be private in one class and public in another.
+It is safe without types, since TypeScript allows a private member to be named only inside its class. A name that the class also reads from anything but `this` is left alone.
+`#names` would need no build step, but Babel compiles each use into a call for Hermes. We did not measure that.
+
+The cost is that a stack trace shows a private method as one letter. Its file and line are still right. The SDK's own tests run on the source, and the checkers run on the built files.
+
+## What would reach 90
+
+Not built: loading the connection, the wire format and the compressors on demand would take roughly a quarter off the first file. But every app needs them a moment later, so nobody would download less,
+and a browser never repeats an `import()` that has failed: a tablet that started underground would not sync until it was reloaded. That would meet the figure and harm users.
+
+An honest 90 needs a feature to go. The largest is to translate newer versions' edits on the server, so that a device needs only the expressions of its own bundle.
