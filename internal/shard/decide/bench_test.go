@@ -21,6 +21,7 @@ import (
 var (
 	crewCount = flag.Int("crews", 30, "how many spaces a benchmark has")
 	fullOnly  = flag.Bool("full", false, "turn the shortcuts off, to time that or to tell whose fault a difference is")
+	awaited   = flag.Bool("awaited", false, "resolve every run ahead, as a leader does while others wait for the space")
 	coldStart = flag.Bool("cold", false, "benchmark a leader that has just taken over")
 )
 
@@ -35,6 +36,7 @@ func BenchmarkLeader(b *testing.B) {
 		{name: "storm-merging", returning: 0.37, backlogs: []int{2000, 600, 600, 600}, folded: 6000, tail: 3000, gap: 4.5, merges: true},
 		{name: "weeks-merging", returning: 0.28, backlogs: []int{2000}, folded: 9500, tail: 6000, gap: 4.5, isLongAway: true, merges: true},
 		{name: "hot-crew", crew: 150, returning: 1, backlogs: []int{1500}, rarelyDeletes: true},
+		{name: "hot-crew-merging", crew: 150, returning: 1, backlogs: []int{1500}, rarelyDeletes: true, merges: true},
 	} {
 		b.Run(load.name, func(b *testing.B) {
 			crews := *crewCount
@@ -75,6 +77,9 @@ func (l *load) measure(b *testing.B, crews int) {
 	slices.SortFunc(pushes, func(a, b push) int { return int(1e6 * (a.at - b.at)) })
 	if *fullOnly {
 		timed.decider.TakeFullSteps()
+	}
+	if *awaited {
+		timed.decider.AlwaysForecast()
 	}
 	for i := 0; *coldStart && i < crews; i++ {
 		timed.Do(crewName(i), (*lead.Tx).DropMemos)
