@@ -194,12 +194,21 @@ func (p *pass) walk(t, from schema.Type, route []string, v, former, shown any) a
 
 // object takes the old fields out of an item, and puts the new ones in.
 func (p *pass) object(t, from schema.Type, item Item, former, shown any) any {
-	result := maps.Clone(item)
-	for _, name := range p.from {
-		delete(result, name)
+	result, isOwn := item, false
+	set := func(name string, v any) { // an item that the lens leaves as it is needs no copy
+		if _, has := result[name]; !has && v == nil && result != nil {
+			return
+		} else if !isOwn {
+			result, isOwn = maps.Clone(item), true
+		}
+		result = with(result, name, v)
+	}
+	for i := 0; item != nil && i < len(p.from); i++ {
+		set(p.from[i], nil)
 	}
 	if p.renames && !p.blank {
-		return with(result, p.to[0], item[p.from[0]])
+		set(p.to[0], item[p.from[0]])
+		return result
 	}
 	keeps := former != nil
 	var inputs []any
@@ -220,7 +229,7 @@ func (p *pass) object(t, from schema.Type, item Item, former, shown any) any {
 			v, _ = p.evaluate(p.start, p.inputs(from, item, sortedKeys(from.Fields)), t.Fields[name])
 			v = derive(t.Fields[name], v, name+".")
 		}
-		with(result, name, v)
+		set(name, v)
 	}
 	return result
 }

@@ -2,6 +2,7 @@ package items
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
@@ -34,6 +35,9 @@ func Equal(t schema.Type, a, b any) bool {
 }
 
 func equalObjects(t schema.Type, a, b Item) bool {
+	if reflect.ValueOf(a).UnsafePointer() == reflect.ValueOf(b).UnsafePointer() {
+		return true
+	}
 	shared := 0
 	for name, v := range a {
 		other, ok := b[name]

@@ -34,21 +34,26 @@ func resize[S ~[]E, E any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }
 // Fold returns what each slot of a stored table holds after some cells. It evaluates no formula, and keeps hidden ids.
 func (t *Translator) Fold(table schema.Slot, cells []Cell) Values {
 	if g := t.graphs[table]; g != nil {
-		return t.foldSlots(g, g.slots, cells)
+		return t.foldSlots(g, g.slots, cells, nil)
 	}
 	return nil
 }
 
 // FoldField is [Translator.Fold] for the slots of [Slot.Field] alone. It leaves the others null.
 func (t *Translator) FoldField(s *Slot, cells []Cell) Values {
-	return t.foldSlots(s.graph, s.field, cells)
+	return t.FoldFieldWith(s, cells, nil)
 }
 
-func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell) Values {
+// FoldFieldWith is [Translator.FoldField] for a caller who decodes similar arrays too.
+func (t *Translator) FoldFieldWith(s *Slot, cells []Cell, shared value.Shared) Values {
+	return t.foldSlots(s.graph, s.field, cells, shared)
+}
+
+func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell, shared value.Shared) Values {
 	var stack [stackWords]uint64
 	wanted := resize(slotSet(stack[:]), g.words())
 	wanted.add(slots...)
-	f := t.fold(g, wanted, cells)
+	f := t.foldWith(g, wanted, cells, shared)
 	defer f.release()
 	values := make(Values, len(g.slots))
 	for _, s := range slots {
@@ -60,6 +65,10 @@ func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell) Values {
 // fold computes the values of some slots. It first walks the cells backwards to find the hops on which
 // those slots depend, and then runs only these.
 func (t *Translator) fold(g *graph, wanted slotSet, cells []Cell) *fold {
+	return t.foldWith(g, wanted, cells, nil)
+}
+
+func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared value.Shared) *fold {
 	f := folds.Get().(*fold)
 	f.values, f.wanted, f.steps = resize(f.values, len(g.slots)), append(f.wanted[:0], wanted...), f.steps[:0]
 	for i := len(cells) - 1; i >= 0; i-- {
@@ -78,7 +87,7 @@ func (t *Translator) fold(g *graph, wanted slotSet, cells []Cell) *fold {
 		case step.hop != nil:
 			f.run(step.hop, f.values)
 		case step.slot != nil:
-			f.values[step.slot.Index] = Value{Value: step.slot.identified(step.value.Decode())}
+			f.values[step.slot.Index] = Value{Value: step.slot.identified(shared.Decode(step.value))}
 		default:
 			t.setWide(g, f.values, step.wide)
 		}

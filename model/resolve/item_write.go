@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // This file and item_move.go connect the steps of a record with package array, which resolves a field item by item.
@@ -24,7 +25,7 @@ func (s *step) scene(f *compiledField, own *fieldClaims, starts []lens.Cell) *ar
 		own.items = own.items.Start(nil, 0)
 	}
 	return &array.Scene{
-		Book: own.items, Now: s.t.FoldField(f.slots[0], s.cellsAfter(starts)), By: s.by, Lineage: s.lineage,
+		Book: own.items, Now: s.t.FoldFieldWith(f.slots[0], s.cellsAfter(starts), s.shared), By: s.by, Lineage: s.lineage,
 		Crowded: f.count(s.claims.cells) >= maxArrayCells,
 	}
 }
@@ -41,6 +42,7 @@ func (s *step) actorOf(own *fieldClaims, stamp *lens.Stamp) *field.Actor {
 
 // writeItems resolves a write to a field that has items, and updates own.
 func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
+	s.shared = value.SharedFor(w.Value)
 	starts, _ := s.starts(f, w)
 	scene := s.scene(f, own, starts)
 	write := s.itemWrite(w, scene.Now)
@@ -74,13 +76,13 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 
 // itemWrite returns a write as package array takes it.
 func (s *step) itemWrite(w *lens.Write, now lens.Values) *array.Write {
-	write := &array.Write{Slot: s.t.Slot(w.Slot), Value: w.Value.Decode()}
+	write := &array.Write{Slot: s.t.Slot(w.Slot), Value: s.shared.Decode(w.Value)}
 	if w.Items != nil {
 		write.ItemNotes = *w.Items
 	}
 	switch {
 	case w.Base != "":
-		write.Base = w.Base.Apply(w.Value).Decode()
+		write.Base = s.shared.Decode(w.Base.Apply(w.Value))
 	case s.racesBirth():
 		write.Purpose = array.Recreate
 	default:

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // maxCells is how many cells one field may have before the next is of the whole field, and so replaces them all.
@@ -36,6 +37,8 @@ type step struct {
 	note   note
 	// carried are the ops whose work has arrived inside a moved item, and that the mover had not seen.
 	carried []*field.Actor
+	// shared has the items that the present write has decoded. Its base, its value and the record have most of them in common.
+	shared value.Shared
 	// blank are the writes so far that gave no cell.
 	blank []schema.Slot
 	// readsConflicts says that its effect depends on the conflicts that its record has open.

@@ -122,8 +122,23 @@ func (d Diff) Apply(from Raw) Raw {
 	if s := from.Text(); v.Tag() == TagString {
 		return makeString(s[:start] + v.Text() + s[len(s)-int(end):])
 	}
-	items := from.list()
-	return makeArray(append(append(items[:start:start], v.list()...), items[len(items)-int(end):]...))
+	all := from.content()
+	replaced := skipValues(all, start)
+	head := binary.AppendUvarint([]byte{byte(TagArray)}, start+v.count()+end)
+	return Raw(string(head) + all[:len(all)-len(replaced)] + v.content() + skipValues(replaced, from.count()-start-end))
+}
+
+// content returns the items of an array, one after another.
+func (r Raw) content() string {
+	_, width := Uvarint(string(r[1:]))
+	return string(r[1+width:])
+}
+
+func skipValues(values string, count uint64) string {
+	for range count {
+		values = values[Size(values):]
+	}
+	return values
 }
 
 func (r Raw) list() (items []Raw) {

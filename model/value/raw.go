@@ -163,19 +163,54 @@ func (r Raw) Decode() any {
 	case TagString:
 		return r.Text()
 	case TagArray:
-		array := []any{}
+		array := make([]any, 0, r.count())
 		for _, item := range r.Items {
 			array = append(array, item.Decode())
 		}
 		return array
 	case TagObject:
-		object := map[string]any{}
+		object := make(map[string]any, r.count())
 		for key, item := range r.Items {
 			object[key] = item.Decode()
 		}
 		return object
 	}
 	return r.Number()
+}
+
+// count returns how many items an array or an object has.
+func (r Raw) count() uint64 {
+	count, _ := Uvarint(string(r[1:]))
+	return count
+}
+
+// Shared decodes arrays that have most of their items in common. It decodes each item once, so nobody may change one.
+// A nil Shared shares nothing.
+type Shared map[Raw]any
+
+// Decode is [Raw.Decode].
+func (s Shared) Decode(r Raw) any {
+	if s == nil || r.Tag() != TagArray {
+		return r.Decode()
+	}
+	array := make([]any, 0, r.count())
+	for _, raw := range r.Items {
+		item, ok := s[raw]
+		if !ok {
+			item = raw.Decode()
+			s[raw] = item
+		}
+		array = append(array, item)
+	}
+	return array
+}
+
+// SharedFor returns an empty [Shared] with room for arrays like one value.
+func SharedFor(r Raw) Shared {
+	if r.Tag() != TagArray {
+		return Shared{}
+	}
+	return make(Shared, r.count()+8)
 }
 
 // What [Raw.Decode] takes for each part of a value, in bytes, besides its text.

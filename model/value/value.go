@@ -12,7 +12,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -94,7 +93,12 @@ func appendValue(b []byte, v any, depth int) (_ []byte, err error) {
 		return b, nil
 	case map[string]any:
 		b = binary.AppendUvarint(append(b, byte(TagObject)), uint64(len(v)))
-		for _, key := range slices.Sorted(maps.Keys(v)) {
+		keys := make([]string, 0, 16) // which stays on the stack
+		for key := range v {
+			keys = append(keys, key)
+		}
+		slices.Sort(keys)
+		for _, key := range keys {
 			if b, err = appendText(b, key); err != nil {
 				return nil, err
 			}
