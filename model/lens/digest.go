@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // SetDigest sets the digest of a conflict that is being opened. That covers where its sides differ, and by how many words or members.
@@ -74,6 +75,11 @@ func (d *differences) add(place string, lost, won any) {
 			last = at
 		}
 	}
+	a, _ := lost.(string)
+	if b, _ := won.(string); a != "" && b != "" { // the words at their ends cancel out
+		start, end := value.SharedWords(a, b)
+		lost, won = a[start:len(a)-end], b[start:len(b)-end]
+	}
 	surplus, onlyLost, onlyWon := map[string]int{}, 0, 0
 	countPieces(surplus, lost, 1)
 	countPieces(surplus, won, -1)
@@ -83,11 +89,15 @@ func (d *differences) add(place string, lost, won any) {
 	*d = append(*d, fmt.Sprintf("%s +%d -%d", place, onlyLost, onlyWon))
 }
 
+func dividesWords(r rune) bool {
+	return r == ' ' || !unicode.IsLetter(r) && unicode.In(r, unicode.White_Space, unicode.P, unicode.S)
+}
+
 // countPieces adds n to the count of each word of a text, or of each member of a list.
 func countPieces(counts map[string]int, v any, n int) {
 	switch v := v.(type) {
 	case string:
-		for word := range strings.FieldsFuncSeq(v, func(r rune) bool { return unicode.In(r, unicode.White_Space, unicode.P, unicode.S) }) {
+		for word := range strings.FieldsFuncSeq(v, dividesWords) {
 			counts[word] += n
 		}
 	case []any:

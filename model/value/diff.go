@@ -3,6 +3,7 @@ package value
 import (
 	"encoding/binary"
 	"encoding/json"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -60,6 +61,29 @@ func sharedEnds(m, n int, same func(i, j int) bool) (start, end int) {
 		end++
 	}
 	return start, end
+}
+
+// SharedWords returns how many bytes two texts share at their start, up to a space, and then at their end, from a space.
+func SharedWords(a, b string) (start, end int) {
+	const stride = 64 // equal strings are compared much faster than bytes
+	limit := min(len(a), len(b))
+	for start+stride <= limit && a[start:start+stride] == b[start:start+stride] {
+		start += stride
+	}
+	for start < limit && a[start] == b[start] {
+		start++
+	}
+	limit, start = limit-start, max(strings.LastIndexAny(a[:start], " \n"), 0)
+	for end+stride <= limit && a[len(a)-end-stride:len(a)-end] == b[len(b)-end-stride:len(b)-end] {
+		end += stride
+	}
+	for end < limit && a[len(a)-1-end] == b[len(b)-1-end] {
+		end++
+	}
+	if i := strings.IndexAny(a[len(a)-end:], " \n"); i >= 0 {
+		return start, end - i
+	}
+	return start, 0
 }
 
 func startsCharacter(s string, i int) bool { return i == len(s) || utf8.RuneStart(s[i]) }

@@ -140,7 +140,7 @@ func keepsCutWord(c change, now, merged any) bool {
 func undo(rule schema.MergeRule, base, v any, isUndone func(piece string) bool) any {
 	if rule == schema.MergeText {
 		old, new := text(base), text(v)
-		start, end := sharedEnds(old, new) // with one more word on each side, so that spaces are mended there
+		start, end := value.SharedWords(old, new) // with one more word on each side, so that spaces are mended there
 		start, end = max(strings.LastIndexByte(new[:start], ' '), 0), max(end-1-strings.IndexByte(new[len(new)-max(end-1, 0):]+" ", ' '), 0)
 		undone := undoWords(threeway.Words(old[start:len(old)-end]), threeway.Words(new[start:len(new)-end]), start == 0, isUndone)
 		return new[:start] + undone + new[len(new)-end:]

@@ -39,7 +39,7 @@ func (r *resolution) mayBeOnRejected(c change) bool {
 	if c.rule != schema.MergeText || base == now {
 		return false
 	}
-	start, _ := sharedEnds(base, now)
+	start, _ := value.SharedWords(base, now)
 	for start < min(len(base), len(now)) && base[start] == now[start] {
 		start++
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // passedMark goes before a word in the book's removals, if that has not been removed but has changed sides with another. No word has a space.
@@ -15,7 +16,7 @@ func (r *resolution) notePassed(c change) {
 	change := reword(text(c.base), text(c.value))
 	missing := sync.OnceValue(func() []string {
 		base, now := text(c.base), text(r.now[c.slot].Value)
-		start, end := sharedEnds(base, now)
+		start, end := value.SharedWords(base, now)
 		return slices.Sorted(slices.Values(threeway.Surplus(base[start:len(base)-end], now[start:len(now)-end])))
 	})
 	isMissing := func(word string) bool { _, ok := slices.BinarySearch(missing(), word); return ok }

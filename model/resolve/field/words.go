@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A claim on words is a range of bytes, which follows its words as the text changes. Only the part of a text that has changed is ever
@@ -18,29 +19,6 @@ type rewording struct {
 	old, new              []threeway.Word
 	// oldAt and newAt have the offset of each word. moved has the index of each old word among the new ones, or -1.
 	oldAt, newAt, moved []int
-}
-
-// sharedEnds returns how many bytes two texts share at their start, up to a space, and then at their end, from a space.
-func sharedEnds(a, b string) (start, end int) {
-	const stride = 64 // equal strings are compared much faster than bytes
-	limit := min(len(a), len(b))
-	for start+stride <= limit && a[start:start+stride] == b[start:start+stride] {
-		start += stride
-	}
-	for start < limit && a[start] == b[start] {
-		start++
-	}
-	limit, start = limit-start, max(strings.LastIndexAny(a[:start], " \n"), 0)
-	for end+stride <= limit && a[len(a)-end-stride:len(a)-end] == b[len(b)-end-stride:len(b)-end] {
-		end += stride
-	}
-	for end < limit && a[len(a)-1-end] == b[len(b)-1-end] {
-		end++
-	}
-	if i := strings.IndexAny(a[len(a)-end:], " \n"); i >= 0 {
-		return start, end - i
-	}
-	return start, 0
 }
 
 // wordsIn returns the words of a part of a text, and their offsets in the whole.
@@ -59,7 +37,7 @@ func wordsIn(text string, from, to int) (words []threeway.Word, offsets []int) {
 
 // reword follows the words of one text into another. A word that has only moved is still there.
 func reword(old, new string) *rewording {
-	start, end := sharedEnds(old, new)
+	start, end := value.SharedWords(old, new)
 	r := rewordBetween(old, new, start, end)
 	next, _, _ := strings.Cut(strings.TrimSpace(new[r.newEnd:]), " ")
 	if end > 0 && slices.ContainsFunc(r.added(), func(j int) bool { return strings.HasPrefix(next, r.new[j].Text) }) {
@@ -204,7 +182,7 @@ const (
 func mergeText(base, theirs, ours any) (merged any, clashed bool) {
 	b, t, o := text(base), text(theirs), text(ours)
 	if len(t) >= longText && ours != nil {
-		start, end := sharedEnds(b, o)
+		start, end := value.SharedWords(b, o)
 		from, theirFrom := anchorBefore(b, t, start)
 		to, theirTo := anchorAfter(b, t, len(b)-end)
 		if theirFrom <= theirTo {
@@ -269,7 +247,7 @@ func onlyPlace(base, theirs string, from, to int) int {
 
 // wordDifference returns the words that a change to a text adds, and those that it removes.
 func wordDifference(base, ours string) (added, removed []string) {
-	start, end := sharedEnds(base, ours)
+	start, end := value.SharedWords(base, ours)
 	was, is := base[start:len(base)-end], ours[start:len(ours)-end]
 	return threeway.Surplus(is, was), threeway.Surplus(was, is)
 }
