@@ -29,36 +29,49 @@ func packWith(encoders *sync.Pool, data string) Packed {
 	return Packed{Size: len(data), Data: data}
 }
 
-// streamedBytes is one block of Zstandard, before which a [packStream] has nothing to do.
-const streamedBytes = 128 << 10
+// streamedBytes is the size from which data is worth a [packStream], and streamedBlockBytes how much that packs at a time.
+const streamedBytes, streamedBlockBytes = 32 << 10, 16 << 10
 
-// A packStream is [PackToKeep] for data that is still being written. It packs each block on other goroutines, so the writer waits only for the last.
+// A packStream is [PackToKeep] for data that is still being written. Other goroutines pack it block by block, so the writer waits only for the last.
 type packStream struct {
 	encoder *zstd.Encoder
 	out     bytes.Buffer
-	size    int
+	size    int           // of the blocks so far
+	packed  chan struct{} // is closed once those are packed
 }
 
-var packStreams = sync.Pool{New: func() any { return &packStream{encoder: newEncoder(zstd.SpeedDefault, 2)} }}
+var packStreams = sync.Pool{New: func() any { return &packStream{encoder: newEncoder(zstd.SpeedDefault)} }}
 
 func newPackStream() *packStream {
 	s := packStreams.Get().(*packStream)
 	s.out.Reset()
 	s.encoder.Reset(&s.out)
-	s.size = 0
+	s.size, s.packed = 0, make(chan struct{})
+	close(s.packed)
 	return s
 }
 
-// extend takes all of the data so far.
+// extend takes all of the data so far, which must not change until the stream is finished.
 func (s *packStream) extend(data []byte) {
-	_, _ = s.encoder.Write(data[s.size:]) // Close reports any error again
-	s.size = len(data)
+	block := data[s.size:]
+	if len(block) < streamedBlockBytes {
+		return
+	}
+	earlier, packed := s.packed, make(chan struct{})
+	s.size, s.packed = len(data), packed
+	go func() {
+		defer close(packed)
+		<-earlier
+		_, _ = s.encoder.Write(block) // Close reports any error again
+		_ = s.encoder.Flush()
+	}()
 }
 
 // finish returns the data packed, and ends the use of the stream.
 func (s *packStream) finish(data string) Packed {
 	defer packStreams.Put(s)
-	if s.encoder.Close() != nil || s.out.Len() >= len(data) {
+	<-s.packed
+	if _, err := s.encoder.Write(bytesOf(data[s.size:])); err != nil || s.encoder.Close() != nil || s.out.Len() >= len(data) {
 		return Packed{Size: len(data), Data: data}
 	}
 	return Packed{Codec: Zstd, Size: len(data), Data: s.out.String()}
@@ -67,8 +80,8 @@ func (s *packStream) finish(data string) Packed {
 // An encoder's own pool goes round one set of tables for each core, so that all of them are cold.
 // These pools give back the one that was last used. The options are valid, so nothing can fail.
 var (
-	thoroughEncoders = sync.Pool{New: func() any { return newEncoder(zstd.SpeedDefault, 1) }}
-	quickEncoders    = sync.Pool{New: func() any { return newEncoder(zstd.SpeedFastest, 1) }}
+	thoroughEncoders = sync.Pool{New: func() any { return newEncoder(zstd.SpeedDefault) }}
+	quickEncoders    = sync.Pool{New: func() any { return newEncoder(zstd.SpeedFastest) }}
 	zstdDecoders     = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxWindow(zstdWindowBytes))
@@ -76,8 +89,8 @@ var (
 	}}
 )
 
-func newEncoder(level zstd.EncoderLevel, goroutines int) *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(goroutines), zstd.WithEncoderCRC(false),
+func newEncoder(level zstd.EncoderLevel) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
 		zstd.WithWindowSize(zstdWindowBytes))
 	return encoder
 }
