@@ -1,6 +1,9 @@
 package marks
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -19,6 +22,7 @@ type head struct {
 	resolve.Head
 	encoded string
 	through uint64 // the position up to which it has had its steps
+	lastUse uint64 // the position at which it was last needed
 	steps   int    // how many it has had
 	bytes   int    // as counted in heads.bytes
 	isUsed  bool   // by the present work
@@ -84,7 +88,7 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 			l.places = nil
 		}
 	}
-	h.through = s.last
+	h.through, h.lastUse = s.last, s.last
 	return h, l
 }
 
@@ -125,7 +129,7 @@ const ledgerBytesPerStep, passesPerStep = 400, 32
 func (all *heads) trim() {
 	for _, name := range all.used {
 		h := all.all[name]
-		if h.isUsed = false; h.steps < keptHeadSteps || all.bytes > maxHeadBytes {
+		if h.isUsed = false; h.steps < keptHeadSteps {
 			all.drop(name)
 			continue
 		}
@@ -139,8 +143,28 @@ func (all *heads) trim() {
 		}
 		all.bytes += h.bytes
 	}
+	if all.bytes > maxHeadBytes {
+		all.dropOldest()
+	}
 	if all.used = all.used[:0]; len(all.all) == 0 {
 		*all = heads{}
+	}
+}
+
+// dropOldest frees a quarter of the room, from the fields that have gone longest without a write. To drop a busy field's head would make
+// each of its writes derive it again from all the others.
+func (all *heads) dropOldest() {
+	type aged struct {
+		name    fieldOf
+		lastUse uint64
+	}
+	byAge := make([]aged, 0, len(all.all))
+	for name, h := range all.all {
+		byAge = append(byAge, aged{name, h.lastUse})
+	}
+	slices.SortFunc(byAge, func(a, b aged) int { return cmp.Compare(a.lastUse, b.lastUse) })
+	for i := 0; i < len(byAge) && all.bytes > maxHeadBytes/4*3; i++ {
+		all.drop(byAge[i].name)
 	}
 }
 
