@@ -12,7 +12,7 @@ type Tx struct {
 	isAwaited bool
 }
 
-// IsAwaited reports whether other work was waiting for the space when the present work began.
+// IsAwaited reports whether the space has had work without a break for so long that more is likely to be waiting.
 func (tx *Tx) IsAwaited() bool { return tx.isAwaited }
 
 // A Sized says about how much memory it holds. It is asked after every transaction, so it must be quick.

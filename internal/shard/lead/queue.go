@@ -22,6 +22,8 @@ const (
 	// wait long for the last, and other spaces' proposals do not wait long behind it.
 	batchBytes = 512 << 10
 	batchTime  = 20 * time.Millisecond
+	// awaitedAfter is how long a space must work without a break for [Tx.IsAwaited].
+	awaitedAfter = 25 * time.Millisecond
 	// maxStale is how many times work is computed again because the space has changed, before its caller is told to come back.
 	maxStale = 8
 )
@@ -32,6 +34,8 @@ type queue struct {
 	waiting []*job
 	place   *list.Element // in Leader.idle, or nil while it is at work
 	memos   memos
+	// worked is the time that its work has taken, without the commits, since it was last idle.
+	worked time.Duration
 }
 
 type job struct {
@@ -117,6 +121,7 @@ func (l *Leader) enqueue(id spaceID, j *job) error {
 }
 
 func (l *Leader) drain(q *queue, jobs []*job) {
+	q.worked = 0
 	for more := true; more; {
 		jobs = l.transact(q, jobs)
 		l.mu.Lock()
@@ -140,7 +145,7 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading {
 		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
 	}
-	tx, began := &Tx{Tx: begun, memos: &q.memos}, time.Now()
+	tx, began := &Tx{Tx: begun, memos: &q.memos, isAwaited: q.worked >= awaitedAfter}, time.Now()
 	var taken []*job
 	gate := l.gate.Load()
 	isShut := gate != nil && !(*gate)(q.shard, tx.Epoch())
@@ -153,7 +158,6 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 			j.done <- space.ErrQuarantined
 			continue
 		}
-		tx.isAwaited = len(jobs) > 1
 		switch ran, err := j.run(replica, tx); {
 		case errors.Is(err, store.ErrStale):
 			q.memos = memos{}
@@ -170,7 +174,7 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 		}
 		full = j.endsBatch || tx.Size() >= batchBytes || len(jobs) > 1 && time.Since(began) >= batchTime
 	}
-	if len(taken) == 0 {
+	if q.worked += time.Since(began); len(taken) == 0 {
 		return jobs
 	}
 	if err = l.commit(replica, tx); err != nil {
