@@ -17,7 +17,9 @@ import (
 // held for its field, and is then exactly what the space's own goroutine would have got. journal/hot-spaces.md has the measurements.
 
 const (
-	maxForecasters = 4
+	maxForecasters = 6
+	// The forecasts of heads over slowHeadBytes begin first, since they take longest. The others go in the order in which they are needed.
+	slowHeadBytes = 64 << 10
 	// maxForecastBytes bounds the memory of one run's results and heads. Later writes are resolved in their turn.
 	maxForecastBytes = 32 << 20
 )
@@ -36,6 +38,7 @@ type forecast struct {
 	// resolved gets the first few writes. The fields after it are set before it is closed.
 	resolved    chan *expectedWrite
 	hasCaughtUp bool
+	encoded     string // the head after the last write, if it is to be kept as bytes
 	took        time.Duration
 }
 
@@ -68,8 +71,9 @@ func (s *Space) Forecast(stamp lens.Stamp, bodies wire.Reader, now, rejected uin
 	for _, f := range s.forecasts {
 		f.resolved = make(chan *expectedWrite, len(f.writes))
 	}
+	slices.SortStableFunc(s.forecasts, func(a, b *forecast) int { return b.head.bytes/slowHeadBytes - a.head.bytes/slowHeadBytes })
 	work := &forecasting{resolver: s.layout.resolver, all: s.forecasts, tail: tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}}
-	for range min(maxForecasters, runtime.GOMAXPROCS(0), len(work.all)) {
+	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)-1, 1), len(work.all)) {
 		go work.run()
 	}
 }
@@ -142,7 +146,7 @@ func (w *forecasting) resolve(f *forecast, t *tail) {
 	}()
 	f.head.catchUp(w.resolver, t, &f.lag)
 	f.hasCaughtUp, f.lag = true, lag{}
-	heads := []resolve.Head{f.head.Head}
+	heads, isKept := []resolve.Head{f.head.Head}, f.head.steps+len(f.writes) >= keptHeadSteps
 	for i := 0; i < len(f.writes) && !f.isEnded.Load() && w.bytes.Load() < maxForecastBytes; i++ {
 		write, ok := &f.writes[i], false
 		_ = t.edit.Decode(write.body) // it has been decoded before
@@ -154,6 +158,9 @@ func (w *forecasting) resolve(f *forecast, t *tail) {
 		write.after = heads[0]
 		w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
 		f.resolved <- write
+	}
+	if isKept && len(f.writes) > 0 && f.head.bytes < expansion*encodedHeadBytes && heads[0].Size() < encodedHeadBytes {
+		f.encoded = heads[0].Encode()
 	}
 }
 
@@ -182,6 +189,8 @@ func (h *head) endForecast() {
 	}
 	if h.forecast = nil; !f.hasCaughtUp {
 		h.through, h.steps = 0, 0 // so that it is derived again, or dropped
+	} else if f.encoded != "" && h.through == f.writes[len(f.writes)-1].stamp.Position {
+		h.Head, h.encoded = resolve.Head{}, f.encoded
 	}
 }
 

@@ -134,7 +134,9 @@ func (all *heads) trim() {
 			continue
 		}
 		// A large head is measured only now and then.
-		if all.bytes -= h.bytes; h.bytes < expansion*encodedHeadBytes || h.steps >= 2*keptHeadSteps+h.bytes/(expansion*encodedHeadBytes) {
+		if all.bytes -= h.bytes; h.encoded != "" {
+			h.steps, h.bytes = keptHeadSteps, perHead+len(h.encoded)
+		} else if h.bytes < expansion*encodedHeadBytes || h.steps >= 2*keptHeadSteps+h.bytes/(expansion*encodedHeadBytes) {
 			size := h.Size()
 			if h.steps, h.bytes = keptHeadSteps, perHead+expansion*size; size < encodedHeadBytes {
 				encoded := h.Encode()
