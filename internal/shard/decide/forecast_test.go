@@ -34,6 +34,7 @@ func TestResolvingAheadGivesTheResultsOfTheFullSteps(t *testing.T) {
 func (r *rig) raceBacklogs(seed uint64) (results []string) {
 	dice := rand.New(rand.NewPCG(seed, 3)).IntN
 	r.evolve(migration.Publish(r.t.Catalog(), must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, ", ")))))
+	r.evolve(migration.Rules(r.t.Catalog(), "rules.yaml", []byte(`{version: 1, rules: [{name: luck, collection: jobs, valid: "count == null || count % 7 != 0"}]}`)))
 	push := func(d *tablet, edits ...*pending.Edit) {
 		for _, e := range edits {
 			e.Time = e.Seq
