@@ -3,7 +3,7 @@
 ## The problem
 
 The core should be 90 KB gzipped. Release 0.1 had 145. Merging on the server alone brought the second core to 108.9 KB, under a guard of 110, with three features still to come.
-**This work gained 3.0 KB, and the target is missed.**
+**This work gained 4.0 KB, and the target is missed.** New features then used all of that: the fallback from WebSockets and `syncOnce` alone take 2.9 KB.
 
 Every figure is `core.ts` bundled and minified by esbuild, and gzipped at the default level, without the converter for stores of release 0.1, which is loaded on demand.
 
@@ -38,7 +38,10 @@ Class by class beats the whole bundle because every class then uses the same few
 It is safe without types, since TypeScript allows a private member to be named only inside its class. A name that the class also reads from anything but `this` is left alone.
 `#names` would need no build step, but Babel compiles each use into a call for Hermes. We did not measure that.
 
-The cost is that a stack trace shows a private method as one letter. Its file and line are still right. The SDK's own tests run on the source, and the checkers run on the built files.
+When the core had grown to 110,560, two smaller steps followed. Writing out each module's numeric constants gained 530 bytes by itself. Renaming the methods whose names
+occur in no interface, object, string or library's types gained 380. Fields are left alone, since one that is stored would change its name from build to build. Sorting the modules by folder, for gzip's window, gained nothing.
+
+The cost is that a stack trace shows an internal method by its short name. Its file and line are still right. The SDK's own tests run on the source, and the checkers run on the built files.
 
 ## What would reach 90
 

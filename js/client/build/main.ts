@@ -1,10 +1,17 @@
 // Builds the package into dist/, or into the folder that is given.
 
 import { execFileSync } from "node:child_process";
-import { copyFileSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
-import { join, resolve } from "node:path";
+import { join, relative, resolve } from "node:path";
+import { inlineConstants } from "./constants.js";
+import { renameMethods, shortMethodNames } from "./method-names.js";
 import { shortenPrivateNames } from "./private-names.js";
+
+/** The files whose classes apps see as they are, and not through an interface. */
+const PUBLIC_CLASSES = /src\/(api\/database|base\/errors|storage\/sql|testing\/index)\.ts$/;
+
+const DECLARATIONS = /\.d\.[cm]?ts$/;
 
 const root = join(import.meta.dirname, "..");
 const [src, dist] = [join(root, "src"), resolve(process.argv[2] ?? join(root, "dist"))];
@@ -13,12 +20,20 @@ const tsc = join(createRequire(import.meta.url).resolve("typescript/package.json
 const flags = ["-p", join(root, "tsconfig.build.json"), "--outDir", dist];
 execFileSync(process.execPath, [tsc, ...flags], { stdio: "inherit" });
 
-for (const file of readdirSync(src, { recursive: true, encoding: "utf8" })) {
-  if (/\.(js|d\.ts)$/.test(file)) {
-    copyFileSync(join(src, file), join(dist, file));
-  } else if (file.endsWith(".ts")) {
-    const compiled = join(dist, file.replace(/ts$/, "js"));
-    const source = readFileSync(join(src, file), "utf8");
-    writeFileSync(compiled, shortenPrivateNames(source, readFileSync(compiled, "utf8")));
-  }
+const read = (file: string) => readFileSync(file, "utf8");
+const inputs = execFileSync(process.execPath, [tsc, ...flags, "--listFilesOnly"], {
+  encoding: "utf8",
+})
+  .trim()
+  .split(/\r?\n/);
+const sources = inputs.filter((file) => !DECLARATIONS.test(file));
+const reserved = inputs.filter((file) => DECLARATIONS.test(file) || PUBLIC_CLASSES.test(file));
+const methods = shortMethodNames(sources.map(read), reserved.map(read));
+
+for (const file of sources) {
+  const compiled = join(dist, relative(src, file).replace(/ts$/, "js"));
+  const code = shortenPrivateNames(read(file), read(compiled));
+  writeFileSync(compiled, inlineConstants(renameMethods(code, methods)));
 }
+for (const file of ["upgrade/frozen.js", "upgrade/frozen.d.ts"])
+  copyFileSync(join(src, file), join(dist, file));

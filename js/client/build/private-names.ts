@@ -2,19 +2,17 @@
 // private, and `#names` would be compiled into slow calls for Hermes. journal/size-of-the-sdk.md has the figures.
 
 import { parseAst } from "vitest/node";
-
-/** A node of an ESTree. */
-type Node = { type: string; start: number; end: number; [part: string]: any };
+import { childrenOf, replace, type Node, type Replacement } from "./syntax.js";
 
 /** A place where a member is named. In a shorthand, as in `const { store } = this`, the name is also a variable's. */
 type Use = { key: Node; shorthand?: boolean };
 
 const LETTERS = "etnrsoialcdufphmgvywbxkjqzETNRSOIALCDUFPHMGVYWBXKJQZ";
 
-/** Rewrites `compiled`, which the compiler made from `source`. Names are padded, so that its source map still fits. */
+/** Rewrites `compiled`, which the compiler made from `source`. */
 export function shortenPrivateNames(source: string, compiled: string): string {
   const declared = classesIn(parseAst(source, { lang: "ts" }));
-  const changes: { key: Node; text: string }[] = [];
+  const changes: Replacement[] = [];
   for (const { id, body } of classesIn(parseAst(compiled))) {
     const { own, others } = usesIn(body);
     const free = [...LETTERS].filter((letter) => !own.has(letter) && !others.has(letter));
@@ -23,15 +21,10 @@ export function shortenPrivateNames(source: string, compiled: string): string {
       if (others.has(name) || free.length === 0) continue;
       const short = free.shift()!;
       for (const { key, shorthand } of own.get(name) ?? [])
-        changes.push({ key, text: shorthand ? `${short}:${name}` : short.padEnd(name.length) });
+        changes.push({ node: key, text: shorthand ? `${short}:${name}` : short });
     }
   }
-  return changes
-    .sort((a, b) => b.key.start - a.key.start)
-    .reduce(
-      (code, { key, text }) => code.slice(0, key.start) + text + code.slice(key.end),
-      compiled,
-    );
+  return replace(compiled, changes);
 }
 
 /** A subclass is left out, since its short names would clash with those of its parent. */
@@ -70,8 +63,7 @@ function usesIn(body: Node) {
         if (key && !computed) note(isThis(parent.init), { key, shorthand });
     }
     const bindsThis = /^(Function|Class)/.test(node.type) && !body.body.includes(parent);
-    for (const child of Object.values(node).flat())
-      if (child?.type) visit(child, node, hasOwnThis && !bindsThis);
+    for (const child of childrenOf(node)) visit(child, node, hasOwnThis && !bindsThis);
   };
 
   for (const member of body.body) {

@@ -1,5 +1,7 @@
 import { transformSync } from "esbuild";
 import { expect, test } from "vitest";
+import { inlineConstants } from "../build/constants.js";
+import { renameMethods, shortMethodNames } from "../build/method-names.js";
 import { shortenPrivateNames } from "../build/private-names.js";
 
 const SOURCE = `
@@ -30,4 +32,25 @@ test("shortening private names changes nothing that a class does", () => {
   const long = Object.keys(after).filter((name) => name.length > 1);
   expect(long.sort()).toEqual(["compared", "nested", "unpacked", "watts"]);
   expect("doubled" in after).toBe(false);
+});
+
+test("a method is renamed only if its name means nothing else", () => {
+  const names = ["drain", "ofPlatform", "inInterface", "inObject", "inString", "field", "given"];
+  const source = `
+    class Pump { ${names.map((name) => `${name}() {}`).join(" ")} }
+    interface Stored { inInterface: number }
+    class Valve { field = { inObject: "inString" }; constructor(readonly given = 1) {} }`;
+  const short = shortMethodNames([source], ["interface Window { ofPlatform(): void }"]);
+  expect([...short.keys()]).toEqual(["drain"]);
+  expect(renameMethods("class A { drain(drain) { a.drain(a[drain]) } }", short)).toBe(
+    "class A { $0   (drain) { a.$0   (a[drain]) } }",
+  );
+});
+
+test("a constant is written out, unless its name is used for more than reading it", () => {
+  const constants = "const BYTES = 1 << 4, HIDDEN = 2, KEY = 3;";
+  const rest = "(HIDDEN) => HIDDEN + 1, { KEY })";
+  expect(inlineConstants(`${constants} f(BYTES + 1, ${rest}`)).toBe(
+    `${constants} f((1 << 4) + 1, ${rest}`,
+  );
 });
