@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
 func TestAKeepThatReturnsIsRejectedIfItsConflictHasGainedAField(t *testing.T) {
@@ -41,4 +42,30 @@ func TestAKeepThatReturnsIsRejectedIfItsConflictHasGainedAField(t *testing.T) {
 	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "begun" || job["address"] != "Oak|Dover|10" {
 		t.Errorf("once Bo has kept his side again, the job is %v, and the conflicts are %v", job, h.conflicts())
 	}
+}
+
+// Cy's edit is first applied after the restore, and so ranks after Ana's. It loses to Bo's all the same, since he may have read it.
+func TestAKeepThatReplacesAnotherValueThanTheWinnersIsAConflict(t *testing.T) {
+	h := newLostHistory()
+	keep := func(d *story.Device, against, want string) {
+		t.Helper()
+		d.Sync()
+		for key, c := range d.Conflicts {
+			if c.Lost.Author == d.Name && c.Won.Author == against {
+				must.Get(d.Settle(1, key, c.ID(), true))
+			}
+		}
+		d.Sync()
+		if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != want {
+			t.Fatalf("after a keep by %s, the job is %v, and the conflicts are %v", d.Name, job, h.conflicts())
+		}
+	}
+	must.Get(h.cy.Edit(1, update("jobs", "j", values{"status": "paused"}), false))
+	saveKnowingly(h.ana, "j", values{"address": "Ash|Dover|10"})
+	saveKnowingly(h.bo, "j", values{"status": "begun"})
+	must.Get(h.ana.Edit(1, update("jobs", "j", values{"status": "done"}), false))
+	h.ana.Sync()
+	h.restore("cba")
+	keep(h.cy, "bo", "paused")
+	keep(h.ana, "cy", "done")
 }

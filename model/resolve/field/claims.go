@@ -52,6 +52,8 @@ func (r *resolution) misses(c *claim) bool {
 	switch {
 	case !c.original && c.by.IsColleague(w.By) && slices.ContainsFunc(r.undoing, func(u change) bool { return r.Reaches(u.slot, slot) }):
 		return true
+	case w.Keeps && c.kind != words && c.kind != share && c.by.IsColleague(w.By) && !equal(r.now[w.Slot].Value, w.Base) && !r.baseShows(c):
+		return true // its author chose only against the winner's value, whatever else was on show
 	case w.View.Saw(c.by):
 		return false
 	case w.By.Create && c.by.Op.Writer == w.By.Op.Writer && !w.Replaces && equal(r.now[w.Slot].Value, w.Base): // its own edit was on show
@@ -62,10 +64,16 @@ func (r *resolution) misses(c *claim) bool {
 		return false
 	case c.kind == share:
 		return !equal(r.now[w.Slot].Value, w.Base)
-	case r.shown == nil:
-		r.shown = &snapshot{Graph: r.Graph, state: r.put(r.now, w.Slot, w.Base)}
 	}
-	return !r.shown.stands(c)
+	return !r.baseShows(c)
+}
+
+// baseShows reports whether a claim would stand in a field that showed the write's base.
+func (r *resolution) baseShows(c *claim) bool {
+	if r.shown == nil {
+		r.shown = &snapshot{Graph: r.Graph, state: r.put(r.now, r.w.Slot, r.w.Base)}
+	}
+	return r.shown.stands(c)
 }
 
 func (r *resolution) missesAny() bool {
