@@ -52,6 +52,8 @@ type table struct {
 	slots    []schema.Slot
 	readings []lens.Reading // of each, so that a rule pays only for the fields that it reads
 	shown    []int          // the indexes of those slots that the rules' version shows
+	// sources has, for each, the slots whose cells have a say in its value.
+	sources [][]schema.Slot
 	// enumsOnly marks those that no lens but an enum's leads to. Where such a lens gives a value, as it does by its
 	// fallback, that is what its author meant, even if it is marked as untranslated.
 	enumsOnly []bool
@@ -92,7 +94,8 @@ func New(t *lens.Translator) (*Book, error) {
 		tb.slots = b.related(tb.slots)
 		for i, slot := range tb.slots {
 			tb.readings = append(tb.readings, t.Reading([]schema.Slot{slot}))
-			tb.enumsOnly = append(tb.enumsOnly, b.onlyEnumsTouch(b.related([]schema.Slot{slot})))
+			tb.sources = append(tb.sources, b.related([]schema.Slot{slot}))
+			tb.enumsOnly = append(tb.enumsOnly, b.onlyEnumsTouch(tb.sources[i]))
 			if slices.ContainsFunc(b.version.Tables, func(t schema.Table) bool { return t.PathOf(slot) != "" }) {
 				tb.shown = append(tb.shown, i)
 			}

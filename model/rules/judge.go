@@ -248,15 +248,19 @@ func (j *Judge) after(tb *table, v version, added *lens.Record) version {
 	return v
 }
 
-// value returns what one of the table's slots holds in a record, or else an [expr.Failure].
-func (j *Judge) value(tb *table, v version, slot int) any {
+// charge has the edit pay for reading a version of a record, unless it has. The price does not depend on how much is read.
+func (j *Judge) charge(tb *table, v version) {
 	if v.values == nil {
 		for i := range v.Cells {
 			j.steps -= len(v.Cells[i].Value)
 		}
 		v.values = make([]slotValue, len(tb.slots))
 	}
-	if !v.values[slot].isRead {
+}
+
+// value returns what one of the table's slots holds in a record, or else an [expr.Failure].
+func (j *Judge) value(tb *table, v version, slot int) any {
+	if j.charge(tb, v); !v.values[slot].isRead {
 		v.values[slot] = slotValue{tb.readings[slot].Of(v.id, &v.Record)[0], true}
 	}
 	got := v.values[slot].Value

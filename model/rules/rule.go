@@ -112,6 +112,11 @@ func (j *Judge) moves(written schema.Slot, fields ...schema.Slot) bool {
 func (j *Judge) changes(r *rule, c *change, old version) bool {
 	tb := c.table
 	differs := func(slot int) bool {
+		j.charge(tb, old)
+		j.charge(tb, c.after)
+		if old.live && !slices.ContainsFunc(c.sets, func(set lens.Set) bool { return slices.Contains(tb.sources[slot], set.Slot) }) {
+			return false
+		}
 		was, is := j.value(tb, old, slot), j.value(tb, c.after, slot)
 		if isFailure(was) || isFailure(is) {
 			return !old.live || slices.ContainsFunc(c.sets, func(set lens.Set) bool { return j.moves(set.Slot, tb.slots[slot]) })
