@@ -100,6 +100,35 @@ func (v *View) Page(k lens.Key) *Page {
 	return page
 }
 
+// A Directory remembers the ranges of a space's pages from one view to the next, since to search the store for one reads several whole
+// pages. It is for one loading of one replica. The zero Directory is empty.
+type Directory struct {
+	version uint64 // of the layout
+	pages   []Page // in order, with no view and no content
+}
+
+// Page is [View.Page].
+func (d *Directory) Page(v *View, k lens.Key) *Page {
+	if d.version != v.layout.version {
+		*d = Directory{version: v.layout.version}
+	}
+	i, _ := slices.BinarySearchFunc(d.pages, k, func(p Page, k lens.Key) int { return p.Through.Compare(k) })
+	if i < len(d.pages) && d.pages[i].Covers(k) {
+		p := d.pages[i]
+		p.view = v
+		return &p
+	}
+	p := v.Page(k)
+	if bare := *p; p.storedBytes > 0 {
+		bare.view, bare.lent, bare.records, bare.ledgers = nil, "", nil, nil
+		d.pages = slices.Insert(d.pages, i, bare)
+	}
+	return p
+}
+
+// Bytes returns about how much memory the directory holds.
+func (d *Directory) Bytes() int { return cap(d.pages) * int(unsafe.Sizeof(Page{})) }
+
 // Encoded returns the public part, for [wire.DecodePage]. Within a loop over [View.Pages], it is valid only until the next page.
 func (p *Page) Encoded() string {
 	if p.storedBytes == 0 {

@@ -50,6 +50,8 @@ type Space struct {
 	forecasts []*forecast
 	pages     []*space.Page // those that the present work has needed, in order
 
+	directory space.Directory
+
 	// These are about the edit that is being tried. edit counts those.
 	edit    uint32
 	effects []lens.Effect
@@ -166,7 +168,8 @@ func (s *Space) Done() {
 func (s *Space) Bytes() int {
 	const perWriter = 128
 	return cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.marks)*int(unsafe.Sizeof(mark{})) + cap(s.edges)*int(unsafe.Sizeof(edge{})) +
-		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + s.tail.bytes + s.decoded.bytes + s.heads.bytes
+		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + s.tail.bytes + s.decoded.bytes + s.heads.bytes +
+		s.directory.Bytes()
 }
 
 func (s *Space) keyOf(n uint32) lens.Key {
@@ -213,7 +216,7 @@ func (s *Space) read(n uint32) uint32 {
 func (s *Space) page(key lens.Key) *space.Page {
 	i, _ := slices.BinarySearchFunc(s.pages, key, func(p *space.Page, k lens.Key) int { return p.Through.Compare(k) })
 	if i == len(s.pages) || !s.pages[i].Covers(key) {
-		s.pages = slices.Insert(s.pages, i, s.tx.Page(key))
+		s.pages = slices.Insert(s.pages, i, s.directory.Page(s.tx.View, key))
 	}
 	return s.pages[i]
 }
