@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -200,14 +202,15 @@ func (p *Page) unpackLedgers(arena *wire.Arena) (ledgers []string, size int) {
 	return ledgers, len(data)
 }
 
-// unpack unpacks a value that is one [wire.Packed].
+// unpack unpacks a row of ledgers.
 func unpack(stored string, arena *wire.Arena) (string, error) {
-	var packed wire.Packed
-	r := wire.NewReader(stored)
-	if packed.Read(&r); r.Done() != nil {
-		return "", r.Done()
+	packed := unsafe.Slice(unsafe.StringData(stored), len(stored))
+	size, err := s2.DecodedLen(packed)
+	if err != nil || size > wire.MaxUnpackedBytes {
+		return "", wire.ErrMalformed
 	}
-	return packed.UnpackIn(arena, wire.MaxUnpackedBytes)
+	data, err := s2.Decode(arena.Room(size), packed)
+	return wire.Freeze(data), err
 }
 
 // Find returns the index of a record in [Page.Records], if the page has it.
