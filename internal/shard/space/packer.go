@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -226,7 +224,7 @@ func (p *packer) writePage(through lens.Key, records []storedRecord) {
 	for i := range records {
 		ledgers = wire.AppendString(ledgers, records[i].ledger)
 	}
-	packed := s2.Encode(p.arena.Room(s2.MaxEncodedLen(len(ledgers))), ledgers)
-	p.write(command.Row{Key: rowOf(ledgerRows, through), Value: string(packed)})
+	packed := wire.PackQuickly(wire.Freeze(ledgers))
+	p.write(command.Row{Key: rowOf(ledgerRows, through), Value: wire.Freeze(packed.Append(nil))})
 	s.LedgerBytes += uint64(len(ledgers))
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"unsafe"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -202,15 +200,14 @@ func (p *Page) unpackLedgers(arena *wire.Arena) (ledgers []string, size int) {
 	return ledgers, len(data)
 }
 
-// unpack unpacks a row of ledgers.
+// unpack unpacks a value that is one [wire.Packed].
 func unpack(stored string, arena *wire.Arena) (string, error) {
-	packed := unsafe.Slice(unsafe.StringData(stored), len(stored))
-	size, err := s2.DecodedLen(packed)
-	if err != nil || size > wire.MaxUnpackedBytes {
-		return "", wire.ErrMalformed
+	var packed wire.Packed
+	r := wire.NewReader(stored)
+	if packed.Read(&r); r.Done() != nil {
+		return "", r.Done()
 	}
-	data, err := s2.Decode(arena.Room(size), packed)
-	return wire.Freeze(data), err
+	return packed.UnpackIn(arena, wire.MaxUnpackedBytes)
 }
 
 // Find returns the index of a record in [Page.Records], if the page has it.
