@@ -3,7 +3,7 @@
 import "fake-indexeddb/auto";
 import Database from "better-sqlite3";
 import { randomUUID } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, expect, test, vi } from "vitest";
 import type { Storage } from "../../src/index.js";
@@ -57,7 +57,7 @@ async function filled(storage: Storage) {
 }
 
 /** Launches an app, and counts the bulky rows that reach it. */
-async function counting(storage: Storage, bundle = schema) {
+async function counting(storage: Storage, bundle = schema, spaces = [SPACE]) {
   const counts = { bodies: 0, indexes: 0 };
   const count = (bucket: string, value) => {
     const [kind] = bucket.split(" ");
@@ -77,15 +77,13 @@ async function counting(storage: Storage, bundle = schema) {
       },
     };
   };
-  return { ...(await launch(1, { schema: bundle, storage: { open } })), counts };
+  return { ...(await launch(1, { schema: bundle, spaces, storage: { open } })), counts };
 }
 
-function throughExpo(file: string) {
-  return expoSqlite(async () => {
-    const db = new Database(file);
-    return { ...likeExpo(db), getAllSync: (text, values) => db.prepare(text).all(values) };
-  });
-}
+const answeringAtOnce = (db: Database.Database) => ({
+  ...likeExpo(db),
+  getAllSync: (text, values) => db.prepare(text).all(values),
+});
 
 function query(file: string, text: string) {
   const db = new Database(file);
@@ -97,7 +95,7 @@ function query(file: string, text: string) {
 const ON_DEMAND: [string, (file: string) => Storage][] = [
   ["SQLite", sqlite],
   ["encrypted SQLite", (file) => encrypted(sqlite(file), new Uint8Array(32))],
-  ["expo-sqlite", throughExpo],
+  ["expo-sqlite", (file) => expoSqlite(async () => answeringAtOnce(new Database(file)))],
 ];
 const IN_MEMORY: typeof ON_DEMAND = [
   ["IndexedDB", () => indexeddb(randomUUID())],
@@ -201,3 +199,42 @@ test("replaced records do not pile up in the file, and leave it with their space
   for (const each of [file, `${file}-wal`])
     expect(readFileSync(each).includes("Confidential")).toBe(false);
 });
+
+test("a file is rebuilt if SQLite finds it corrupt only when a record is read", async () => {
+  const file = newFile();
+  const storage = await filled(sqlite(file));
+  const bytes = readFileSync(file);
+  // Each page in the middle of a long row begins with the number of the next.
+  const middle = bytes.indexOf("Confidential") + 5 * 4096;
+  writeFileSync(file, bytes.fill(255, middle - (middle % 4096), middle - (middle % 4096) + 4));
+  const { db, jobs } = await launch(1, { schema, storage });
+  await jobs.create({ id: "before", rank: 1 });
+  await until(db, () => db.details.storage?.kind === "damaged");
+  await jobs.create({ id: "after", rank: 2 });
+  expect([existsSync(`${file}.damaged`), jobs.get("2000").rank]).toEqual([true, rankOf(2000)]);
+  await db.close();
+  expect((await launch(1, { schema, storage })).db.pending).toHaveLength(2);
+});
+
+test("a full file gives up the rows that it has kept for other processes", async () => {
+  const connection = new Database(newFile());
+  const storage = await expoSqlite(async () => answeringAtOnce(connection)).open();
+  await storage.load(true);
+  await storage.commit(0, [["bodies a:b", "1", new Uint8Array(500_000)]]);
+  await storage.commit(1, [["bodies a:b", "1", undefined]]);
+  expect(storage.read("bodies a:b", "1")).toHaveLength(500_000);
+  connection.pragma("max_page_count = 1");
+  expect(await storage.commit(2, [["queue", "1", { notes: "n".repeat(300_000) }]])).toBe(2);
+  expect(storage.read("bodies a:b", "1")).toBe(3);
+  await storage.close();
+});
+
+// This is a known issue.
+test.fails(
+  "a storage that cannot answer at once loads only the spaces that are opened",
+  async () => {
+    const storage = await filled(memory());
+    const { counts } = await counting(storage, schema, ["south:depot"]);
+    expect(counts.bodies).toBe(0);
+  },
+);
