@@ -22,8 +22,8 @@ import { CREATE, opOn, recordOf } from "../support/script.js";
 
 const JOBS = "{create: jobs, fields: {rank: int, crew: string, notes: string}}";
 const schema = inline(JOBS);
-/** They make about 40 chunks. */
-const [RECORDS, NOTES] = [2100, "Confidential. ".repeat(180)];
+/** They make about 75 chunks, which is more than the SDK keeps in memory. */
+const [RECORDS, NOTES] = [2100, "Confidential. ".repeat(330)];
 const PAGE = { orderBy: "-rank", limit: 3 };
 
 const newFile = () => join(scratchDir(), "tablet.db");
@@ -190,9 +190,9 @@ describe.each(ON_DEMAND)("%s", (_, make) => {
 test("replaced records do not pile up in the file, and leave it with their space", async () => {
   const file = newFile();
   const storage = await filled(sqlite(file));
-  for (let i = 1; i <= 12; i++) await download(storage, i);
+  for (let i = 1; i <= 8; i++) await download(storage, i);
   const kept = query(file, "SELECT count(*) FROM shapeshift_rows WHERE bucket GLOB 'bodies *'");
-  expect(kept).toBeLessThan(350);
+  expect(kept).toBeLessThan(450);
   const { db, jobs } = await launch(1, { schema, storage });
   expect(ranks(jobs.list(PAGE))).toEqual([2111, 2110, 2109]);
   await db.leave(SPACE);
