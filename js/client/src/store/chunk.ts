@@ -23,9 +23,6 @@ export const SMALL_CHUNK_BYTES = CHUNK_BYTES / 4;
 /** A chunk also stops at this many records. */
 export const CHUNK_RECORDS = 1 << 11;
 
-/** A head keeps at most a sixteenth of its chunk. */
-const [RECENT_RECORDS, MAX_RECENT_BYTES] = [4, 2048];
-
 const FIXED_WORDS = 5;
 
 /** By their bytes, so that each goes when those leave memory. */
@@ -40,7 +37,6 @@ export class Chunk {
   readonly size: number;
 
   private marks?: Uint8Array;
-  private recent: [row: number, body: Uint8Array][] = [];
   private wasSound = false;
 
   private constructor(
@@ -100,15 +96,6 @@ export class Chunk {
   /** Its lowest and highest id, unless those records are damaged. */
   get bounds(): (string | undefined)[] {
     return [this.id(this.words[3]), this.id(this.words[4])];
-  }
-
-  /** Returns one record's body, unless it is damaged. A head keeps the last few, since an edited record is read again and again. */
-  fetch(row: number): Uint8Array | undefined {
-    const kept = this.recent.find(([each]) => each === row);
-    const body = kept?.[1] ?? this.whole?.record(row)?.[1];
-    if (!kept && this.readWhole && body && body.length <= MAX_RECENT_BYTES)
-      this.recent = [[row, body.slice()], ...this.recent.slice(0, RECENT_RECORDS - 1)];
-    return body;
   }
 
   /** Returns nothing if the record is missing or damaged. The chunk must be whole. */

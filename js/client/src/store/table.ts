@@ -39,7 +39,7 @@ export class Table {
   /** Returns nothing if the record is missing or damaged. */
   get(id: string): Uint8Array | undefined {
     const found = this.find(id);
-    const body = found?.chunk.fetch(found.row);
+    const body = found?.chunk.whole?.record(found.row)?.[1];
     if (found && !body) this.onDamage();
     return body?.length ? body : undefined;
   }
