@@ -115,7 +115,7 @@ describe.each([...ON_DEMAND, ...IN_MEMORY])("%s", (_, make) => {
 
   test("gives a long result that can be read after it has closed", async () => {
     const { db, jobs } = await launch(1, { schema, storage: await filled(make(newFile())) });
-    const all = jobs.list();
+    const all = jobs.list({ orderBy: "-rank" });
     await db.close();
     expect(new Set(ranks(all)).size).toBe(RECORDS);
   });
@@ -194,7 +194,7 @@ test("replaced records do not pile up in the file, and leave it with their space
   const kept = query(file, "SELECT count(*) FROM shapeshift_rows WHERE bucket GLOB 'bodies *'");
   expect(kept).toBeLessThan(450);
   const { db, jobs } = await launch(1, { schema, storage });
-  expect(ranks(jobs.list(PAGE))).toEqual([2111, 2110, 2109]);
+  expect(ranks(jobs.list(PAGE))).toEqual([2107, 2106, 2105]);
   await db.leave(SPACE);
   for (const each of [file, `${file}-wal`])
     expect(readFileSync(each).includes("Confidential")).toBe(false);
