@@ -20,7 +20,7 @@ const STEPS_PER_ROUND = 40;
 
 /** Those with one space are contractors. */
 const USERS = [
-  { user: "ana", client: "sdk", spaces: SPACES },
+  { user: "ana", client: "sdk", spaces: SPACES, blocksWebSockets: true },
   { user: "bo", client: "sdk", spaces: SPACES },
   { user: "cy", client: "sdk", spaces: [SPACES[0]] },
   { user: "di", client: "go", spaces: SPACES },
@@ -73,13 +73,13 @@ class Game {
     const [{ cluster, ledger, office }, { product, dir, seed }] = [this, this.setting];
     const app = await publishApp(this.setting, cluster);
     const sdk = await loadSdk(product);
-    let sdkDevices = 0;
-    for (const { user, client, spaces } of USERS) {
+    for (const { user, client, spaces, blocksWebSockets } of USERS) {
       const token = cluster.token(user, spaces);
-      const options = { user, spaces, app, token, urls: this.random.shuffle(cluster.proxyUrls) };
+      const urls = this.random.shuffle(cluster.proxyUrls);
+      const options = { user, spaces, app, token, urls, blocksWebSockets };
       const device = await (client === "go"
         ? GoDevice.open(go, options)
-        : SdkDevice.open(sdk, { ...options, blocksWebSockets: sdkDevices++ % 2 === 0 }));
+        : SdkDevice.open(sdk, options));
       const random = new Random(`${seed}/${user}`);
       this.technicians.push(new Technician(device, options, random, ledger, office));
     }

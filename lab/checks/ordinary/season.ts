@@ -47,8 +47,8 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
       async openDevice(client, options) {
         if (client === "http") return new HttpDevice(options);
         if (client === "go") return GoDevice.open(go!, options);
-        const blocksWebSockets = isOn("polling") && sdkDevices++ % 3 === 0;
-        return SdkDevice.open(sdk!, { ...options, blocksWebSockets });
+        options.blocksWebSockets = isOn("polling") && sdkDevices++ % 3 === 0;
+        return SdkDevice.open(sdk!, options);
       },
     };
     const length = Math.ceil(season.saves / SAVES_PER_CREW);
