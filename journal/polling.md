@@ -28,14 +28,20 @@ More requests at once would only divide that wait, and a browser allows six conn
 
 These are seconds, through nginx and the lab's link, from single runs on a shared and busy machine. The backlog and the download are 2,000 records, and the photo is 1 MB.
 
-| Link | Work | WebSocket | Requests, at first | Requests, with that allowance |
-|---|---|---|---|---|
-| 10 Mbit/s, 60 ms | Download | 0.6 | 2.2 | 1.4 |
-| | Photo, up and down | 1.3 and 1.3 | Over 35 | 3.6 and 5.4 |
-| 2 Mbit/s, 300 ms | Backlog | 3.5 | 9.8 | 7.7 |
-| | Ten edits in turn | 3.1 | 3.4 | 3.5 |
-| | Download | 3.0 | 27.5 | 6.9 |
-| | Photo, up | 7.3 | Not reached | 21.5 |
+| Link | Work | WebSocket | Requests, at first | Less one round trip | And answers gathered | And two on the device |
+|---|---|---|---|---|---|---|
+| 10 Mbit/s, 60 ms | Download | 0.6 | 2.2 | 1.4 | 1.3 | 1.3 |
+| | Photo, up | 1.3 | Over 35 | 3.6 | 4.1 | 2.9 |
+| | Photo, down | 1.3 | | 5.4 | 2.9 | 2.3 |
+| 2 Mbit/s, 300 ms | Backlog | 3.5 to 3.9 | 9.8 | 7.7 | 8.4 | 6.4 |
+| | Ten edits in turn | 3.1 | 3.4 | 3.5 | 3.7 | 4.6 |
+| | Download | 3.0 | 27.5 | 6.9 | 5.1 | 4.8 |
+| | Photo, up | 7.0 | | 21.5 | Over 25 | 14.2 |
+| | Photo, down | 7.0 | | | | 11.6 |
+
+An empty cell was not reached before the run ended. The last two columns are further changes, and both are kept. A waiting request was answered with the first message of a burst, and the rest waited a round trip,
+so a bulky answer now waits 10 ms. And one round trip was too little for files, whose window measures both directions: it sat at 4 KB, with answers taking just over two round trips.
+With one request at a time the link idles for a round trip after each batch, so about half of a socket's rate is what this design can give without a longer queue.
 
 ## Choosing the transport
 

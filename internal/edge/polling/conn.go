@@ -16,6 +16,9 @@ const (
 	// maxRequests is how many one connection may have open. A device needs two, and a proxy may still hold some that failed.
 	maxRequests = 8
 
+	// An answer of bulkBytes or more waits gatherTime for the rest of its burst, which would otherwise wait a round trip.
+	bulkBytes, gatherTime = 256, 10 * time.Millisecond
+
 	// holdTimeout is how long a request waits for something to receive. Proxies commonly give up after 30 or 60 s.
 	holdTimeout = 20 * time.Second
 	// idleTimeout is how long a connection lasts with no new request.
@@ -113,6 +116,11 @@ func (c *conn) receive(ctx context.Context, offset uint64) (_ []byte, ok bool) {
 	}
 	for offset == c.start && len(c.held) == 0 && !c.closed && ctx.Err() == nil {
 		c.changed.Wait()
+	}
+	if len(c.held) >= bulkBytes && len(c.held) < maxBytes {
+		c.mu.Unlock()
+		time.Sleep(gatherTime)
+		c.mu.Lock()
 	}
 	if offset < c.start {
 		return nil, true // the device has given up on this request, and a later one has overtaken it

@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { socketsFor } from "../src/sync/fallback.js";
 import { SocketEvents } from "../src/sync/socket-events.js";
+import { Window } from "../src/sync/window.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE, until } from "./support/device.js";
 import { noise } from "./support/noise.js";
@@ -146,3 +147,15 @@ test("a captive portal's page opens no connection", async () => {
   await sockets[0].say("error");
   expect([events, requests]).toEqual([["close"], ["open"]]);
 });
+
+test.each([true, false])(
+  "waiting for the next request shrinks no batched window: %s",
+  (batched) => {
+    const window = Object.assign(new Window(), { batched });
+    const first = window.size;
+    while (window.open) window.seal(window.part, 0, false);
+    // As for files, the delay is the whole round trip. All but the first part miss a request each way.
+    for (let took = 300; window.pings > 0; took = 900) window.pong(took, took);
+    expect(window.size > first).toBe(batched);
+  },
+);

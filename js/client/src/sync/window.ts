@@ -6,7 +6,7 @@
 /** How long a queue the window allows to form on the link. */
 const TARGET_DELAY_MS = 100;
 /** The most that a batched connection adds to that, since on a slow link no round trip is free of queues. */
-const MAX_SLACK_MS = 600;
+const MAX_SLACK_MS = 1500;
 /** A little under what TCP itself sends before it hears anything. */
 const FIRST_WINDOW = 12 << 10;
 /** A part is a quarter of the window, within these limits. */
@@ -32,7 +32,7 @@ export class Window {
   targetMs = TARGET_DELAY_MS;
   /** The connection may carry only a few bytes. */
   brief = false;
-  /** The connection is made of requests. Bytes wait up to a round trip for the next one, and that is no sign of a queue. */
+  /** The connection is made of requests. Bytes and their answer may each wait a round trip for the next, with no queue on the link. */
   batched?: boolean;
 
   private readonly unanswered: Ping[] = [];
@@ -100,7 +100,7 @@ export class Window {
     const [took, delay] = [Math.max(now - ping.sentAt, 1), at - ping.sentAt];
     // A Ping that had the link to itself measures the base afresh, so drifting clocks do no harm.
     if (ping.alone || delay < this.baseDelay) this.baseDelay = delay;
-    this.slackMs = this.batched ? Math.min(this.slackMs, took) : 0;
+    this.slackMs = this.batched ? Math.min(this.slackMs, 2 * took) : 0;
     const queued = Math.max(delay - this.baseDelay - this.slackMs, 0);
     if (ping.ahead > 0) this.resize(ping.ahead, took, Math.min(queued, took));
     return took;
