@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
@@ -257,6 +258,7 @@ func (f *follow) startPulling() {
 // catchUp pulls until the device is level and is owed no answer. It holds conn.mu except while it
 // waits.
 func (f *follow) catchUp() {
+	prefetch.Stack()
 	c := f.conn
 	c.gateway.metrics.catchingUp.Inc()
 	defer c.gateway.metrics.catchingUp.Dec()

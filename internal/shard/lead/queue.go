@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -122,6 +123,7 @@ func (l *Leader) enqueue(id spaceID, j *job) error {
 
 func (l *Leader) drain(q *queue, jobs []*job) {
 	q.worked = 0
+	prefetch.Stack()
 	for more := true; more; {
 		jobs = l.transact(q, jobs)
 		l.mu.Lock()
