@@ -27,6 +27,9 @@ const (
 	// Changes wait so that more of them share a write: for stormLinger in a storm, and up to pressedLinger under pressure.
 	stormLinger   = 250 * time.Millisecond
 	pressedLinger = 350 * time.Millisecond
+	// They also begin to wait once each core makes calmWrites a second, which is a hundredth of its time. At busyWrites they wait for busyLinger.
+	calmWrites, busyWrites = 1000, 3000
+	busyLinger             = 100 * time.Millisecond
 )
 
 // linger returns how long a change waits for others. A little pressure is usual, and costs little freshness.
@@ -42,16 +45,21 @@ func linger(load upkeep.Load) time.Duration {
 //
 // Each edit causes one write that somebody is waiting for, its verdict, and about ten that carry it to other devices.
 // Those ten are most of a busy node's system calls and packets. One goroutine makes them in rounds, so a round of
-// hundreds costs one wake-up. In a storm, when the node is short of CPU, or above the pacer's rate, each device waits
+// hundreds costs one wake-up. In a storm, when the node is busy or short of CPU, or above the pacer's rate, each device waits
 // longer for its turn, and the changes that gather for it meanwhile share one write. Anything that a device asked for
 // goes at once, and takes the waiting changes with it.
 type pacer struct {
 	writes *rate.Limiter
 	load   func() upkeep.Load
 	wake   chan struct{}
+	cores  int
 
 	mu      sync.Mutex
 	waiting []turn // oldest first
+	// It has given so many turns since it last measured their rate, which called for a wait of busy.
+	turns    int
+	measured time.Time
+	busy     time.Duration
 }
 
 type turn struct {
@@ -59,9 +67,11 @@ type turn struct {
 	since time.Time
 }
 
+func pacerCount() int { return max(1, runtime.GOMAXPROCS(0)/coresPerPacer) }
+
 // newPacers shares a node's rate among its pacers.
 func newPacers(writesPerSecond int, load func() upkeep.Load) []*pacer {
-	pacers := make([]*pacer, max(1, runtime.GOMAXPROCS(0)/coresPerPacer))
+	pacers := make([]*pacer, pacerCount())
 	for i := range pacers {
 		pacers[i] = newPacer(max(1, writesPerSecond/len(pacers)), load)
 	}
@@ -71,7 +81,7 @@ func newPacers(writesPerSecond int, load func() upkeep.Load) []*pacer {
 func newPacer(writesPerSecond int, load func() upkeep.Load) *pacer {
 	return &pacer{
 		writes: rate.NewLimiter(rate.Limit(writesPerSecond), max(writesPerSecond/10, 1)),
-		load:   load, wake: make(chan struct{}, 1),
+		load:   load, wake: make(chan struct{}, 1), cores: runtime.GOMAXPROCS(0) / pacerCount(),
 	}
 }
 
@@ -114,11 +124,22 @@ func (p *pacer) next(now time.Time) (c *conn, more bool) {
 	}
 	first := p.waiting[0]
 	waited := now.Sub(first.since)
-	if waited >= maxLinger || waited >= linger(p.load()) && p.writes.AllowN(now, 1) {
+	if waited >= maxLinger || waited >= max(linger(p.load()), p.busyLinger(now)) && p.writes.AllowN(now, 1) {
 		c, p.waiting[0], p.waiting = first.conn, turn{}, p.waiting[1:]
+		p.turns++
 		p.prefetch()
 	}
 	return c, true
+}
+
+// busyLinger returns how long a change waits because of the rate of writes alone. The caller holds p.mu.
+func (p *pacer) busyLinger(now time.Time) time.Duration {
+	if elapsed := now.Sub(p.measured); elapsed >= time.Second {
+		perCore := float64(p.turns) / elapsed.Seconds() / float64(p.cores)
+		share := min(max(perCore-calmWrites, 0)/(busyWrites-calmWrites), 1)
+		p.turns, p.measured, p.busy = 0, now, time.Duration(share*float64(busyLinger))
+	}
+	return p.busy
 }
 
 // prefetch has the next connections fetched from memory while this one is written to. The caller holds p.mu.

@@ -108,3 +108,18 @@ func TestInAStormOrUnderPressureChangesGatherBeforeTheyAreWritten(t *testing.T) 
 		})
 	}
 }
+
+func TestChangesGatherWhileANodeMakesManyWritesAndNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(1e9, calm)
+		crowd(p, busyWrites*p.cores)
+		time.Sleep(time.Second)
+		waiting := crowd(p, 3)
+		if time.Sleep(busyLinger); len(waiting) != 3 || !slices.Equal(turns(p), waiting) {
+			t.Errorf("%d of 3 waited, and all should have, for %v", len(waiting), busyLinger)
+		}
+		if time.Sleep(time.Second); len(crowd(p, 3)) > 0 {
+			t.Error("changes still wait once the node is calm")
+		}
+	})
+}
