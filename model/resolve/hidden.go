@@ -56,7 +56,7 @@ func (s *step) preview() (r lens.Record) {
 // work returns what the step has written, and whether it is work. To delete a record or to reorder it is not.
 func (s *step) work() (sets []lens.Set, isWork bool) {
 	if s.op == nil || s.op.Move != nil || s.op.Settle != nil && isAboutItems(s.op.Settle.Conflict) {
-		return nil, len(s.effect.Cells) > 0
+		return nil, len(s.effect.Cells) > 0 || s.sharesItem
 	}
 	for _, w := range slices.Concat(s.op.Writes, s.note.writes) {
 		if w.Slot == lens.DeletedSlot {

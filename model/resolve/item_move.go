@@ -25,13 +25,17 @@ func (d *decision) moveItem(from *step) *lens.Error {
 	return nil
 }
 
-// move hands an item over to another record, with its claims and its conflicts. It changes nothing if the item is there already.
+// move hands an item over to another record, with its claims and its conflicts. It changes no value if the item is there already.
 func (d *decision) move(from *step, move *lens.ItemMove) {
 	trace := d.find(from.key, move.Slot, move.Item)
 	if there := items.Rehome(trace.ID, from.key.ID, move.To.ID); move.To.Key == from.key || !trace.IsHere && d.holds(move.To.Key, move.Slot, there) {
 		f, scene := d.sceneIn(move.To.Key, move.Slot)
-		for _, c := range f.Hides(scene, d.t.Slot(move.Slot), there) {
-			d.step(move.To.Key).report(c)
+		to, hidden := d.step(move.To.Key), f.Hides(scene, d.t.Slot(move.Slot), there)
+		for _, c := range hidden {
+			to.report(c)
+		}
+		if len(hidden) == 0 {
+			to.actFirst(&itemNote{slot: move.Slot, shares: there})
 		}
 		return
 	}
@@ -151,7 +155,7 @@ func undoWrites(c *lens.Conflict) (writes []lens.Write) {
 	return writes
 }
 
-// An itemNote is what a step does to an item, where that does not follow from its op's writes. It has one of leaves, arrives and lands.
+// An itemNote is what a step does to an item, where that does not follow from its op's writes. It has one of leaves, arrives, lands and shares.
 type itemNote struct {
 	by      *field.Actor // since the history of another record than the op's own does not have the op
 	slot    schema.Slot
@@ -159,6 +163,8 @@ type itemNote struct {
 	arrives *array.Parcel
 	order   []string
 	lands   []lens.Write
+	// shares is the id of an item that is moved to the record which has it.
+	shares string
 	// expired is all that is left of a move once it has left the history.
 	expired *passage
 }
@@ -213,6 +219,8 @@ func (s *step) act(n *itemNote) (parcel *array.Parcel) {
 		result, parcel = f.items.Take(scene, slot, n.leaves)
 	case n.arrives != nil:
 		result = f.items.Put(scene, slot, n.arrives, n.order, s.isAmended(f))
+	case n.shares != "":
+		result, s.sharesItem = f.items.Share(scene, slot, n.shares), true
 	default:
 		w := n.lands[0]
 		result = f.items.Write(scene, &array.Write{Slot: slot, Base: w.Base.Apply(w.Value).Decode(), Value: w.Value.Decode(), Purpose: array.Land})
@@ -248,6 +256,7 @@ const (
 	changeLands
 	itemHasLeft
 	itemHasEntered
+	itemIsShared
 )
 
 func (n *itemNote) encode() string {
@@ -264,6 +273,9 @@ func (n *itemNote) encode() string {
 		e.Uint(itemArrives)
 		n.arrives.Encode(&e)
 		e.Bytes = wire.AppendList(e.Bytes, n.order, func(id *string, b []byte) []byte { return wire.AppendString(b, *id) })
+	case n.shares != "":
+		e.Uint(itemIsShared)
+		e.Text(n.shares)
 	case n.expired != nil:
 		e.Uint(map[bool]uint64{false: itemHasLeft, true: itemHasEntered}[n.expired.hasEntered])
 		e.Text(n.expired.item)
@@ -282,6 +294,8 @@ func decodeItemNote(s string) *itemNote {
 	switch kind := d.Uint(); kind {
 	case itemHasLeft, itemHasEntered:
 		n.expired = &passage{d.Text(), kind == itemHasEntered}
+	case itemIsShared:
+		n.shares = d.Text()
 	case itemLeaves:
 		n.leaves = &lens.ItemMove{Item: d.Text(), Value: d.Value(), To: lens.Address{Key: wire.ReadKey(&d.Reader), Home: d.Text()}, Presumed: d.Bool()}
 	case itemArrives:

@@ -39,6 +39,8 @@ type step struct {
 	carried []*field.Actor
 	// shared has the items that the present write has decoded. Its base, its value and the record have most of them in common.
 	shared value.Shared
+	// sharesItem says that the op moves an item here that is here already. That is work, although it gives no cell.
+	sharesItem bool
 	// blank are the writes so far that gave no cell.
 	blank []schema.Slot
 	// readsConflicts says that its effect depends on the conflicts that its record has open.

@@ -64,6 +64,18 @@ func (f *Field) Hides(scene *Scene, slot *lens.Slot, id string) []lens.Conflict 
 	return r.result.Opened
 }
 
+// Share gives a move a claim on the presence of an item that is here already. Like a second create's, it may only repeat what was there.
+func (f *Field) Share(scene *Scene, slot *lens.Slot, id string) Result {
+	r := f.resolutionIn(scene, slot)
+	if p := (path{{key: r.unalias(id)}}); r.at(r.before[r.form], p) != nil {
+		n := r.node(r.form, p)
+		if !slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == added && !c.by.IsColleague(r.by) }) {
+			n.add(claim{by: r.by, kind: added, vague: true})
+		}
+	}
+	return r.finish(r.Family, r.before, r.form, true, nil)
+}
+
 func (f *Field) resolutionIn(scene *Scene, slot *lens.Slot) *resolution {
 	family := f.familyOf(slot)
 	return scene.start().resolution(family, family.formsIn(scene.Now), family.form(slot.ID))

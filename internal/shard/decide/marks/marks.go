@@ -142,7 +142,7 @@ func (s *Space) take(n uint32, step *lens.Step, e *Edit) {
 		s.takeBirth(n, step)
 	case op != nil && op.Move == nil && op.Settle == nil:
 		s.takeWrites(n, step, effect, e)
-	case op != nil || len(effect.Cells) > 0: // it may leave claims on any field
+	case op != nil || len(effect.Cells) > 0 || len(effect.Closed) == 0: // it may leave claims on any field
 		r.floor, r.flags = step.Stamp.Position, r.flags&^onlyBorn
 		for i := r.firstMark; i != 0; i = s.marks[i].next {
 			s.marks[i].others = r.floor
