@@ -12,7 +12,7 @@ import { scratchDir } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
 
 const CORE = join(import.meta.dirname, "../src/core.ts");
-/** The target is 60,000, which the core misses. This only keeps it from growing unnoticed. */
+/** The target is 90,000, which the core misses. This only keeps it from growing unnoticed. */
 const MAX_GZIPPED_BYTES = 110_000;
 
 /** Only an app that finds a store of release 0.1 loads this. */

@@ -8,6 +8,7 @@ import { SocketEvents } from "../src/sync/socket-events.js";
 import { Window } from "../src/sync/window.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE, until } from "./support/device.js";
+import { through } from "./support/link.js";
 import { noise } from "./support/noise.js";
 import { blockingProxy, mockProxy } from "./support/proxy.js";
 import { MIGRATIONS } from "./support/schemas.js";
@@ -66,6 +67,13 @@ test("a request whose answer is lost is repeated, and nothing arrives twice", as
   let answers = 0;
   const losesAnswer = () => ++answers % 5 === 0;
   await expectDelivery(cluster, await mockProxy(cluster.urls, { losesAnswer }));
+});
+
+test("they cross a link that keeps dropping", async () => {
+  const cluster = await start();
+  const link = "{kbit: 20000, round_trip: 10ms, up: 300ms, down: 20ms, regular: true}";
+  const { url } = await through(link, [await blockingProxy(cluster.urls)]);
+  await expectDelivery(cluster, url);
 });
 
 test("a device carries on when the node that has its connection is killed", async () => {

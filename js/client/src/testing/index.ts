@@ -17,7 +17,9 @@ export interface TestServerOptions {
   flags?: string[];
 }
 
-export type TestDeviceOptions<C> = Partial<Omit<Options<C>, "schema" | "url" | "WebSocket">>;
+export type TestDeviceOptions<C> = Partial<
+  Omit<Options<C>, "schema" | "url" | "WebSocket" | "fetch">
+>;
 
 /** Starts one node, which takes a fraction of a second. */
 export async function startServer(options: TestServerOptions): Promise<TestServer> {
