@@ -178,7 +178,9 @@ func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflic
 	places := map[lens.OpKey]int{} // an op may have several actors
 	for slot, by := range s.claimsOf(table, r).work {
 		view := s.by.View(s.lineage, s.aboutField(below, slot))
-		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || by.Program && by.Op.Writer == s.by.Op.Writer {
+		// A retried delete is older than its writer's create, but she asked for it last. Only the values of that create count against it.
+		isOwn := (by.Program || slot == 0) && by.Op.Writer == s.by.Op.Writer
+		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || isOwn {
 			continue
 		} else if _, known := places[by.Op]; !known {
 			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, s.by, below, nil))
