@@ -25,6 +25,7 @@ const (
 	cachedConflicts
 	cachedLinks
 	cachedTail
+	cachedSignposts
 )
 
 // A cacheKey identifies one item in the cache.
@@ -37,6 +38,8 @@ type cacheKey struct {
 	after, through lens.Key
 	number         uint64
 	link           schema.Slot
+	// Of signposts, this is the key of their layer.
+	row string
 }
 
 // itemBytes is about what the cache spends on an item, besides its value.

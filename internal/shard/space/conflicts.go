@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
@@ -59,7 +60,7 @@ func (v *View) sections(l layer) iter.Seq2[string, wire.Packed] {
 // ConflictsFor returns the page's conflicts that concern an author, oldest first, in parts for [wire.UnpackConflicts].
 func (p *Page) ConflictsFor(author string) (parts []wire.Packed) {
 	for l := range p.layers {
-		for name, packed := range p.view.sections(l) {
+		for name, packed := range p.view.sections(p.near(l, author)) {
 			if name == author {
 				packed.Data = strings.Clone(packed.Data)
 				parts = append(parts, packed)
@@ -67,6 +68,52 @@ func (p *Page) ConflictsFor(author string) (parts []wire.Packed) {
 		}
 	}
 	return parts
+}
+
+// signpostBytes is how much of a layer follows one signpost, at least.
+const signpostBytes = 1 << 10
+
+// A signpost says where in a layer an author's section starts.
+type signpost struct {
+	author string
+	offset int
+}
+
+// fits reports whether a layer has the section there. A fold that is done again may merge a page's layers and leave its position.
+func (s signpost) fits(l layer) bool {
+	r := wire.NewReader(l.value[min(s.offset, len(l.value)):])
+	return r.Text() == s.author
+}
+
+// near returns a part of a layer that has any section of an author's. A space with thousands of authors has as many sections in each
+// layer, and every download would otherwise pass over them all.
+func (p *Page) near(l layer, author string) layer {
+	if len(l.value) < 4*signpostBytes {
+		return l
+	}
+	name := p.cacheKey(cachedSignposts)
+	name.row = strings.Clone(l.key)
+	posts := cached(p.view, name, func() ([]signpost, int) { return p.view.signposts(l) })
+	i := sort.Search(len(posts), func(i int) bool { return posts[i].author > author })
+	if i < len(posts) && posts[i].fits(l) {
+		l.value = l.value[:posts[i].offset]
+	}
+	if i > 0 && posts[i-1].fits(l) {
+		l.value = l.value[posts[i-1].offset:]
+	}
+	return l
+}
+
+func (v *View) signposts(l layer) (posts []signpost, bytes int) {
+	const perSignpost = 32
+	for r, last := wire.NewReader(l.value), 0; r.More() && v.Err() == nil; v.Unreadable(r.Err()) {
+		rest := r
+		offset, author := len(l.value)-len(rest.Rest()), r.Text()
+		if new(wire.Packed).Read(&r); offset-last >= signpostBytes {
+			posts, last, bytes = append(posts, signpost{strings.Clone(author), offset}), offset, bytes+perSignpost+len(author)
+		}
+	}
+	return posts, bytes
 }
 
 // An encodedConflict is what [wire.KeyedConflict.Append] wrote, with what it takes to file that.
