@@ -34,3 +34,6 @@ The first guess was that the dispatcher's conflicts were the product's, since th
 
 The opposite mistake was found at the same time. A delete looked only at claims, and a second create that repeats the values on show leaves none. So it was a conflict if it arrived after the delete, and vanished in silence if it arrived before.
 That had been put down to the judge of the fault suite (seed 41071), which was right. A record now remembers its creates. The leader's shortcut for deletes had the same gap, for a create with no writes.
+At first a retried delete also lost to the empty create that it had been waiting for, which broke six tests. So a repeated delete is taken to know that its record exists.
+
+The second of two equal moves of an item had the same gap (season 51008.2): it changed nothing, so it left no claim. Any other op that can be applied and change nothing deserves the same question.

@@ -176,11 +176,12 @@ func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflic
 		return nil
 	}
 	places := map[lens.OpKey]int{} // an op may have several actors
-	for slot, by := range s.claimsOf(table, r).work {
+	claims := s.claimsOf(table, r)
+	for slot, by := range claims.work {
 		view := s.by.View(s.lineage, s.aboutField(below, slot))
-		// A retried delete is older than its writer's create, but she asked for it last. Only the values of that create count against it.
-		isOwn := (by.Program || slot == 0) && by.Op.Writer == s.by.Op.Writer
-		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || isOwn {
+		// Whoever repeats a delete knows that the record exists, so only the values of its first create count against that.
+		isKnown := by.Program && by.Op.Writer == s.by.Op.Writer || s.by.Repeats && slot == 0 && by == claims.birth && below == lens.Key{}
+		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || isKnown {
 			continue
 		} else if _, known := places[by.Op]; !known {
 			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, s.by, below, nil))
