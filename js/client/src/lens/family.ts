@@ -6,7 +6,7 @@ import {
   isDeleted,
   text,
   type Cell,
-  type Child,
+  type ListEntry,
   type Source,
   type StoredRecord,
 } from "./record.js";
@@ -86,11 +86,6 @@ export function buried(shape: Shape, id: string, record: StoredRecord | undefine
   return isDeleted(record) || anyDeleted(ties, record, source);
 }
 
-export interface ListEntry extends Child {
-  /** Its position, or "" if nobody has placed it. */
-  placed: string;
-}
-
 /** Returns the entries that one parent's list shows, in order. */
 export function entriesOf(shape: Shape, parent: string, source: Source): ListEntry[] {
   const { slot, link, list } = shape;
@@ -110,7 +105,7 @@ function position({ placed, record }: ListEntry): string {
 }
 
 /** Most entries are never placed, and their keys, which are dear to make, sort as their births do. */
-function inListOrder(a: ListEntry, b: ListEntry): number {
+export function inListOrder(a: ListEntry, b: ListEntry): number {
   const anyPlaced = a.placed || b.placed;
   const order = anyPlaced ? compareText(position(a), position(b)) : a.record.born - b.record.born;
   return order || compareText(a.id, b.id);

@@ -11,7 +11,7 @@ export * from "./catalog.js";
 export * from "./composite.js";
 export * from "./diff.js";
 export * from "./effect.js";
-export { anyDeleted, entriesOf, meets, visible } from "./family.js";
+export { anyDeleted, entriesOf, inListOrder, meets, visible } from "./family.js";
 export { cellSets, fold, prune, setsOf } from "./fold.js";
 export { Reading } from "./formula.js";
 export * from "./op.js";

@@ -109,11 +109,18 @@ export interface Source {
   record(table: Slot, id: string): StoredRecord | undefined;
   /** The records of a table whose link slot holds a parent, in any order, and perhaps others too. */
   children(table: Slot, link: Slot, parent: string): Child[];
+  /** Returns what `entriesOf` would, if the source has a quicker way. The caller must not change it. */
+  entries?(list: string, parent: string): readonly ListEntry[];
 }
 
 export interface Child {
   id: string;
   record: StoredRecord;
+}
+
+export interface ListEntry extends Child {
+  /** Its position, or "" if nobody has placed it. */
+  placed: string;
 }
 
 export const NO_RECORDS: Source = { record: () => undefined, children: () => [] };

@@ -218,7 +218,9 @@ export class Translator {
     const view = this.view(shape, id, record, source);
     for (const child of shape.lists) {
       const { path, scalar, form } = child.list!;
-      const [all, first] = [entriesOf(child, id, source), form === "first"];
+      const first = form === "first";
+      const all =
+        (!child.readsOthers && source.entries?.(child.name, id)) || entriesOf(child, id, source);
       const made = entry(this.entries, child, () => new WeakMap());
       const entries = (first ? all.slice(0, 1) : all).map((each, i) => {
         let inner = made.get(each.record);

@@ -90,6 +90,11 @@ export class SpaceView implements Source {
     return children;
   }
 
+  entries(list: string, parent: string) {
+    const shape = this.shape(list)!;
+    return this.cache(shape).entries.of(shape, parent, this);
+  }
+
   /** It may have other records too. */
   childIds(shape: Shape, parent: string): string[] {
     const cache = this.cache(shape);
@@ -371,12 +376,14 @@ export class SpaceView implements Source {
     );
     for (const shape of this.shapes) {
       if (shape.slot !== table) continue;
-      const { links, readFor } = this.cache(shape);
+      const { links, readFor, entries } = this.cache(shape);
       const [from, to] = [before, after].map((r) => (shape.link ? text(r, shape.link.slot) : ""));
       if (after.basis.top || after.basis.cursor) links?.addEdited(id, to);
       this.expire(shape, id);
       if (shape.list && (readFor.get(id) ?? to) !== to)
         this.expire(shape.parent!, readFor.get(id)!);
+      if (shape.list) entries.replace(shape, { id, record: after }, readFor.get(id) ?? "", this);
+      if (entries.byParent.has(to)) readFor.set(id, to);
       // If it was not cached, it may have been anything: a query can list children from the index.
       const moved =
         from !== to || before?.born !== after.born || isDeleted(before) !== isDeleted(after);
@@ -426,7 +433,8 @@ export class SpaceView implements Source {
       cache.stored = this.replica.stored(this.name, table);
       cache.lastChunk = cache.stored.lastKey;
     }
-    for (const { documents, observers } of this.caches.values()) {
+    for (const { documents, observers, entries } of this.caches.values()) {
+      entries.byParent.clear();
       for (const document of documents.values()) document.stale = true;
       for (const observer of observers) observer();
     }

@@ -4,6 +4,7 @@ import type { Cursor, Slot, View } from "../lens/index.js";
 import type { Look } from "../replica/replica.js";
 import type { Table } from "../store/table.js";
 import type { Columns } from "./columns.js";
+import { Entries } from "./entries.js";
 import type { Links } from "./links.js";
 
 /** A record with its lists, as the app is given it. */
@@ -38,6 +39,7 @@ export class ShapeCache {
   readonly observers = new Set<Observer>();
   /** For each entry of a list that has been read, the parent for which it was. */
   readonly readFor = new Map<string, string>();
+  readonly entries = new Entries();
   /** These two are built on first use. */
   columns?: Columns;
   links?: Links;
