@@ -120,8 +120,8 @@ function lacksId(type: Type | undefined, v: Value): boolean {
   if (typeof v !== "object" || v === null || !hasIds(type)) return false;
   if (!Array.isArray(v))
     return Object.keys(v).some((name) => lacksId(typeAt(type!, name), at(v, name)));
-  const [own, nested] = [isList(type!), hasIds(type!.of)];
-  return v.some((part) => (own && !idOf(part)) || (nested && lacksId(type!.of, part)));
+  if (isList(type!) && !v.every((item) => (item as Item | null)?.$id)) return true;
+  return hasIds(type!.of) && v.some((part) => lacksId(type!.of, part));
 }
 
 /** The scope is hashed with the content, so that equal items in different nested arrays have different ids. */
