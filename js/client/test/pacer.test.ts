@@ -6,6 +6,9 @@ test("queries take a tenth of a busy device's time, and run once it has gone qui
   onTestFinished(() => void vi.useRealTimers());
   const queries = vi.fn(() => void vi.advanceTimersByTime(10));
   const pacer = new QueryPacer(queries, () => pacer.run(true));
+  pacer.run(true);
+  expect(queries).not.toHaveBeenCalled();
+  vi.advanceTimersToNextTimer();
   for (let i = 0; i < 3; i++) pacer.run(true);
   vi.advanceTimersByTime(89);
   expect(queries).toHaveBeenCalledTimes(1);

@@ -5,6 +5,7 @@ const REST = 9;
 
 export class QueryPacer {
   private restsUntil = 0;
+  private isRested = false;
   private timer?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -13,18 +14,25 @@ export class QueryPacer {
     private readonly onRested: () => void,
   ) {}
 
+  /** With `mayRest` they wait at least for a task of their own, since a batch has just had this one. */
   run(mayRest = false): void {
     const start = performance.now();
-    this.stop();
-    if (mayRest && start < this.restsUntil) {
-      this.timer = setTimeout(this.onRested, this.restsUntil - start);
+    if (mayRest && !this.isRested) {
+      this.timer ??= setTimeout(() => this.wake(), Math.max(this.restsUntil - start, 0));
       return;
     }
+    this.stop();
     this.runQueries();
     this.restsUntil = start + (REST + 1) * (performance.now() - start);
   }
 
   stop(): void {
     clearTimeout(this.timer);
+    [this.timer, this.isRested] = [undefined, false];
+  }
+
+  private wake(): void {
+    this.isRested = true;
+    this.onRested();
   }
 }
