@@ -133,7 +133,13 @@ func (e Edits) Size() int {
 func (e Edits) PackedSize() int { return len(e.packed.Data) }
 
 // Bounded reports whether the edits are few enough to be stored and forwarded in one piece.
-func (e Edits) Bounded() bool { return e.packed.Size <= MaxRunBytes || e.Count == 1 }
+func (e Edits) Bounded() bool {
+	return e.PackedSize() <= MaxRunBytes && e.packed.Size <= maxUnpackedRunBytes || e.Count == 1
+}
+
+// maxUnpackedRunBytes leaves room for edits that each repeat a long text or array. Nearly all their packed
+// bytes, and the time to pack them, go on the first of each run.
+const maxUnpackedRunBytes = 4 * MaxRunBytes
 
 // Append appends the count, whether the bodies are in columns, and the packed bodies.
 func (e *Edits) Append(b []byte) []byte {

@@ -97,3 +97,12 @@ func TestEditsOfAnySizeCanBeUnpackedOnceTheyArePacked(t *testing.T) {
 		}
 	}
 }
+
+func TestARunIsKeptWholeIfItIsSmallOncePacked(t *testing.T) {
+	of := func(count int) wire.Edits {
+		return wire.MakeEdits(slices.Repeat([]string{strings.Repeat("valve ", 1000)}, count)...)
+	}
+	if plain, packed, vast := of(40).Bounded(), of(40).Pack().Bounded(), of(50).Pack().Bounded(); plain || !packed || vast {
+		t.Errorf("got %v, %v and %v", plain, packed, vast)
+	}
+}

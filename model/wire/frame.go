@@ -22,7 +22,7 @@ const Path = "/v1/sync"
 const (
 	MaxEditBytes          = 1 << 20  // the body of one edit
 	MaxPushEdits          = 8192     // edits in one push
-	MaxRunBytes           = 64 << 10 // the bodies of a run that is stored and forwarded as it came, unless it has only one
+	MaxRunBytes           = 64 << 10 // the packed bodies of a run that is stored and forwarded as it came, unless it has only one
 	MaxPushes             = 4        // pushes on one connection that have no verdicts yet
 	MaxPushRuns           = 1024     // runs in one push
 	MaxDeviceMessageBytes = 2 << 20  // a WebSocket message or a frame from a device, and a push once it is unpacked

@@ -1,5 +1,6 @@
 // The queue on its way to the server, as pushes.
 
+import { sharedEnds } from "../base/data.js";
 import type { Readable } from "../store/buckets.js";
 import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
 import { isPending, undecided } from "../store/queue.js";
@@ -25,6 +26,9 @@ const MAX_PUSH_EDITS = 1024;
 const MAX_LOSSES = 8;
 /** Where a run ends. It leaves room for a directory of columns. */
 const RUN_BYTES = MAX_RUN_BYTES - 1024;
+/** Bytes that repeat the last edit count this many times less towards that, since they compress to almost nothing. */
+const REPEAT_DISCOUNT = 4;
+const MIN_REPEAT_BYTES = 512;
 
 /** One push. */
 interface Flight {
@@ -256,6 +260,7 @@ export class Pushes {
 function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number) {
   const runs: SentRun[] = [];
   let [edits, left, bytes, runBytes] = [0, 0, 0, 0];
+  let previous: QueuedEdit | undefined;
   for (const [key, edit] of queue) {
     if (key <= after) continue;
     if (left > 0) {
@@ -265,7 +270,9 @@ function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number
     let body = encodeEdit(edit);
     if (body.length > MAX_EDIT_BYTES) body = new Uint8Array();
     const size = body.length + 3; // with its length
-    const joins = continues(runs.at(-1), edit) && runBytes + size <= RUN_BYTES;
+    const weight = size - repeatedBytes(edit, previous, size) * (1 - 1 / REPEAT_DISCOUNT);
+    previous = edit;
+    const joins = continues(runs.at(-1), edit) && runBytes + weight <= RUN_BYTES;
     const full = edits === MAX_PUSH_EDITS || (!joins && runs.length === MAX_PUSH_RUNS);
     if (full || (edits > 0 && bytes + size > limit)) {
       left = 1;
@@ -275,9 +282,24 @@ function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number
     if (!joins) runs.push({ space, writer, seq, version, fingerprint, edits: [], keys: [] });
     runs.at(-1)!.edits.push(body);
     runs.at(-1)!.keys.push(key);
-    [edits, bytes, runBytes] = [edits + 1, bytes + size, (joins ? runBytes : 0) + size];
+    [edits, bytes, runBytes] = [edits + 1, bytes + size, joins ? runBytes + weight : size];
   }
   return { runs, edits, left };
+}
+
+/** Estimates how many of an edit's bytes are those of a long text or array that the edit before it wrote too. */
+function repeatedBytes(
+  { ops }: QueuedEdit,
+  previous: QueuedEdit | undefined,
+  size: number,
+): number {
+  if (size < MIN_REPEAT_BYTES || ops.length > 1 || ops[0].writes.length > 1) return 0;
+  const [value, earlier] = [ops[0], previous?.ops[0]].map((op): ArrayLike<unknown> => {
+    const written = op?.writes[0]?.value;
+    return typeof written === "string" || Array.isArray(written) ? written : "";
+  });
+  const [start, end] = sharedEnds(value, earlier);
+  return (size * (start + end)) / (Math.max(value.length, earlier.length) + 1);
 }
 
 function continues(run: Run | undefined, edit: QueuedEdit): boolean {
