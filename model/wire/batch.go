@@ -7,8 +7,9 @@ package wire
 type Edits struct {
 	Count int
 
-	packed  Packed // the bodies, each as a string, unless they are in columns
-	columns bool
+	packed   Packed // the bodies, each as a string, unless they are in columns
+	columns  bool
+	repeated int // how many bytes the repeats in the columns copy
 }
 
 // minColumnBytes is the least that compresses better in columns, whose directory has a cost.
@@ -70,7 +71,7 @@ func (e Edits) unpack(open func(Packed, []byte, int) ([]byte, error), arena *Are
 		rows = Freeze(*buffer)
 	}
 	if err == nil && e.columns {
-		rows, err = fromColumns(e.Count, rows, arena)
+		rows, err = fromColumns(e.Count, e.repeated, rows, arena)
 	}
 	if err != nil {
 		return Edits{}, err
@@ -124,7 +125,7 @@ func (e Edits) After(skipped int) (Edits, error) {
 func (e Edits) Size() int {
 	size := e.packed.Size
 	if e.columns {
-		size += e.Count * rowOverhead
+		size += e.repeated + e.Count*rowOverhead
 	}
 	return size
 }
@@ -134,22 +135,23 @@ func (e Edits) PackedSize() int { return len(e.packed.Data) }
 
 // Bounded reports whether the edits are few enough to be stored and forwarded in one piece.
 func (e Edits) Bounded() bool {
-	return e.PackedSize() <= MaxRunBytes && e.packed.Size <= maxUnpackedRunBytes || e.Count == 1
+	return e.PackedSize() <= MaxRunBytes && e.packed.Size+e.repeated <= maxUnpackedRunBytes || e.Count == 1
 }
 
 // maxUnpackedRunBytes leaves room for edits that each repeat a long text or array. Nearly all their packed
 // bytes, and the time to pack them, go on the first of each run.
 const maxUnpackedRunBytes = 4 * MaxRunBytes
 
-// Append appends the count, whether the bodies are in columns, and the packed bodies.
+// Append appends the count, the layout, and the packed bodies.
 func (e *Edits) Append(b []byte) []byte {
-	return e.packed.Append(AppendBool(AppendUint(b, e.Count), e.columns))
+	return e.packed.Append(AppendUint(AppendUint(b, e.Count), flag(e.columns, 1+e.repeated)))
 }
 
 // Read reads what Append wrote. It does not look inside the bodies; Unpack does.
 func (e *Edits) Read(r *Reader) {
-	*e = Edits{Count: int(r.Uint32()), columns: r.Bool()}
-	if e.packed.Read(r); e.Count > e.packed.Size || e.packed.Codec == Zstd {
+	count, layout := int(r.Uint32()), int(r.Uint32())
+	*e = Edits{Count: count, columns: layout > 0, repeated: max(layout-1, 0)}
+	if e.packed.Read(r); e.Count > e.packed.Size || e.packed.Codec == Zstd || layout > MaxDeviceMessageBytes {
 		*e = Edits{}
 		r.Fail()
 	}

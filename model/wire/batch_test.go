@@ -106,3 +106,34 @@ func TestARunIsKeptWholeIfItIsSmallOncePacked(t *testing.T) {
 		t.Errorf("got %v, %v and %v", plain, packed, vast)
 	}
 }
+
+func TestARepeatCopiesOnlyWhatItsEditsState(t *testing.T) {
+	const first = "\x06\x05valve\x00"
+	for name, c := range map[string]struct {
+		values string
+		layout int
+		sound  bool
+	}{
+		"as stated":          {first + "\x09\x01\x06\x01\x01\x01h\x03\x04\x01\x00", 6, true},
+		"more than stated":   {first + "\x09\x01\x06\x01\x01\x01h\x03\x04\x01\x00", 5, false},
+		"less than stated":   {first + "\x09\x01\x06\x01\x01\x01h\x03\x04\x01\x00", 7, false},
+		"past the end":       {first + "\x09\x01\x06\x01\x01\x01h\x05\x04\x01\x00", 6, false},
+		"cut short":          {first + "\x09\x01\x06\x01\x01\x01h\x03\x04", 6, false},
+		"with nothing ahead": {"\x09\x01\x06\x01\x01\x01h\x03\x04\x01\x00" + first, 6, false},
+	} {
+		columns := [19]string{strings.Repeat("\x00", 6), strings.Repeat("\x02\x00\x05\x00\x01\x10", 2), "\x01a\x01a", c.values}
+		var data []byte
+		for _, column := range columns {
+			data = wire.AppendUint(data, len(column))
+		}
+		packed := wire.Packed{Data: string(data) + strings.Join(columns[:], "")}
+		var e wire.Edits
+		r := wire.NewReader(string(packed.Append([]byte{2, byte(c.layout)})))
+		e.Read(&r)
+		if _, err := e.Vet(); (err == nil) != c.sound {
+			t.Errorf("%s: %v", name, err)
+		} else if c.sound && bodiesOf(e)[1] != strings.Replace(bodiesOf(e)[0], "valve", "halve", 1) {
+			t.Errorf("%s: got %q", name, bodiesOf(e))
+		}
+	}
+}

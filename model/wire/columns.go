@@ -62,7 +62,7 @@ const numbers = 1 << 53
 // fromColumns returns the bodies, each as a string.
 //
 // The leader runs this on every backlog, so it copies the bytes of each field and does not encode it again.
-func fromColumns(count int, data string, arena *Arena) (string, error) {
+func fromColumns(count, repeated int, data string, arena *Arena) (string, error) {
 	var from [columns]string
 	var lengths [columns]int
 	r := NewReader(data)
@@ -75,9 +75,9 @@ func fromColumns(count int, data string, arena *Arena) (string, error) {
 		}
 		from[i] = r.take(length)
 	}
-	rows := arena.Room(len(data) + count*rowOverhead)
+	rows := arena.Room(len(data) + repeated + count*rowOverhead)
 	times, shapes, ids := NewReader(from[columnTimes]), NewReader(from[columnShapes]), NewReader(from[columnIDs])
-	values := (*[valueColumns]string)(from[columnValues:])
+	values := writeReader{columns: [valueColumns]string(from[columnValues:]), repeated: repeated}
 	var last [3]uint64
 	for ; count > 0 && !shapes.failed; count-- {
 		rows = append(rows, 0) // the length of the body, if that is short
@@ -90,18 +90,18 @@ func fromColumns(count int, data string, arena *Arena) (string, error) {
 			rows = AppendUint(rows, last[i])
 		}
 		for rows = AppendUint(rows, ops-1); ops > 1 && !shapes.failed; ops-- {
-			rows = appendOpFromColumns(rows, &shapes, &ids, values)
+			rows = appendOpFromColumns(rows, &shapes, &ids, &values)
 		}
 		rows = setLength(rows, start, 1)
 	}
-	if cmp.Or(r.Done(), times.Done(), shapes.Done(), ids.Done()) != nil || *values != [valueColumns]string{} {
+	if cmp.Or(r.Done(), times.Done(), shapes.Done(), ids.Done()) != nil || values.columns != [valueColumns]string{} || values.repeated != 0 {
 		return "", ErrMalformed
 	}
 	return Freeze(rows), nil
 }
 
 // appendOpFromColumns undoes [opToColumns]. If any column is wrong, shapes or ids has failed.
-func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]string) []byte {
+func appendOpFromColumns(row []byte, shapes, ids *Reader, values *writeReader) []byte {
 	shape, id := shapes.rest, ids.rest
 	shapes.Uint() // flags
 	shapes.Uint() // table
@@ -112,14 +112,47 @@ func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]
 	writes := shapes.Count()
 	for row = append(row, shapes.since(shape)...); writes > 0 && !shapes.failed; writes-- {
 		slot := shapes.Uint()
-		column := &values[slot%valueColumns]
-		size := writeSize(*column)
-		if size == 0 {
+		write := values.next(slot % valueColumns)
+		if write == "" {
 			shapes.Fail()
 		}
-		row, *column = append(AppendUint(row, slot), (*column)[:size]...), (*column)[size:]
+		row = append(AppendUint(row, slot), write...)
 	}
 	return row
+}
+
+// repeatTag starts a write that copies two stretches of the last in its column. No value has this tag.
+// Only the SDK writes repeats, because its compressor is slow.
+const repeatTag = 9
+
+// A writeReader takes values, with their bases, from their columns.
+type writeReader struct {
+	columns, last [valueColumns]string
+	repeated      int // how many bytes repeats may still copy
+}
+
+// next returns the next write of a column, or "" if that is damaged.
+func (w *writeReader) next(column uint64) string {
+	rest, last := w.columns[column], w.last[column]
+	if rest == "" || rest[0] != repeatTag {
+		size := writeSize(rest)
+		w.last[column], w.columns[column] = rest[:size], rest[size:]
+		return rest[:size]
+	}
+	r := NewReader(rest[1:])
+	stretch := func() string {
+		offset, length := int(r.Uint32()), int(r.Uint32())
+		if w.repeated -= length; w.repeated < 0 || offset+length > len(last) {
+			r.Fail()
+			return ""
+		}
+		return last[offset : offset+length]
+	}
+	if w.last[column] = r.Text() + stretch() + r.Text() + stretch() + r.Text(); r.failed {
+		return ""
+	}
+	w.columns[column] = r.rest
+	return w.last[column]
 }
 
 // opToColumns moves one op from a row.

@@ -6,6 +6,9 @@ import { addToHistory, changeHistory, takeHistory } from "../src/store/history.j
 import { history, numbered, SPACES } from "../src/store/layout.js";
 import { Rows, Transaction } from "../src/store/rows.js";
 import { memory } from "../src/storage/memory.js";
+import { readEdits, writeEdits } from "../src/wire/batch.js";
+import { Reader, Writer } from "../src/wire/codec.js";
+import { encodeEdit } from "../src/wire/edit.js";
 import { crew, items } from "./support/crew.js";
 import { backUp, launch, SPACE } from "./support/device.js";
 import { inline } from "./support/schemas.js";
@@ -82,6 +85,38 @@ test("long lists that two devices change show what a new launch reads", async ()
   }
   const fresh = await launch(2, { schema, storage: await backUp(storage) });
   expect(read(fresh, "a")).toEqual(model.a);
+});
+
+/** Long texts that grow, shrink and repeat, between short ones. */
+const NOTES = times(200, (n) => {
+  const [text, at] = [times(300 + (n % 7), (i) => `é${i}`).join(" "), (n * 97) % 1500];
+  return n % 11 === 5 ? `Short ${n}` : `${text.slice(0, at)}<${n}>${text.slice(at + (n % 3))}`;
+});
+
+test("values that repeat the last in their column come back as they were", () => {
+  const values = NOTES.flatMap((text, n) => (n % 9 ? text : [text, text, null, text.split(" ")]));
+  const bodies = values.map((value, n) => {
+    const writes = [{ slot: n % 4 ? 2 : 18, value, base: n % 2 ? ["old", n, 1] : undefined }];
+    const seen = { cursor: { epoch: 1, position: 1 } };
+    return encodeEdit({ time: n, ops: [{ table: 5, id: "j", writes, seen }] });
+  });
+  const bytes = writeEdits(new Writer(), bodies).finish();
+  const hex = (list) => list.map((body) => Buffer.from(body).toString("hex"));
+  expect(hex(readEdits(new Reader(bytes)))).toEqual(hex(bodies));
+  const r = new Reader(bytes);
+  const [, layout] = [r.number(), r.number()];
+  expect(layout).toBeGreaterThan(100_000);
+});
+
+test("a node reads such values as they were written", async () => {
+  const { cluster, ana } = await crew({});
+  ana.db.disconnect();
+  for (const [n, notes] of NOTES.entries()) await ana.jobs.create({ id: `n${1000 + n}`, notes });
+  ana.db.connect();
+  await ana.db.synced();
+  const url = `${cluster.url}/v1/spaces/${SPACE}/records/jobs?version=1&limit=1000`;
+  const { records } = await (await fetch(url)).json();
+  expect(records.map(({ notes }) => notes)).toEqual([null, ...NOTES]);
 });
 
 function withHistory() {

@@ -69,6 +69,11 @@ export class Reader {
     return this.bytes(this.data.length - this.at);
   }
 
+  /** The byte that will be read next. */
+  get next(): number {
+    return this.data[this.at];
+  }
+
   get more(): boolean {
     return this.at < this.data.length;
   }
