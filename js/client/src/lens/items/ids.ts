@@ -112,9 +112,16 @@ export function shownIds(array: Value): string[] {
   });
 }
 
+/** Long arrays that have been found to lack no id. Those of a backlog are read again after each batch. */
+const withAllIds = new WeakMap<object, Type>();
+
 /** Gives an id from its content to each item that has none, so that every reader finds the same one. */
-export const derive = (type: Type, v: Value, scope = ""): Value =>
-  lacksId(type, v) ? deriveAll(type, v, scope) : v;
+export function derive(type: Type, v: Value, scope = ""): Value {
+  if (withAllIds.get(v as object) === type) return v;
+  if (lacksId(type, v)) return deriveAll(type, v, scope);
+  if (listOf(v).length > 32) withAllIds.set(v as object, type);
+  return v;
+}
 
 function lacksId(type: Type | undefined, v: Value): boolean {
   if (typeof v !== "object" || v === null || !hasIds(type)) return false;
