@@ -1,11 +1,10 @@
 // Ops and conflicts in words that people can read.
 
-import { entry, equal, put, valueAt, withLazy } from "../base/data.js";
+import { equal, put, valueAt, withLazy } from "../base/data.js";
 import { DELETED, HIDDEN, kindOf, makeCell, NOBODY, rowsOf, STRAY } from "../lens/index.js";
 import type {
   Fields,
   Op,
-  Row,
   Shape,
   Side,
   Slot,
@@ -14,8 +13,8 @@ import type {
   Value,
   View,
 } from "../lens/index.js";
-import { CHOSEN, at, idOf, listOf, rowId, strip } from "../lens/items/index.js";
-import { formsOf, sideCells } from "../replica/lay.js";
+import { CHOSEN, at, rowId, strip } from "../lens/items/index.js";
+import { sideCells } from "../replica/lay.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import type { StoredConflict } from "../store/layout.js";
 import type { SpaceView } from "./space-view.js";
@@ -108,9 +107,6 @@ export interface NamedConflict {
   rejected?: boolean;
 }
 
-/** Many conflicts may be about the rows of one record. */
-const presentRows = new WeakMap<object, Map<Shape, Row[]>>();
-
 /** Returns a conflict as the view's version sees it, or nothing if that has no such table. */
 export function describeConflict(
   view: SpaceView,
@@ -181,25 +177,7 @@ export function describeConflict(
     const whole = (side: Side) => nameSide(side, () => ({ [rows]: kept(side).fields.items! }));
     return { ...named, ...placeIn(holder), fields: [rows], lost: whole(lost), won: whole(won) };
   }
-  const { slot } = shape.fields[0];
-  const alone = (side: Side) => {
-    const [items] = formsOf(reader, id, withSide(side).cells, [slot]);
-    const cell = makeCell(
-      side.stamp,
-      slot,
-      listOf(items).filter((each) => idOf(each) === item),
-    );
-    return reader.view(shape, id, { ...record, cells: [cell] }, view);
-  };
-  // The other items matter only if they give the row another id, or if the record no longer has it.
-  const present = entry(
-    entry(presentRows, record, () => new Map()),
-    shape,
-    () => rowsOf(shape, id, reader.view(shape, id, record, view)),
-  );
-  let row = contestedRow(shape, id, item, alone(lost), alone(won));
-  if (present.find((each) => each.item === item)?.view.fields.id !== row.id)
-    row = contestedRow(shape, id, item, kept(lost), kept(won));
+  const row = contestedRow(shape, id, item, kept(lost), kept(won));
   const sides = { lost: nameSide(lost, () => row.lost), won: nameSide(won, () => row.won) };
   return {
     ...named,
