@@ -38,7 +38,8 @@ function reads({ view, name }: Place): Reads<Untyped[string]> {
 
 /** Returns the collection as part of an edit that is being made. */
 export function collectionWriter(place: Place, write: Write): CollectionWriter {
-  const [{ view }, shape] = [place, place.view.shape(place.name)!];
+  const { view } = place;
+  const shape = place.view.shape(place.name)!;
   const Writer = !shape.sources
     ? RecordWriter
     : shape.source!.kind === "items"

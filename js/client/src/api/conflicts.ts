@@ -149,11 +149,13 @@ export class Conflicts {
     for (const space of new Set([own, ...this.store.rows.all(SPACES).keys()])) {
       const view = this.views.space(space);
       view.refresh();
-      const [{ table }, id] = [row, holderOf(view, row)];
+      const { table } = row;
+      const id = holderOf(view, row);
       if (id === undefined) continue;
       return space !== own && { view, holder: { table, id, home: view.record(table, id).home } };
     }
-    const [view, holder] = [this.views.space(own), row.leftFor];
+    const view = this.views.space(own);
+    const holder = row.leftFor;
     return holder && !view.record(holder.table, holder.id).born && { view, holder };
   }
 
@@ -194,7 +196,8 @@ function shownIfKept(
   { table, id, kind, item, lost, won }: StoredConflict,
 ): SlotValue[] | undefined {
   if (isOfDelete({ kind, item })) return [{ slot: DELETED, value: false }];
-  const [{ reader }, { cells }] = [view.lenses, view.record(table, id)];
+  const { reader } = view.lenses;
+  const { cells } = view.record(table, id);
   const isOvertaken = ({ slot, value }: SlotValue) => {
     if (!reader.nodes.has(slot)) return false;
     const present = reader.slotValue(slot, cells);

@@ -100,7 +100,9 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       onReport: () => this.notify(),
       retry: (key) => this.editor.retry(key),
     });
-    const [{ link, urls }, spaces, closed] = [this, () => this.followed, () => !!this.closing];
+    const { link, urls } = this;
+    const spaces = () => this.followed;
+    const closed = () => !!this.closing;
     const saved = () => this.editor.saved();
     this.fileKeeper = keepFiles?.({
       store,
@@ -203,7 +205,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   /** Calls the listener after a change to any of the properties above. Returns a way to stop. */
   readonly subscribe = (listener: () => void): (() => void) => {
-    let [last, started] = [[] as unknown[], false];
+    let last = [] as unknown[];
+    let started = false;
     const read = () => {
       // To read the lists themselves would cost each edit as much as the backlog is long.
       const { situation, ledger } = this;
@@ -414,9 +417,12 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   private get situation(): Situation {
     const { store, views, link, editor, indexer, user, spaces, repaired } = this;
-    const [{ rows }, { lenses }, { report }] = [store, views, link];
+    const { rows } = store;
+    const { lenses } = views;
+    const { report } = link;
     const failure = store.loss ?? store.failure;
-    const [saving, indexing] = [editor.busy, indexer.behind];
+    const saving = editor.busy;
+    const indexing = indexer.behind;
     return { rows, lenses, report, user, spaces, saving, indexing, failure, repaired };
   }
 

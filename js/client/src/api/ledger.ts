@@ -94,7 +94,8 @@ export class Ledger {
     for (const { user, applied, quiet } of this.store.rows.all(QUEUE).values()) {
       if (!applied && !quiet) counts.set(user, (counts.get(user) ?? 0) + 1);
     }
-    const [unsent, before] = [freeze(Object.fromEntries(counts)), this.counted?.unsent];
+    const unsent = freeze(Object.fromEntries(counts));
+    const before = this.counted?.unsent;
     this.counted = { revision: this.revision, unsent: equal(unsent, before) ? before! : unsent };
     return this.counted.unsent;
   }

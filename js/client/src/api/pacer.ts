@@ -28,7 +28,8 @@ export class QueryPacer {
 
   stop(): void {
     clearTimeout(this.timer);
-    [this.timer, this.isRested] = [undefined, false];
+    this.timer = undefined;
+    this.isRested = false;
   }
 
   private wake(): void {

@@ -45,7 +45,9 @@ export class SyncOnce {
     const { link, keeper } = host;
     if (typeof timeoutMs !== "number" || !(timeoutMs >= 0))
       throw invalid("`timeoutMs` must be a number of milliseconds");
-    let [isOver, received, end] = [false, false, () => {}];
+    let isOver = false;
+    let received = false;
+    let end = () => {};
     const over = new Promise<void>((resolve) => (end = () => ((isOver = true), resolve())));
     const timer = setTimeout(end, Math.min(timeoutMs, MAX_TIMER_MS));
     const mustStop = () => isOver || REFUSALS.includes(link.report.state);
@@ -73,7 +75,8 @@ export class SyncOnce {
     try {
       await inTime(exchange()).finally(() => this.beforeUploads--);
       if (keeper && !mustStop()) await inTime(keeper.files.uploaded(), host.until(mustStop));
-      const [edits, state] = [host.pending(), host.status()];
+      const edits = host.pending();
+      const state = host.status();
       const uploads = keeper ? (await keeper.files.uploads()).length : 0;
       const done = received && edits + uploads === 0 && !REFUSALS.includes(state.status);
       return { done, edits, received, uploads, ...state };

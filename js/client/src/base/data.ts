@@ -10,7 +10,8 @@ export function isPlain(value: unknown): value is Plain {
 export function equal(a: unknown, b: unknown): boolean {
   if (a === b) return true;
   if (Array.isArray(a) || ArrayBuffer.isView(a)) {
-    const [x, y] = [a as unknown[], b as unknown[]];
+    const x = a as unknown[];
+    const y = b as unknown[];
     const alike = Array.isArray(a) ? Array.isArray(b) : ArrayBuffer.isView(b);
     return alike && x.length === y.length && x.every((item, i) => equal(item, y[i]));
   }
@@ -27,13 +28,15 @@ const STRIDE = 256;
 
 /** Returns how many items two sequences share at their start, and then at their end. */
 export function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number, end: number] {
-  const [m, n] = [a.length, b.length];
+  const m = a.length;
+  const n = b.length;
   const most = Math.min(m, n);
   const strides = (i: number, j: number) =>
     typeof a === "string" &&
     typeof b === "string" &&
     (a as string).slice(i, i + STRIDE) === (b as string).slice(j, j + STRIDE);
-  let [start, end] = [0, 0];
+  let start = 0;
+  let end = 0;
   while (start + STRIDE <= most && strides(start, start)) start += STRIDE;
   while (start < most && (a[start] === b[start] || equal(a[start], b[start]))) start++;
   while (start + end + STRIDE <= most && strides(m - end - STRIDE, n - end - STRIDE)) end += STRIDE;
@@ -44,7 +47,8 @@ export function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number,
 
 /** Returns the index of the first item that passes a test which all later ones pass too, or else the length. */
 export function search<T>(items: readonly T[], passes: (item: T) => boolean): number {
-  let [low, high] = [0, items.length];
+  let low = 0;
+  let high = items.length;
   while (low < high) {
     const middle = (low + high) >> 1;
     if (passes(items[middle])) high = middle;

@@ -117,7 +117,8 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
     if (!written && op.needs) parents.push(...parentGivenBy(basis.create!, slot, table, layer));
     const parent = written?.value as string | null | undefined;
     if (!parent) continue;
-    const [address, needs] = [addressOf(table, parent), needsOf(table, parent)];
+    const address = addressOf(table, parent);
+    const needs = needsOf(table, parent);
     if (needs || address.home) parents.push({ slot, ...address, needs });
     if (create && view.record(table, parent).born) op.under ??= { slot, ...address };
   }
@@ -140,7 +141,8 @@ const tiesOf = ({ siblings }: Shape) =>
 
 /** The server would apply the op out of sight, and that is never what the app means. */
 function mustBeLive(view: SpaceView, shape: Shape, op: OwnOp): void {
-  const [record, kind] = [view.record(shape.slot, op.id), kindOf(op)];
+  const record = view.record(shape.slot, op.id);
+  const kind = kindOf(op);
   const refuse = (why: string) =>
     new ShapeshiftError("record_deleted", `${shape.name} "${op.id}" ${why}`);
   if (kind !== "restore" && isDeleted(record)) throw refuse("was deleted");
@@ -211,14 +213,16 @@ function sawEntries(sight: SightBuilder, shape: Shape, shown: Shown): void {
  * Each has the cursor of its pending delete, if it has one.
  */
 function editedBelow(view: SpaceView, layer: Layer, root: Key): Iterable<[Key, Cursor?]> {
-  const [found, { cursor }] = [new Map<string, [Key, Cursor?]>(), view];
+  const found = new Map<string, [Key, Cursor?]>();
+  const { cursor } = view;
   // A pending op may hide a colleague's write that has put its record there.
   const forms = ({ table, id }: Key) => [
     view.record(table, id),
     view.lenses.decode(view.replica.stored(view.name, table).get(id)),
   ];
   const parentsOf = (key: Key): Key[] => {
-    const [shape, parents] = [view.shape(key.table), new Map<string, Key>()];
+    const shape = view.shape(key.table);
+    const parents = new Map<string, Key>();
     for (const [slot, table] of shape ? tiesOf(shape) : [])
       for (const id of forms(key).map((record) => text(record, slot)))
         if (id) parents.set(nameOfKey({ table, id }), { table, id });

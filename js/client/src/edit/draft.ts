@@ -27,7 +27,8 @@ export function withDraft<T>(
   let isOpen = true;
   const draft = makeDraft(value, (original) => isOpen && noted.add(original));
   const returned = change(draft);
-  [listed, isOpen] = [noted, false];
+  listed = noted;
+  isOpen = false;
   return [draft, returned];
 }
 
@@ -53,7 +54,8 @@ export const asLeft = <T>(part: T): T => (arrays.get(part as object) as T) ?? pa
 function makeDraft<T>(value: T, onList: (original: object) => unknown): T {
   if (Array.isArray(value)) return draftOfArray(value, onList) as T;
   if (!isPlain(value)) return value;
-  const [assigned, fields] = [new Set<PropertyKey>(), {}];
+  const assigned = new Set<PropertyKey>();
+  const fields = {};
   for (const key of Object.keys(value)) define(fields, key, makeDraft(value[key], onList));
   const draft = new Proxy(fields, {
     set: (target, key, v) => assigned.add(key) && Reflect.set(target, key, v),
@@ -81,7 +83,8 @@ export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
 
 /** Reports whether the app assigned the very field at a path of a draft, or gave no other field. */
 export function isSingledOut(object: unknown, keys: readonly string[]): boolean {
-  let [alone, own] = [true, false];
+  let alone = true;
+  let own = false;
   for (const key of keys) {
     if (!isPlain(object)) return false;
     alone &&= Object.keys(object).length === 1;

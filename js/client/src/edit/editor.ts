@@ -73,7 +73,8 @@ export class Editor {
     const { writer, seq, version, made, ops } = shown.layer;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
-    const [user, { fingerprint }] = [this.options.user(), views.lenses];
+    const user = this.options.user();
+    const { fingerprint } = views.lenses;
     const edit: WrittenEdit = {
       space,
       user,
@@ -131,7 +132,8 @@ export class Editor {
       const rejected = dismiss(tx, key);
       if (!rejected) throw invalid("it has been dismissed or retried");
       // Retries have a writer of their own, so that none overtakes an edit that is still being saved.
-      const [edit, last] = [again(tx, rejected), this.writerOf(`${rejected.space} retries`)];
+      const edit = again(tx, rejected);
+      const last = this.writerOf(`${rejected.space} retries`);
       if (rejected.code === "record_in_use")
         for (const op of edit.ops) if (kindOf(op) === "delete") op.confirmed = edit.made;
       const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
@@ -195,11 +197,9 @@ export class Editor {
   private build(space: string, build: (write: Write) => void): { layer: Layer } {
     if (this.building) throw invalid("an edit cannot start inside another");
     const { views } = this.options;
-    const [{ replica, lenses }, view, { writer, seq }] = [
-      views,
-      views.space(space),
-      this.writerOf(space),
-    ];
+    const { replica, lenses } = views;
+    const view = views.space(space);
+    const { writer, seq } = this.writerOf(space);
     const shown = replica.begin({ space, version: lenses.version, writer, seq: seq + 1 });
     let open = (this.building = true);
     try {

@@ -47,7 +47,8 @@ export function identify(
   value: Value,
   origins: Origins,
 ): Given & { base: Value } {
-  const [{ slot, node, path }, { type }] = [field, field.def];
+  const { slot, node, path } = field;
+  const { type } = field.def;
   const onShow = shown?.withIds?.get(slot) ?? null;
   const { withIds, draft, passed } = origins;
   const ids = new Map<unknown, string>();
@@ -57,7 +58,8 @@ export function identify(
     );
   if (shown && !withIds) learn(shown, shown.fields);
   if (shown && passed?.view === shown) learn(shown, passed.fields);
-  let [hasKnown, hasSearched] = [false, false];
+  let hasKnown = false;
+  let hasSearched = false;
   eachItem(type, withIds ? null : value, saved, (item, own) => {
     if (idOf(item)) throw invalid(`${path} cannot have a member named ${ID}`);
     const original = originalOf(own) ?? own;
@@ -71,10 +73,8 @@ export function identify(
 
   // A form that is saved twice adds its new items once.
   const added = (shown && addedItems.get(shown)?.get(slot)) ?? [];
-  const [addedIds, base] = [
-    new Set(idsOf(added)),
-    added.length > 0 ? [...listOf(onShow), ...added] : onShow,
-  ];
+  const addedIds = new Set(idsOf(added));
+  const base = added.length > 0 ? [...listOf(onShow), ...added] : onShow;
   // An item that a draft has lost without being copied has been removed, unless the whole array has been made anew.
   const copied =
     draft && hasKnown
@@ -119,7 +119,8 @@ export function withAdded(shown: View, slot: Slot, base: Value, value: Value): V
     slot,
     () => new Map(),
   );
-  const [surplus, repeated] = [surplusOf(base, value), [] as Value[]];
+  const surplus = surplusOf(base, value);
+  const repeated = [] as Value[];
   for (const [member, count] of surplus) {
     const before = added.get(member) ?? 0;
     for (let n = Math.min(before, count); n > 0; n--) repeated.push(JSON.parse(member));

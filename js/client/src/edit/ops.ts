@@ -182,10 +182,8 @@ export class OpBuilder {
     saved: unknown,
   ): SlotWrite | undefined {
     if (saved === undefined) return undefined;
-    const [{ slot, def, node }, value] = [
-      field,
-      this.manner.withIds ? (saved as Value) : (detach(saved) as Value),
-    ];
+    const { slot, def, node } = field;
+    const value = this.manner.withIds ? (saved as Value) : (detach(saved) as Value);
     const problem = checkValue(shape, field, value);
     if (problem)
       throw invalid(`${shape.name}${shown?.id ? ` "${shown.id}"` : ""}: ${field.path} ${problem}`);
@@ -218,7 +216,8 @@ export class OpBuilder {
   /** Writes the lists of a record, and puts them in `saved`. */
   private lists(shape: Shape, shown: Shown, saved: Shown, wanted: unknown): Shown {
     saved.lists = shape.lists.map((list, i) => {
-      const [seen, value] = [shown.lists?.[i] ?? [], asLeft(valueAt(wanted, list.keys))];
+      const seen = shown.lists?.[i] ?? [];
+      const value = asLeft(valueAt(wanted, list.keys));
       const isKept =
         value === undefined ? !this.manner.draft : value === valueAt(shown.fields, list.keys);
       if (isKept) return seen;
@@ -287,10 +286,8 @@ export class OpBuilder {
     const positions = this.positions(shape, seen, matches, wanted);
     const saved: Shown[] = [];
     wanted.forEach((values, i) => {
-      const [known, links] = [
-        matches[i],
-        positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [],
-      ];
+      const known = matches[i];
+      const links = positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [];
       const isUnread = this.manner.draft && values === known?.fields && links.length === 0;
       if (known) saved[i] = isUnread ? known : this.update(shape, known, values, links);
       else
@@ -313,7 +310,8 @@ export class OpBuilder {
     // Changing fields and removing entries moves nothing, even where two entries share a position.
     if (!reorders && ranks.length === indexes.length) return [];
     const standings = indexes.map((i) => {
-      const [each, { id }] = [matches[i], wanted[i]];
+      const each = matches[i];
+      const { id } = wanted[i];
       // An entry that comes back, or comes from another list, has an old position to be rid of.
       if (!each) return typeof id === "string" && record(id).born ? "astray" : "new";
       // A form's order prevails over a colleague's only if the form has changed it.

@@ -43,7 +43,8 @@ export class RowWriter {
   create(id: string, values: Plain): void {
     const { parent: parentPath, position = "" } = this.shape.source!;
     checkNames(this.shape, id, values);
-    const [rows, parent] = [this.view.composed(this.shape), values[parentPath!]];
+    const rows = this.view.composed(this.shape);
+    const parent = values[parentPath!];
     const row = rows.get(id) ?? rows.get(`${id}@${parent}`);
     if (row) return this.change(row, row, values);
     if (typeof parent !== "string") throw invalid(`${this.shape.name} needs ${parentPath}`);
@@ -191,10 +192,8 @@ export class RowWriter {
     );
     const parent = changed.includes(parentPath) ? values[parentPath] : present.record;
     if (typeof parent !== "string") throw invalid(`${this.shape.name} needs ${parentPath}`);
-    const [array, index] = [
-      this.arrayOf(shown.holder),
-      changed.includes(position) ? values[position] : undefined,
-    ];
+    const array = this.arrayOf(shown.holder);
+    const index = changed.includes(position) ? values[position] : undefined;
     const item = this.withValues(array[shown.index], values, changed);
     const stays = parent === present.record;
     const others = spliced(array, shown.index, 1);

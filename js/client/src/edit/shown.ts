@@ -89,7 +89,8 @@ export function asShown(view: SpaceView, shape: Shape, present: View, shown: unk
     result.unsure!.push(...given.guessed);
   }
   result.lists = shape.lists.map((list, i) => {
-    const [now, value] = [present.lists?.[i] ?? [], valueAt(shown, list.keys)];
+    const now = present.lists?.[i] ?? [];
+    const value = valueAt(shown, list.keys);
     if (value === undefined) return now;
     const entries = entriesAsShown(view, list, now, asEntries(list, value));
     for (const { id } of now)

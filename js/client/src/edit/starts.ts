@@ -8,7 +8,8 @@ import type { SpaceView } from "../view/space-view.js";
 
 /** Returns a write with its `start`, if it needs one. `basis` is that of the record as its author saw it. */
 export function withStart(view: SpaceView, key: Key, basis: Basis, write: SlotWrite): SlotWrite {
-  const [{ reader, version }, { slot }] = [view.lenses, write];
+  const { reader, version } = view.lenses;
+  const { slot } = write;
   if (!reader.nodes.get(slot)?.started || !isDifference(reader, write, version)) return write;
   const { cells } = view.record(key.table, key.id);
   const others = cells.filter((cell) => !reader.isWritten(slot, [cell]));

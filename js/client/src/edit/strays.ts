@@ -16,7 +16,8 @@ export function holderOf(
   const { reader } = view.lenses;
   const slots = lost.sets.flatMap(({ slot }) => (reader.nodes.get(slot)?.hasIds ? slot : []));
   return [...view.ids(table)].find((id) => {
-    const [{ cells }, wanted] = [view.record(table, id), rehome(item, from, id)];
+    const { cells } = view.record(table, id);
+    const wanted = rehome(item, from, id);
     let has = false;
     for (const slot of slots)
       eachItem(
@@ -34,7 +35,9 @@ export function holderOf(
  * saw it, and there is no cursor, so the write is a conflict if it replaces any other value.
  */
 export function redo(view: SpaceView, holder: Address, stray: StoredConflict): Intent {
-  const [{ reader, shapes }, [lost], [won]] = [view.lenses, stray.lost.sets, stray.won.sets];
+  const { reader, shapes } = view.lenses;
+  const [lost] = stray.lost.sets;
+  const [won] = stray.won.sets;
   const [form] = shapes.flatMap((shape) =>
     shape.fields.flatMap(({ slot, def: { type } }) =>
       isList(type) && cellSets(reader.nodes, lost, slot) ? { shape, slot, type } : [],

@@ -22,8 +22,10 @@ export const GUESSED = "~_";
  * most, so that an item survives an edit.
  */
 export function align([list, formerList, key]: unknown[], run?: Run): number[] {
-  const [items, former] = [asList(list), asList(formerList)];
-  const [found, taken] = [items.map(() => -1), new Set<number>()];
+  const items = asList(list);
+  const former = asList(formerList);
+  const found = items.map(() => -1);
+  const taken = new Set<number>();
   if (items.length === 0 || former.length === 0) return found;
   const join = (i: number, at?: number) => {
     if (at !== undefined && found[i] < 0 && !taken.has(at)) taken.add((found[i] = at));
@@ -36,8 +38,10 @@ export function align([list, formerList, key]: unknown[], run?: Run): number[] {
     is.forEach((text, i) => found[i] < 0 && join(i, waiting.get(text)?.pop()));
   };
 
-  const [is, was] = [items.map(content), former.map(content)];
-  const [count, formerCount] = [is.length, was.length];
+  const is = items.map(content);
+  const was = former.map(content);
+  const count = is.length;
+  const formerCount = was.length;
   for (let i = 0; i < count && (is[i] === was[i] || count === formerCount); i++) {
     if (is[i] === was[i]) join(i, i);
   }
@@ -62,7 +66,8 @@ export function align([list, formerList, key]: unknown[], run?: Run): number[] {
   const matches = items.flatMap((item, i) => {
     if (found[i] >= 0) return [];
     run?.spend(ENTRY_STEPS * entriesOf(item).length);
-    const [votes, group] = [new Map<number, number>(), index.get(keys[i])];
+    const votes = new Map<number, number>();
+    const group = index.get(keys[i]);
     for (const pair of entriesOf(item)) {
       const shared = group?.get(toJson(pair));
       if (!shared) continue;

@@ -38,7 +38,8 @@ export function makeDiff(value: Value, from: Value): Diff {
     const start = isLowSurrogate(value, shared) ? shared - 1 : shared;
     const end =
       value.length - sharedAtEnd + (isLowSurrogate(value, value.length - sharedAtEnd) ? 1 : 0);
-    const [before, after] = [utf8Length(value, 0, start), utf8Length(value, end)];
+    const before = utf8Length(value, 0, start);
+    const after = utf8Length(value, end);
     if (before + after >= SPLICE_BYTES) return [value.slice(start, end), before, after];
   }
   return [value];
@@ -51,7 +52,8 @@ export function applyDiff([middle, start, end]: Diff, from: Value): Value {
     return [...from.slice(0, start), ...(middle as Value[]), ...from.slice(from.length - end)];
   }
   const text = from as string;
-  let [i, j] = [0, text.length];
+  let i = 0;
+  let j = text.length;
   for (let bytes = 0; bytes < start;) bytes += bytesAt(text, i++);
   for (let bytes = 0; bytes < end;) bytes += bytesAt(text, --j);
   return text.slice(0, i) + (middle as string) + text.slice(j);

@@ -84,7 +84,8 @@ export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: 
   const steps: (Hop | Cell)[] = []; // last first
   for (let i = cells.length; i-- > 0;) {
     const cell = cells[i];
-    const [node, wide] = [nodes.get(cell.slot), cell.wide && nodesOf(nodes, cell)];
+    const node = nodes.get(cell.slot);
+    const wide = cell.wide && nodesOf(nodes, cell);
     if (!wide && (!node || (node.idle && cell.fill && equal(cell.value, node.initial)))) continue;
     const route = wide ? routeOf(wide) : node!.route;
     for (let j = route.length; j-- > 0;) {
@@ -124,7 +125,9 @@ function setWide(nodes: Nodes, cell: Cell): void {
 
 /** Drops, in place, each cell on which no slot of any version depends. It calls no lens, and looks at no value. */
 export function prune(nodes: Nodes, cells: Cell[]): void {
-  let [wanted, first, wantsDeleted] = [new Walk(true), cells.length, true];
+  let wanted = new Walk(true);
+  let first = cells.length;
+  let wantsDeleted = true;
   for (let i = cells.length; i-- > 0;) {
     const cell = cells[i];
     const own = cell.wide ? nodesOf(nodes, cell) : undefined;
@@ -147,10 +150,12 @@ export function prune(nodes: Nodes, cells: Cell[]): void {
  * every device agrees. An untranslated slot of a wide cell stands for its offer.
  */
 export function dependencies(nodes: Nodes, target: SlotNode, cells: readonly Cell[]): Cell[] {
-  const [wanted, found] = [new Walk(false), [] as Cell[]];
+  const wanted = new Walk(false);
+  const found = [] as Cell[];
   wanted.add(target);
   for (let i = cells.length; i-- > 0;) {
-    const [cell, sets] = [cells[i], [] as SlotValue[]];
+    const cell = cells[i];
+    const sets = [] as SlotValue[];
     wanted.rewindAll(routeOf(nodesOf(nodes, cell)));
     for (const set of setsOf(cell)) {
       if (!nodes.has(set.slot) || !wanted.remove(nodes.get(set.slot)!)) continue;

@@ -99,7 +99,8 @@ export class Reading {
     readonly slots: Slot[],
   ) {
     const { nodes, all } = formulas;
-    [this.nodes, this.all] = [nodes, all];
+    this.nodes = nodes;
+    this.all = all;
     this.shown = slots.map((slot) => ({ node: nodes.get(slot)! }));
     const linked = new Set(slots);
     for (let i = all.length; i-- > 0;) {

@@ -190,7 +190,9 @@ export function routeOf(slots: readonly SlotNode[]): Hop[] {
  * its ancestry, and no other lens of that ancestry consumes a slot that they mark.
  */
 function plot(given: readonly SlotNode[]): Hop[] {
-  const [{ edges }, route, marked] = [given[0], [] as Hop[], new Set(given)];
+  const { edges } = given[0];
+  const route = [] as Hop[];
+  const marked = new Set(given);
   const offer = (hop: Hop) => {
     if (!hop.from.some((node) => marked.has(node))) return;
     if ([...hop.from, ...hop.to].every((node) => given.includes(node))) return;

@@ -99,7 +99,8 @@ export function parentsOf({ link, refs = [] }: Pick<Table, "link" | "refs">) {
 function compileFields(version: number, table: Table, formulas: Formulas, narrows: Slot[]) {
   const { nodes } = formulas;
   const { link, list, where = [] } = table;
-  const [bySlot, fills] = [new Map<Slot, ShapeField>(), new Map<Slot, SlotWrite>()];
+  const bySlot = new Map<Slot, ShapeField>();
+  const fills = new Map<Slot, SlotWrite>();
   const allow = (slot: Slot, path: string, hidden = false) => {
     const node = nodes.get(slot)!;
     const field = { path, keys: path.split("."), slot, def: node.def, node, hidden };
@@ -176,7 +177,8 @@ export function checkOp(
   shape: Shape,
   op: Pick<Op, "id" | "create" | "writes">,
 ): string | undefined {
-  const [{ id, writes }, kind] = [op, kindOf(op)];
+  const { id, writes } = op;
+  const kind = kindOf(op);
   if (shape.part && kind !== "update") {
     return `it is part of the records of ${shape.siblings[0].name}, so it can only be updated`;
   }

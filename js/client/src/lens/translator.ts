@@ -192,7 +192,8 @@ export class Translator {
 
   /** Marks the fields of items on which the first of some hops fails. Each offers what the other side holds there. */
   private markGaps(view: View, field: string, [first, ...rest]: Hop[], cells: readonly Cell[]) {
-    const [[source], [target]] = [first.from, first.to];
+    const [source] = first.from;
+    const [target] = first.to;
     const gaps = first.items!.gaps(source.value, target.value);
     const isBeyond = (c: Cell) =>
       c.stamp.version > 0 && this.nodes.get(c.slot)?.route.includes(first);

@@ -154,7 +154,9 @@ function laid(
 ): Value {
   const isWritten = reader.isWritten(node.slot, cells);
   fold(reader.nodes, [{ node }], cells);
-  const [{ def }, base, { value }] = [node, baseOf(write), write];
+  const { def } = node;
+  const base = baseOf(write);
+  const { value } = write;
   // Neither a failure nor a formula is merged with, but the writes that the base had in it may have gone.
   const present = node.started && !isWritten ? write.start : node.value;
   if (node.untranslated || present === undefined) return value;
@@ -195,7 +197,8 @@ export function surplusOf(base: Value, value: Value): Map<string, number> {
 function withMembers(base: Value, value: Value, present: Value, repeats: boolean): Value {
   const surplus = surplusOf(base, value);
   const take = (member: Value, sign: number) => {
-    const [name, count] = [toJson(member), surplus.get(toJson(member)) ?? 0];
+    const name = toJson(member);
+    const count = surplus.get(toJson(member)) ?? 0;
     return Math.sign(count) === sign && surplus.set(name, count - sign);
   };
   const kept = listOf(present).filter((member) => !take(member, -1));
@@ -274,7 +277,8 @@ export function sideCells(
 function withPart(type: Type | undefined, whole: Value, part: Value): Value {
   if (!type || typeof part !== "object" || part === null) return part;
   if (isList(type)) {
-    const [items, ids] = [[...listOf(whole)] as Value[], idsOf(whole)];
+    const items = [...listOf(whole)] as Value[];
+    const ids = idsOf(whole);
     for (const item of listOf(part)) {
       const i = ids.includes(idOf(item)) ? ids.indexOf(idOf(item)) : items.length;
       items[i] = withPart(type.of, items[i] ?? null, item);

@@ -98,7 +98,8 @@ export class Lenses {
 
   /** Returns a record of the server's, without the cells of a foreign version. */
   decode(body: Uint8Array | undefined): StoredRecord {
-    const [record, limit] = [decodeRecord(body), this.firstForeignSlot];
+    const record = decodeRecord(body);
+    const limit = this.firstForeignSlot;
     if (limit < Infinity)
       record.cells = record.cells.filter((cell) => setsOf(cell).every(({ slot }) => slot < limit));
     return record;

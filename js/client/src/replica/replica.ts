@@ -129,7 +129,8 @@ export class Replica {
   /** Reports whether a queued edit has an op that cannot show, since the device has neither a copy of its record nor a create. */
   lacksRecordFor(key: string): boolean {
     return !!this.queued.get(key)?.parts.some(({ address }) => {
-      const [place, { table, id }] = [placeOf(this.rows, address), address];
+      const place = placeOf(this.rows, address);
+      const { table, id } = address;
       if (this.stored(place, table).get(id)) return false;
       const create = this.createOf(address);
       return !create || !this.showsIn(create);
@@ -303,7 +304,9 @@ export class Replica {
   /** Reports whether the record from which an item moves still has it. A colleague may have moved or removed it first. */
   private hasItemFor(space: string, move: PendingOp): boolean {
     const { op, layer, index } = move;
-    const [{ table, id }, { slot, item }, lenses] = [op, op.move!, this.lenses.of(space)];
+    const { table, id } = op;
+    const { slot, item } = op.move!;
+    const lenses = this.lenses.of(space);
     const record = lenses.decode(this.stored(space, table).get(id));
     if (this.lists(space, record, move)) return false;
     for (const part of this.pending.in(table).get(id) ?? []) {
@@ -330,7 +333,8 @@ export class Replica {
 
   /** Returns false if the edit should be on show but not on top, or shows differently. */
   private updateEdit(key: string): boolean {
-    const [edit, layer] = [this.rows.get(QUEUE, key), this.queued.get(key)];
+    const edit = this.rows.get(QUEUE, key);
+    const layer = this.queued.get(key);
     if (!edit || !this.belongs(edit)) {
       this.queued.delete(key);
       if (layer) this.remove(layer);

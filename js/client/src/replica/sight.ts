@@ -85,7 +85,8 @@ export const cursorOf = ({ cursor, create }: Basis): Cursor | undefined =>
 
 /** Returns the items at which the pending writes on show have guessed, in some slots. Those writes may yet be rejected. */
 export function guessesIn(basis: Basis | undefined, slots: Iterable<Slot>): string[] {
-  const [wanted, ids] = [new Set(slots), new Set<string>()];
+  const wanted = new Set(slots);
+  const ids = new Set<string>();
   for (let laid = basis?.top; laid; laid = laid.under)
     for (const { slot, guessed } of laid.part.op.writes)
       if (wanted.has(slot)) guessed?.forEach((id) => ids.add(id));
@@ -112,7 +113,8 @@ export class SightBuilder {
    * matters. Otherwise all of the record does, as for a delete.
    */
   saw(basis: Basis, writes?: readonly SlotWrite[], record?: Key): this {
-    const [cursor, { top }] = [cursorOf(basis), basis];
+    const cursor = cursorOf(basis);
+    const { top } = basis;
     if (cursor) this.except(record, 0, cursor);
     const wanted = writes && new Set(writes.flatMap(({ slot }) => this.marks(slot)));
     for (let laid = top; laid; laid = laid.under) {

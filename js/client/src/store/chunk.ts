@@ -130,7 +130,9 @@ export class Chunk {
 
 /** Cuts records into runs that each make one chunk. A small remainder stays with the run before it. */
 export function* cut(records: readonly NamedBytes[]): Iterable<NamedBytes[]> {
-  let [run, bytes, left] = [[] as NamedBytes[], 0, sizeOf(records)];
+  let run = [] as NamedBytes[];
+  let bytes = 0;
+  let left = sizeOf(records);
   for (const record of records) {
     run.push(record);
     bytes += sizeOf([record]);
@@ -156,7 +158,8 @@ export function encodeChunk(table: number, records: readonly NamedBytes[]): Uint
 
   const bytes = writer.finish();
   const words = new Int32Array(bytes.buffer);
-  let [lowest, highest] = [0, 0];
+  let lowest = 0;
+  let highest = 0;
   for (let row = 1; row < count; row++) {
     if (compareText(records[row][0], records[highest][0]) > 0) highest = row;
     else if (compareText(records[row][0], records[lowest][0]) < 0) lowest = row;

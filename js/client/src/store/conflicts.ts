@@ -33,7 +33,8 @@ type Made = { op: Numbered; time: number };
 export const nameOfEdits = ({ op }: Made, { time }: Made) => `${op.writer} ${op.seq} ${time}`;
 
 export function isHidden(rows: Readable, conflict: StoredConflict): boolean {
-  const [lost, won] = [conflict.lost.stamp, conflict.won.stamp];
+  const lost = conflict.lost.stamp;
+  const won = conflict.won.stamp;
   const names = [lastingName(conflict), nameOfEdits(lost, won), nameOfEdits(won, lost)];
   return names.some((name) => rows.get(HIDDEN_CONFLICTS, name));
 }

@@ -37,7 +37,8 @@ export function keep(tx: Transaction, space: string): void {
 /** Frees the server's records. Pending and rejected edits stay. */
 export function forget(tx: Transaction, space: string): void {
   if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
-  const [cursor, time] = [cursorOf(tx, space), tx.get(SPACES, space)?.time];
+  const cursor = cursorOf(tx, space);
+  const time = tx.get(SPACES, space)?.time;
   const last = [...tx.all(QUEUE)].findLast(([, edit]) => edit.space === space && isPending(edit));
   if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
   tx.records.clear(space);

@@ -95,7 +95,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   for (const name of answered) if (tx.get(DOUBTED, name)) tx.delete(DOUBTED, name);
 
   const redact = <T extends WrittenEdit>(edit: T): T => {
-    const [{ space }, asSent] = [edit, flagged(tx, edit)];
+    const { space } = edit;
+    const asSent = flagged(tx, edit);
     const ops = edit.ops.map((op, i): OwnOp => {
       const isErased = (address: Address) => {
         if (names.has(nameOfAddress({ ...address, home: address.home ?? space }))) return true;
@@ -113,7 +114,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
       if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };
       if (fields.size === 0) return op;
-      const [writes, shows] = [op.writes.filter(stays), op.shows?.filter(stays)];
+      const writes = op.writes.filter(stays);
+      const shows = op.shows?.filter(stays);
       return inside.op({ ...op, writes, shows });
     });
     return { ...edit, ops };

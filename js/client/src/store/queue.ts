@@ -30,7 +30,8 @@ export const MAX_DISMISSED = 1000;
 
 /** Returns the edit's key. */
 export function enqueue(tx: Transaction, edit: QueuedEdit): string {
-  const [edits, { author }] = [device(tx).edits + 1, device(tx)];
+  const edits = device(tx).edits + 1;
+  const { author } = device(tx);
   updateDevice(tx, { edits });
   tx.put(QUEUE, numbered(edits), extended(edit, { author, ops: flagged(tx, edit) }));
   noteWriter(tx, edit);
@@ -267,7 +268,8 @@ function noteWhereApplied(tx: Transaction, edit: WrittenEdit, applied: Applied):
 
 /** Takes out the applied edits that need no longer be shown, and returns them for the history. */
 export function dropApplied(tx: Transaction): [string, DecidedEdit][] {
-  const [{ lastDecided }, dropped] = [device(tx), [] as [string, DecidedEdit][]];
+  const { lastDecided } = device(tx);
+  const dropped = [] as [string, DecidedEdit][];
   for (const [key, edit] of tx.all(QUEUE)) {
     if (key > lastDecided) break;
     if (!edit.applied || !isHeld(tx, edit, edit.applied)) continue;

@@ -164,10 +164,8 @@ export class RecordWrites {
   rewrite(space: string, change: false | ((body: Uint8Array) => Uint8Array)): void {
     if (this.tx.get(STAGED, space)) return;
     this.flush(space);
-    const [copy, old] = [
-      new Copy(this.tx, space, () => this.tx.before.reportDamage(space)),
-      new Set<string>(),
-    ];
+    const copy = new Copy(this.tx, space, () => this.tx.before.reportDamage(space));
+    const old = new Set<string>();
     for (const chunk of copy.chunks) {
       const table = copy.table(chunk.table);
       if (!change && table.chunks.get(chunk) === chunk.count) continue;

@@ -28,7 +28,8 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   // Under the device's old id, the server knows any edit that it has had already.
   const [firstQueued] = tx.all(QUEUE);
   initialize(tx, firstQueued?.[1].author ?? newAuthor);
-  let [edits, lastChunk] = [device(tx).edits, tx.get(COUNTERS, "chunks")?.last ?? 0];
+  let edits = device(tx).edits;
+  let lastChunk = tx.get(COUNTERS, "chunks")?.last ?? 0;
   for (const [bucket, key] of rows) {
     const space = spaceOfChunks(bucket);
     if (space) lastChunk = Math.max(lastChunk, Number(key));

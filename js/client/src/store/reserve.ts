@@ -49,7 +49,8 @@ export class Reserve {
       if (!idle || !isSecondTry) throw error;
       await parts.put(PART, noise(LEAST_RESERVE_BYTES));
     }
-    [this.held, this.refused] = [true, false];
+    this.held = true;
+    this.refused = false;
   }
 
   async release(): Promise<void> {

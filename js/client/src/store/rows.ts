@@ -44,7 +44,9 @@ export class Rows implements Readable {
   }
 
   read(bucket: Bucket<Uint8Array>, key: string): Uint8Array | undefined {
-    const [{ cache }, known, name] = [this, this.get(bucket, key), `${bucket} ${key}`];
+    const { cache } = this;
+    const known = this.get(bucket, key);
+    const name = `${bucket} ${key}`;
     if (known !== ON_DISK) return known;
     const bytes = cache.get(name) ?? this.readDisk!(bucket, key);
     cache.delete(name);

@@ -175,10 +175,8 @@ export class Store {
   private async writeAgain(): Promise<void> {
     if (this.revision < 0) return;
     const write = async () => {
-      const [expected, writes] = [
-        this.revision,
-        [...this.rows].filter(([bucket]) => PRECIOUS.includes(bucket)),
-      ];
+      const expected = this.revision;
+      const writes = [...this.rows].filter(([bucket]) => PRECIOUS.includes(bucket));
       if ((await this.storage.commit(expected, writes)) === expected)
         this.publish(expected + 1, writes);
     };
@@ -199,7 +197,8 @@ export class Store {
       this.withWriteLock(async () => {
         for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
           const start = performance.now();
-          const [tx, expected] = [new Transaction(this.rows), this.revision];
+          const tx = new Transaction(this.rows);
+          const expected = this.revision;
           let result: T, writes: RowWrite[];
           try {
             result = step(tx);

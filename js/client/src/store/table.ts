@@ -135,7 +135,8 @@ export class Table {
   /** Marks an earlier record as replaced, unless it only has the same hash as the new one. */
   private replace(at: number, by: Chunk, byRow: number): boolean {
     const { chunk, row } = this.locate(at);
-    const [earlier, later] = [chunk.id(row), by.id(byRow)];
+    const earlier = chunk.id(row);
+    const later = by.id(byRow);
     if (earlier && later && earlier !== later) return false;
     this.markReplaced(chunk, row);
     return true;

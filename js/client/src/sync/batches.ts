@@ -17,10 +17,8 @@ export function inPieces(frame: ServerFrame): ServerFrame[] {
   const pieces: ServerFrame[] = [];
   for (let i = 0; i < frame.edits.length; i += MAX_CHANGE_EDITS) {
     const edits = frame.edits.slice(i, i + MAX_CHANGE_EDITS);
-    const [results, skipped] = [
-      frame.results.slice(i, i + MAX_CHANGE_EDITS),
-      i > 0 ? 0 : frame.skipped,
-    ];
+    const results = frame.results.slice(i, i + MAX_CHANGE_EDITS);
+    const skipped = i > 0 ? 0 : frame.skipped;
     pieces.push({
       ...frame,
       position: frame.position + i,

@@ -147,7 +147,8 @@ export class Connection {
     const { route, WebSocket } = this.options;
     if (this.attempts === MAX_ATTEMPTS)
       return this.end({ cause: LOST, reason: this.silence, mayBeSlow: true });
-    const [index, began] = [this.attempts++, this.now];
+    const index = this.attempts++;
+    const began = this.now;
     this.headStartsMs += Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
     const url = route.url(index);
     const mayHurry = index === 0 && route.url(1) !== url;
@@ -159,7 +160,8 @@ export class Connection {
     socket.addEventListener("open", () => {
       if (this.state !== "opening") return;
       const losers = this.sockets.filter((other) => other !== socket);
-      [this.sockets, this.url] = [[socket], url];
+      this.sockets = [socket];
+      this.url = url;
       for (const loser of losers) loser.close();
       route.opened(index, this.now - began);
       this.opened();
@@ -214,7 +216,8 @@ export class Connection {
   private receive(message: Uint8Array): void {
     if (this.state !== "open") return;
     this.linkCheck?.stop();
-    [this.sinceHeardMs, this.linkCheck] = [0, undefined];
+    this.sinceHeardMs = 0;
+    this.linkCheck = undefined;
     this.useful = this.session.welcomed;
     this.attempt(() => {
       this.session.carried.download.received(message.length);
@@ -225,7 +228,8 @@ export class Connection {
       if (frames.length === 0) return this.options.onProgress();
       for (const frame of frames) this.inbox.push(frame);
       this.sizes.set(frames.at(-1)!, this.partBytes);
-      [this.inboxBytes, this.partBytes] = [this.inboxBytes + this.partBytes, 0];
+      this.inboxBytes = this.inboxBytes + this.partBytes;
+      this.partBytes = 0;
       if (this.inboxBytes > MAX_INBOX_BYTES) throw new Error("the storage cannot keep up");
       this.draining ??= this.drain();
     });
@@ -251,7 +255,8 @@ export class Connection {
   }
 
   private take(count: number): void {
-    [this.batchLimit, this.hasMadeRoom] = [2 * this.batchLimit, false];
+    this.batchLimit = 2 * this.batchLimit;
+    this.hasMadeRoom = false;
     if (this.state === "open") this.inbox.splice(0, count).forEach((frame) => this.note(frame));
   }
 
@@ -320,7 +325,8 @@ export class Connection {
     this.stuckMs = this.session.stuck ? this.stuckMs + TICK_MS : 0;
     if (this.stuckMs >= STUCK_MS) return this.fail("the storage is full");
     const { route, WebSocket } = this.options;
-    const [{ pinged }, { patienceMs, doubtMs, alternative }] = [this.channel, route];
+    const { pinged } = this.channel;
+    const { patienceMs, doubtMs, alternative } = route;
     this.sinceSentMs += TICK_MS;
     this.sinceHeardMs = pinged || this.session.waiting ? this.sinceHeardMs + TICK_MS : 0;
     if (pinged && this.sinceHeardMs >= patienceMs) {

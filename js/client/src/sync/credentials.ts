@@ -65,7 +65,9 @@ export class Credentials {
    * subject the device is nobody's, and edits made meanwhile go to that subject.
    */
   use(source: TokenSource): void {
-    [this.source, this.signedOut, this.answered] = [source, false, false];
+    this.source = source;
+    this.signedOut = false;
+    this.answered = false;
     this.recorded = this.given = undefined;
     this.unsure = false;
     const uses = ++this.uses;
@@ -82,7 +84,9 @@ export class Credentials {
 
   /** Forgets the user and their token. Nothing connects until `use` is called. */
   signOut(): void {
-    [this.named, this.signedOut, this.unsure] = [undefined, true, false];
+    this.named = undefined;
+    this.signedOut = true;
+    this.unsure = false;
     this.uses++;
     this.subject = "";
     this.onChange();
@@ -105,7 +109,8 @@ export class Credentials {
     if (this.named !== undefined && subject !== undefined && subject !== this.named) {
       throw new Error(`the token is for "${subject}", and the user is "${this.named}"`);
     }
-    [this.answered, this.given] = [true, token];
+    this.answered = true;
+    this.given = token;
     this.learn(subject);
     this.endDoubt();
     return token;
@@ -136,7 +141,8 @@ export class Credentials {
   private noteToken(tx: Transaction): boolean {
     const { given, user } = this;
     if (!given || !user) return false;
-    const [last, issued] = [tx.get(TOKENS, user), Number(claimsOf(given)?.iat) || 0];
+    const last = tx.get(TOKENS, user);
+    const issued = Number(claimsOf(given)?.iat) || 0;
     if (last && (last.hash === hashText(given) || last.issued > issued)) return false;
     tx.put(TOKENS, user, { hash: hashText(given), issued });
     return !!last;

@@ -50,7 +50,8 @@ export class Goals {
 
   /** They are met, and the device has since heard what is erased where it has no feed. */
   reach(): void {
-    [this.reached, this.open] = [this.open!.barriers, undefined];
+    this.reached = this.open!.barriers;
+    this.open = undefined;
   }
 
   /** A real barrier has been passed. */

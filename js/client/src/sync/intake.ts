@@ -40,7 +40,8 @@ const sizeOf = ({ edits }: Change) => edits.reduce((sum, body) => sum + body.len
 export function changesAt(frames: readonly ServerFrame[], index: number): Change[] {
   const changes = [frames[index] as Change];
   for (let [edits, bytes] = [changes[0].edits.length, sizeOf(changes[0])]; ;) {
-    const [last, next] = [changes.at(-1)!, frames[index + changes.length]];
+    const last = changes.at(-1)!;
+    const next = frames[index + changes.length];
     if (
       next?.kind !== "change" ||
       next.space !== last.space ||
@@ -77,7 +78,8 @@ export class Intake {
 
   /** Edits at or before the cursor are skipped: another process may have stored them already. */
   changes(all: Change[]): void {
-    const [{ tx }, { space, position, skipped }] = [this, all[0]];
+    const { tx } = this;
+    const { space, position, skipped } = all[0];
     const cursor = cursorOf(tx, space);
     if (position - skipped > cursor + 1)
       throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${position}`);
@@ -106,7 +108,8 @@ export class Intake {
 
   /** Takes a step of a download. `resume` is that of the last which this connection brought, or asked to follow. */
   step(step: Snapshot, resume: string): void {
-    const [{ tx }, { space }] = [this, step];
+    const { tx } = this;
+    const { space } = step;
     keep(tx, space);
     if (step.first) beginDownload(tx, step);
     else if (tx.get(SPACES, space)!.download?.resume !== resume)
@@ -117,7 +120,8 @@ export class Intake {
         conflict,
       ]);
     // The records that no page covers are the present copy's, which another connection may have brought further.
-    const [known, erasures] = [cursorOf(tx, space), this.erasures.length];
+    const known = cursorOf(tx, space);
+    const erasures = this.erasures.length;
     const unsent = tx.get(STAGED, space)!.keep ? known : 0;
     this.installAll(space, changesIn(step.log), {
       asOf(table, id) {
@@ -146,7 +150,8 @@ export class Intake {
   }
 
   private page(step: Snapshot): void {
-    const [{ tx }, { space }] = [this, step];
+    const { tx } = this;
+    const { space } = step;
     const page = stagePage(tx, step);
     if (!page) return;
     dropConflicts(
@@ -175,13 +180,15 @@ export class Intake {
 
   /** Installs what the records lack of some changes. No value is decoded, unless it is in one of the device's conflicts. */
   private installAll(space: string, changes: Change[], target: Target): void {
-    const [{ tx }, touched] = [this, new Map<Slot, Map<string, StoredRecord>>()];
+    const { tx } = this;
+    const touched = new Map<Slot, Map<string, StoredRecord>>();
     const { author } = device(tx);
     const entries = changes.flatMap((change) =>
       change.edits.flatMap((_, i) => entryOf(change, i) ?? []),
     );
     for (const step of entries.flatMap(stepsOf)) {
-      const [{ table, id }, { kind, closed = [] }] = [step.record, step.effect];
+      const { table, id } = step.record;
+      const { kind, closed = [] } = step.effect;
       for (const notice of step.effect.notices ?? []) takeNotice(tx, space, step.record, notice);
       if (kind === ERASE)
         this.erasures.push({ table, id, home: step.record.home || undefined, space });

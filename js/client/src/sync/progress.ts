@@ -34,8 +34,10 @@ export class Download {
   ): Transfer | undefined {
     let left = 0;
     for (const [space, was] of this.behind) {
-      const [cursor, download] = [cursorOf(rows, space), rows.get(SPACES, space)?.download];
-      const [paged, done] = [download !== undefined, isDone(space)];
+      const cursor = cursorOf(rows, space);
+      const download = rows.get(SPACES, space)?.download;
+      const paged = download !== undefined;
+      const done = isDone(space);
       const ahead = download ? download.total - download.received : cursor && was.head - cursor;
       const now = { head: was.head, left: done ? 0 : Math.max(ahead, 0), paged };
       // Until its first page has come, nobody knows that a space will be sent as records.

@@ -115,7 +115,10 @@ export class Pushes {
   }
 
   reconnect(): void {
-    [this.rewind, this.dropped, this.pongs, this.paused] = [false, [], 0, false];
+    this.rewind = false;
+    this.dropped = [];
+    this.pongs = 0;
+    this.paused = false;
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
   }
@@ -182,7 +185,8 @@ export class Pushes {
    * ignores the pushes behind it, and they all go again.
    */
   answered(outcomes: readonly Outcome[]): void {
-    const [[first], status] = [this.flights, outcomes.at(-1)?.status];
+    const [first] = this.flights;
+    const status = outcomes.at(-1)?.status;
     if (status === INCOMPLETE) {
       if (this.hasLost) this.losses = Math.min(this.losses + 2, MAX_LOSSES);
       this.hasLost = true;
@@ -195,7 +199,8 @@ export class Pushes {
     }
     if (first.name) this.dropped.push({ kind: "drop", name: first.name });
     this.flights.shift();
-    [this.losses, this.hasLost] = [Math.max(this.losses - 1, 0), false];
+    this.losses = Math.max(this.losses - 1, 0);
+    this.hasLost = false;
     this.count(first);
   }
 
@@ -225,7 +230,8 @@ export class Pushes {
       if (!waits) this.count(f); // the feed has brought all of it, and its verdicts were lost
       return waits;
     });
-    [this.restores, this.current] = [restores, undefined];
+    this.restores = restores;
+    this.current = undefined;
     for (const flight of this.flights) [flight.sent, flight.checkpoints] = [undefined, []];
   }
 
@@ -259,7 +265,10 @@ export class Pushes {
 /** Takes the edits whose keys follow `after`, up to so many bytes but at least one, and counts the rest. */
 function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number) {
   const runs: SentRun[] = [];
-  let [edits, left, bytes, runBytes] = [0, 0, 0, 0];
+  let edits = 0;
+  let left = 0;
+  let bytes = 0;
+  let runBytes = 0;
   let previous: QueuedEdit | undefined;
   for (const [key, edit] of queue) {
     if (key <= after) continue;

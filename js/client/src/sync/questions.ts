@@ -58,7 +58,8 @@ export class Questions {
 
   hear(answer: Erased): void {
     if (this.open) this.goals.noteAnswer(this.open);
-    [this.waiting, this.open] = [false, undefined];
+    this.waiting = false;
+    this.open = undefined;
     this.visits.hear(answer);
   }
 }

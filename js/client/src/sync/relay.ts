@@ -25,7 +25,8 @@ export class Relay {
   }
 
   static async open(original: Store, user: string, epoch: number, known: Version[]) {
-    const [{ revision }, rows] = [original, [...original.rows]];
+    const { revision } = original;
+    const rows = [...original.rows];
     const storage: OpenStorage = {
       load: async () => ({ revision, rows }),
       commit: async (expected) => expected,

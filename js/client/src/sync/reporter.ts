@@ -31,7 +31,8 @@ export class Reporter {
     const sizes = `${rows.all(REJECTED).size} ${rows.all(UPLOADS).size}`;
     const hasNews = synced && (!last?.synced || sizes !== this.sizes);
     if (!hasNews && now - this.countedAt < RECOUNT_MS) return [];
-    [this.countedAt, this.sizes] = [now, sizes];
+    this.countedAt = now;
+    this.sizes = sizes;
     const report = (this.last = this.count(synced));
     if (synced && !this.hasSynced) report.took = Math.min(Math.floor(now) + 1, MAX_NUMBER);
     this.hasSynced ||= synced;

@@ -234,7 +234,8 @@ export class Session {
     const resumes = new Map<string, string>(); // of this batch's steps, which `note` has yet to see
     const intake = new Intake(tx, () => this.lenses().server, this.speaker);
     const decided: [string, DecidedEdit][] = [];
-    let [taken, answered] = [0, 0];
+    let taken = 0;
+    let answered = 0;
     while (taken < frames.length && !(taken > 0 && enough())) {
       // The questions that follow a barrier come from the rows before its transaction, and an erasure can add to those.
       if (frames[taken].kind === "synced" && intake.erasures.length > 0) break;
@@ -434,10 +435,8 @@ export class Session {
         this.denied.set(space, `a device follows at most ${MAX_FOLLOWS} spaces`);
         continue;
       }
-      const [cursor, { time, download }] = [
-        cursorOf(this.rows, space),
-        this.rows.get(SPACES, space) ?? {},
-      ];
+      const cursor = cursorOf(this.rows, space);
+      const { time, download } = this.rows.get(SPACES, space) ?? {};
       const resume = download?.resume ?? "";
       this.feeds.set(space, { caughtUp: false, cursor, resume });
       frames.push({ kind: "follow", space, cursor, resume, tail: false, time });

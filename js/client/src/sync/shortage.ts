@@ -35,9 +35,11 @@ export class Shortage {
 
   /** Starts a connection, and reports whether the last one was starved. A restore undoes verdicts. */
   reconnect(): boolean {
-    const [{ restores }, { starved }] = [device(this.rows), this];
+    const { restores } = device(this.rows);
+    const { starved } = this;
     if (restores !== this.restores) this.unrecorded.clear();
-    [this.restores, this.starved] = [restores, false];
+    this.restores = restores;
+    this.starved = false;
     return starved;
   }
 

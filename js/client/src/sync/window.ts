@@ -85,10 +85,12 @@ export class Window {
     this.sent += bytes;
     this.loose += bytes;
     if (this.loose < this.part && !mustPing) return false;
-    const [ahead, alone] = [this.inFlight + bytes, this.pings === 0];
+    const ahead = this.inFlight + bytes;
+    const alone = this.pings === 0;
     this.unanswered.push({ sentAt: now, bytes: this.loose, ahead, alone });
     this.inFlight += this.loose;
-    [this.loose, this.looseSince] = [0, now];
+    this.loose = 0;
+    this.looseSince = now;
     return true;
   }
 
@@ -97,7 +99,8 @@ export class Window {
     const ping = this.unanswered.shift();
     if (!ping) return undefined;
     this.inFlight -= ping.bytes;
-    const [took, delay] = [Math.max(now - ping.sentAt, 1), at - ping.sentAt];
+    const took = Math.max(now - ping.sentAt, 1);
+    const delay = at - ping.sentAt;
     // A Ping that had the link to itself measures the base afresh, so drifting clocks do no harm.
     if (ping.alone || delay < this.baseDelay) this.baseDelay = delay;
     this.slackMs = this.batched ? Math.min(this.slackMs, 2 * took) : 0;

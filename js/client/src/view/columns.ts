@@ -38,7 +38,8 @@ export function isIndexed(shape: Shape): boolean {
 
 /** Returns a function that gives what a query compares, for one field of a record. */
 export function keyReader(shape: Shape, path: string): (record: Fields) => unknown {
-  const [keys, toKey] = [path.split("."), keyMaker(shape, path)];
+  const keys = path.split(".");
+  const toKey = keyMaker(shape, path);
   return keys.length === 1 ? (r) => toKey(r[path]) : (r) => toKey(valueAt(r, keys));
 }
 
@@ -185,13 +186,16 @@ export class Columns {
   }
 
   private build(chunk: Chunk): Index {
-    const [columns, bounds] = [[] as NamedBytes[], [json(this.lenses.signature, [])]];
+    const columns = [] as NamedBytes[];
+    const bounds = [json(this.lenses.signature, [])];
     const state = this.state(chunk);
     if (this.shape.link) columns.push(json(LINK, this.links(chunk)));
     const all = this.values(chunk, [...this.names.keys()]);
     [...this.names.values()].forEach((name, i) => {
       const shown = all[i].filter((_, row) => all[0][row]);
-      let [least, greatest, length] = [shown[0], shown[0], 0];
+      let least = shown[0];
+      let greatest = shown[0];
+      let length = 0;
       for (const value of shown) {
         if (typeof value === "string") length += value.length;
         if (compareValues(value, greatest) > 0) greatest = value;

@@ -56,7 +56,8 @@ export class Composed {
       sets: (cell, slot) => cellSets(view.lenses.reader.nodes, cell, slot),
     });
     for (const [id, row] of rows) {
-      const [before, { fields }] = [this.rows.get(id)?.view.fields, row.view];
+      const before = this.rows.get(id)?.view.fields;
+      const { fields } = row.view;
       // A later reference may have brought a deleted entity back.
       if (live && (live.rows.has(id) || !view.deletedDocument(row.source, row.record)))
         rows.delete(id);

@@ -53,10 +53,8 @@ function describeMove(
 /** Returns what an op would set in the view's version, or nothing if that has no such table. */
 export function translate(view: SpaceView, version: number, op: Op): NamedOp[] {
   const { reader } = view.lenses;
-  const [record, stamp] = [
-    view.record(op.table, op.id),
-    { ...NOBODY, position: FIRST_PENDING_POSITION, version },
-  ];
+  const record = view.record(op.table, op.id);
+  const stamp = { ...NOBODY, position: FIRST_PENDING_POSITION, version };
   const cells = [
     ...record.cells,
     ...op.writes.map(({ slot, value, fill }) => makeCell(stamp, slot, value, fill)),
@@ -112,7 +110,8 @@ export function describeConflict(
   view: SpaceView,
   conflict: StoredConflict,
 ): NamedConflict | undefined {
-  const [{ reader, version }, { table, id, kind, item, lost, won }] = [view.lenses, conflict];
+  const { reader, version } = view.lenses;
+  const { table, id, kind, item, lost, won } = conflict;
   const record = view.record(table, id);
   const slots = [...lost.sets, ...won.sets].map(({ slot }) => slot);
   const shape = reader.showing(version, table, id, record.cells, slots, view);
@@ -144,7 +143,8 @@ export function describeConflict(
       : { ...write, set: {} };
   };
   const pick = (side: Side) => () => {
-    const [{ fields: all }, set] = [kept(side), {}];
+    const { fields: all } = kept(side);
+    const set = {};
     for (const { keys } of fields) put(set, keys, valueAt(all, keys));
     return set;
   };
@@ -201,7 +201,8 @@ function describeWork(
   conflict: StoredConflict,
   asWritten: (set: SlotValue) => SlotValue,
 ): NamedOp[] {
-  const [{ table, id }, { stamp, sets }] = [conflict.below ?? conflict, conflict.lost];
+  const { table, id } = conflict.below ?? conflict;
+  const { stamp, sets } = conflict.lost;
   const writes = sets
     .filter(({ slot }) => slot !== DELETED && !conflict.lost.omitted)
     .map(asWritten);

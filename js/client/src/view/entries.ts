@@ -26,6 +26,11 @@ export class Entries {
     const entries = this.byParent.get(parent);
     const alone: Source = { record: (...key) => source.record(...key), children: () => [child] };
     const added = entries && entriesOf(shape, parent, alone)[0];
-    if (added) entries.splice(search(entries, (each) => inListOrder(each, added) > 0), 0, added);
+    if (added)
+      entries.splice(
+        search(entries, (each) => inListOrder(each, added) > 0),
+        0,
+        added,
+      );
   }
 }

@@ -134,7 +134,8 @@ export class Indexer {
     const { rows } = this.store;
     const tasks: Task[] = [];
     for (const space of rows.all(SPACES).keys()) {
-      const [copy, from] = [rows.copy(space), rows.get(STAGED, space)?.from];
+      const copy = rows.copy(space);
+      const from = rows.get(STAGED, space)?.from;
       for (const { size, table } of copy.unloaded()) {
         tasks.push({ bytes: size, staged: false, run: () => copy.load(table) });
       }

@@ -12,7 +12,8 @@ export function sortOnDemand<T>(items: T[], compare: (a: T, b: T) => number): (i
   const placed = new Uint8Array(items.length + 1).fill(1, -1);
   return (index) => {
     while (!placed[index]) {
-      const [from, to] = [placed.lastIndexOf(1, index) + 1, placed.indexOf(1, index)];
+      const from = placed.lastIndexOf(1, index) + 1;
+      const to = placed.indexOf(1, index);
       if (to - from <= SHORT_STRETCH) {
         items.splice(from, to - from, ...items.slice(from, to).sort(compare));
         placed.fill(1, from, to);

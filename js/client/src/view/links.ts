@@ -26,7 +26,8 @@ export class Links {
     for (let at = this.hashes.find(hash); at; at = this.hashes.find(hash, at)) {
       const number = this.hashes.value(at);
       const i = search(this.starts, (start) => start > number) - 1;
-      const [chunk, row] = [this.chunks[i], number - this.starts[i]];
+      const chunk = this.chunks[i];
+      const row = number - this.starts[i];
       const id = chunk.replaced[row] ? undefined : this.table!.id(chunk, row);
       if (id && !edited?.has(id)) ids.push(id);
     }
@@ -40,7 +41,10 @@ export class Links {
   /** Takes in the chunks that are new. It starts again once half of those that it holds are gone. */
   follow(table: Table): void {
     if (table !== this.table || this.chunks.length > 2 * table.chunks.size) {
-      [this.table, this.hashes, this.chunks, this.starts] = [table, new HashIndex(), [], []];
+      this.table = table;
+      this.hashes = new HashIndex();
+      this.chunks = [];
+      this.starts = [];
     }
     const added = table.after(this.chunks.at(-1)?.key ?? "");
     const { hashes } = this;

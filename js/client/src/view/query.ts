@@ -101,7 +101,8 @@ export class Plan {
     });
     const comparisons = terms.map(([path, direction]): Plan["compare"] => {
       if (direction !== "asc" && direction !== "desc") throw invalid('an order is "asc" or "desc"');
-      const [column, sign] = [this.column(path), direction === "asc" ? 1 : -1];
+      const column = this.column(path);
+      const sign = direction === "asc" ? 1 : -1;
       this.lead ??= column;
       this.descending[column] ??= sign < 0;
       return (a, b) => sign * compareValues(a[column], b[column]);

@@ -59,7 +59,9 @@ export class Result {
   /** Does the work of a slow `read` in small steps. It gives up if a read comes first. */
   *prepare(): Iterator<void> {
     if (!this.slow) return;
-    const [found, matches, meanwhile] = [[] as Row[], [] as Row[], new Set<string>()];
+    const found = [] as Row[];
+    const matches = [] as Row[];
+    const meanwhile = new Set<string>();
     this.meanwhile = meanwhile;
     this.scan((row) => found.push(row.slice()));
     for (const row of found) {
@@ -71,8 +73,12 @@ export class Result {
     const sorted = sortOnDemand(matches, this.plan.compare);
     for (let i = 0; i < matches.length; i++) yield void sorted(i);
     if (this.meanwhile !== meanwhile) return;
-    [this.matches, this.horizon, this.byId] = [matches, undefined, undefined];
-    [this.changed, this.meanwhile, this.prepared] = [meanwhile, undefined, true];
+    this.matches = matches;
+    this.horizon = undefined;
+    this.byId = undefined;
+    this.changed = meanwhile;
+    this.meanwhile = undefined;
+    this.prepared = true;
     yield;
   }
 
@@ -81,7 +87,8 @@ export class Result {
     const { changed, plan } = this;
     if (changed?.size === 0 && !this.prepared) return this.window;
     this.changed = undefined; // so that if the app's filter throws, the next read starts afresh
-    [this.meanwhile, this.prepared] = [undefined, false];
+    this.meanwhile = undefined;
+    this.prepared = false;
     if (changed?.size) this.update(changed);
     if (!changed || (this.horizon && this.matches.length < plan.end)) {
       this.findAll();
@@ -136,7 +143,8 @@ export class Result {
     matches.some((row) => !view.isMade(shape, row[0] as string) && ++unmade > MAX_EAGER_DOCUMENTS);
     if (unmade <= MAX_EAGER_DOCUMENTS || !isSound(view, shape)) return undefined;
 
-    const [sorted, made] = [sortOnDemand(matches, plan.compare), new Array<Fields>(length)];
+    const sorted = sortOnDemand(matches, plan.compare);
+    const made = new Array<Fields>(length);
     const get = (i: number) => (made[i] ??= this.documentOf(sorted(plan.start + i))!);
     // Documents are quicker to make in the order of their chunks.
     const unsorted = length === matches.length ? [...matches] : [];
@@ -159,7 +167,9 @@ export class Result {
   /** Keeps the best so far, and sorts and trims them whenever there are a quarter more than needed. It leaves the last unsorted. */
   private findAll(): void {
     const { compare, end } = this.plan;
-    [this.matches, this.horizon, this.byId] = [[], undefined, undefined];
+    this.matches = [];
+    this.horizon = undefined;
+    this.byId = undefined;
     const needed = Math.ceil(end) + (this.view.live.has(this) ? SPARE_MATCHES : 1);
     const visit = (row: Row) => {
       if ((this.horizon && compare(row, this.horizon) > 0) || !this.passesFilter(row)) return;

@@ -30,7 +30,8 @@ export function scan(
   }
   const index = view.columns(shape);
   for (const path of paths) index.queried.add(path);
-  const [row, sign] = [[] as Row, descending[lead] ? -1 : 1];
+  const row = [] as Row;
+  const sign = descending[lead] ? -1 : 1;
   const [unbounded, bounded]: { chunk: Chunk; first?: Row }[][] = [[], []];
   for (const chunk of stored.chunks.keys()) {
     const first = descending.map((isDown, i) => index.range(chunk, paths[i])?.[+isDown]);

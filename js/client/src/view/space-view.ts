@@ -319,7 +319,8 @@ export class SpaceView implements Source {
   /** Marks the records of new chunks as dirty, or else everything. */
   private followStore(): void {
     this.behindStore = false;
-    let [tracked, limit] = [true, MAX_TRACKED_CHANGES];
+    let tracked = true;
+    let limit = MAX_TRACKED_CHANGES;
     for (const { documents } of this.caches.values()) limit += documents.size / 8;
     for (const [table, cache] of this.tables) {
       const stored = this.replica.stored(this.name, table);

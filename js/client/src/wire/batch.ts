@@ -42,7 +42,9 @@ export function writeEdits(w: Writer, bodies: readonly Uint8Array[]): Writer {
 }
 
 export function readEdits(r: Reader): Uint8Array[] {
-  const [count, layout, packed] = [r.number(), r.number(), readPacked(r)];
+  const count = r.number();
+  const layout = r.number();
+  const packed = readPacked(r);
   if (count > packed.size || layout > MAX_UNPACKED_BYTES)
     throw new ProtocolError("a count is too large");
   const data = new Reader(unpack(packed, Math.max(MAX_UNPACKED_BYTES, packed.data.length)));
@@ -64,7 +66,8 @@ function toColumns(bodies: readonly Uint8Array[]): [Uint8Array, number[], number
     const earlier = lastValues[column];
     lastValues[column] = write.subarray(0, size);
     if (!earlier || size < MIN_REPEATED_BYTES) return w.raw(write);
-    const [head, offset] = [headSize(write), headSize(earlier)];
+    const head = headSize(write);
+    const offset = headSize(earlier);
     const most = Math.min(size - head, earlier.length - offset);
     const start = alike(write, head, earlier, offset, 1, most);
     const end = alike(write, size - 1, earlier, earlier.length - 1, -1, most - start);
@@ -110,13 +113,15 @@ function fromColumns(data: Reader, count: number, repeated: number): Uint8Array[
   const lengths = Array.from({ length: COLUMNS }, () => data.number());
   const from = lengths.map((length) => new Reader(data.bytes(length)));
   const rows = new Writer();
-  const [to, last] = [Array<Writer>(COLUMNS).fill(rows), [0, 0, 0]];
+  const to = Array<Writer>(COLUMNS).fill(rows);
+  const last = [0, 0, 0];
   const lastWrites: Uint8Array[] = [];
   const expand = (r: Reader, earlier: Uint8Array = new Uint8Array()) => {
     r.number(); // its tag
     const w = rowWriter.clear().raw(r.bytes());
     for (let copies = 2; copies > 0; copies--) {
-      const [offset, length] = [r.number(), r.number()];
+      const offset = r.number();
+      const length = r.number();
       if ((repeated -= length) < 0 || offset + length > earlier.length)
         throw new ProtocolError("a repeat copies too much");
       w.raw(earlier.subarray(offset, offset + length)).raw(r.bytes());
@@ -131,7 +136,8 @@ function fromColumns(data: Reader, count: number, repeated: number): Uint8Array[
     const ops = from[SHAPES].number() - 1;
     if (ops < 0) return rows.size;
     for (const i of last.keys()) {
-      const [step, room] = [from[TIMES].number(), NUMBERS - last[i]];
+      const step = from[TIMES].number();
+      const room = NUMBERS - last[i];
       rows.number((last[i] = step < room ? last[i] + step : step - room));
     }
     rows.number(ops);
@@ -145,7 +151,8 @@ function fromColumns(data: Reader, count: number, repeated: number): Uint8Array[
 
 /** Copies one op, field by field. It serves both ways: for a row, every column is the same place. */
 function moveOp(from: Reader[], to: Writer[], moveWrite: MoveWrite): void {
-  const [shapes, out] = [from[SHAPES], to[SHAPES]];
+  const shapes = from[SHAPES];
+  const out = to[SHAPES];
   out.number(shapes.number()).number(shapes.number()); // its flags and its table
   to[IDS].bytes(from[IDS].bytes());
   out.bytes(shapes.bytes()); // its details

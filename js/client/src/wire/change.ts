@@ -69,7 +69,8 @@ function readEffect(r: Reader): Effect {
 
 /** Returns one edit of a change, unless it was rejected. */
 export function entryOf(change: Change, index: number): LogEntry | undefined {
-  const [body, result] = [change.edits[index], change.results[index]];
+  const body = change.edits[index];
+  const result = change.results[index];
   if (result?.code) return undefined;
   const { time, ops } = body.length > 0 ? decodeLoggedEdit(body) : { time: 0, ops: [] };
   const { epoch, position, version, subject, author, writer, seq } = change;

@@ -138,7 +138,8 @@ export function decodeFrames(message: Uint8Array): ServerFrame[] {
       for (const frame of decodeFrames(unpackSegment(outer.bytes()))) frames.push(frame);
       continue;
     }
-    const [read, fields] = [READERS[kind], outer.bytes()];
+    const read = READERS[kind];
+    const fields = outer.bytes();
     if (read) frames.push(read(new Reader(fields)));
   }
   return frames;

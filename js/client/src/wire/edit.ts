@@ -123,7 +123,10 @@ export function decodeLoggedEdit(body: Uint8Array): { time: number; ops: LoggedO
 }
 
 function readLoggedOp(r: Reader): LoggedOp {
-  const [flags, table, id, details] = [r.number(), r.number(), r.text(), r.bytes()];
+  const flags = r.number();
+  const table = r.number();
+  const id = r.text();
+  const details = r.bytes();
   const writes = r.list(() => {
     const write = { slot: r.number(), value: r.value(), fill: false };
     skipBase(r);

@@ -32,7 +32,10 @@ export interface Page extends Range {
 /** Checks a page and reads its header, without unpacking its records. */
 export function decodePage(encoded: Uint8Array): Page {
   const r = new Reader(cutChecksum(encoded));
-  const [after, through, asOf, count] = [readKey(r), readKey(r), r.number(), r.number()];
+  const after = readKey(r);
+  const through = readKey(r);
+  const asOf = r.number();
+  const count = r.number();
   const page = { after, through, asOf, count, records: readPacked(r) };
   r.done();
   return page;

@@ -28,7 +28,8 @@ export function cut(type: Type, base: Value, value: Value): ItemChange[] {
   // The items that the two share at their ends have neither changed nor moved.
   const [start, end] = sharedEnds(listOf(base), listOf(value));
   const middleOf = (items: Item[]) => items.slice(start, items.length - end);
-  const [before, after] = [middleOf(listOf(base)), middleOf(listOf(value))];
+  const before = middleOf(listOf(base));
+  const after = middleOf(listOf(value));
   const indexes = indexesOf(idsOf(before));
   const places = after.map((item) => indexes.get(idOf(item)) ?? -1);
   const states = new Uint8Array(before.length); // 0 if removed, 1 if kept, 2 if also in order
@@ -71,7 +72,8 @@ export function place(
   moving: readonly string[],
   wanted: readonly string[],
 ): string[] {
-  const [ranks, moves] = [indexesOf(wanted), new Set(moving)];
+  const ranks = indexesOf(wanted);
+  const moves = new Set(moving);
   const placed = order.filter((id) => !moves.has(id));
   const placedRanks = placed.map((id) => ranks.get(id) ?? -1);
   const highest = placedRanks.reduce((most, rank) => Math.max(most, rank), -1);
@@ -145,7 +147,8 @@ function arranged(items: Item[], moving: string[], wanted: readonly string[]): I
 
 /** Returns an item of an array as it is once it has moved from one record to another. */
 export function moved({ keyed }: Type, item: Item, from: string, to: string): Item {
-  const [result, chosen] = [{ ...item, [ID]: rehome(idOf(item), from, to) }, at(item, CHOSEN)];
+  const result = { ...item, [ID]: rehome(idOf(item), from, to) };
+  const chosen = at(item, CHOSEN);
   return keyed && typeof chosen === "string"
     ? { ...result, [CHOSEN]: rehome(chosen, from, to) }
     : result;

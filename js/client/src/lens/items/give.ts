@@ -122,14 +122,16 @@ class Giver {
 
   /** Returns the index of the shown item that each saved one is, or a negative number. */
   private pair(type: Type, route: string[], shown: Item[], saved: Value[]): number[] {
-    const [indexes, used] = [indexesOf(idsOf(shown)), new Set([""])];
+    const indexes = indexesOf(idsOf(shown));
+    const used = new Set([""]);
     const known = idsOf(saved).map((id) => {
       if (used.has(id)) return UNPAIRED;
       used.add(id);
       return indexes.get(id) ?? (this.onShow.has(id) || this.how.create ? UNPAIRED : RETURNING);
     });
     if (type.keyed && known.includes(UNPAIRED)) {
-      const [byShownId, taken] = [indexesOf(shownIds(shown)), new Set(known)];
+      const byShownId = indexesOf(shownIds(shown));
+      const taken = new Set(known);
       saved.forEach((item, i) => {
         const id = at(item, CHOSEN);
         if (typeof id !== "string" || known[i] !== UNPAIRED) return;

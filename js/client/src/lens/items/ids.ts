@@ -136,7 +136,8 @@ function deriveAll(type: Type, v: Value, scope: string): Value {
   const inside = (outer: Type, value: Value, start: string) =>
     mapInside(outer, value, (name, inner, part) => deriveAll(inner, part, `${start}${name}.`));
   if (!isList(type) || !Array.isArray(v)) return inside(type, v, scope);
-  const [taken, repeats] = [new Set(idsOf(v)), new Map<string, number>()];
+  const taken = new Set(idsOf(v));
+  const repeats = new Map<string, number>();
   return v.map((item) => {
     if (isPlain(item) && !idOf(item)) {
       const stem = `${LOCAL}_${hash(scope + contentOf(type.of!, item as Item))}`;
@@ -185,7 +186,8 @@ export function same(type: Type | undefined, a: Value, b: Value): boolean {
 export function differing(type: Type, a: Value, b: Value): string[] {
   const names: string[] = [];
   for (const name of Object.keys(a ?? {})) {
-    const [mine, theirs] = [at(a, name), at(b, name)];
+    const mine = at(a, name);
+    const theirs = at(b, name);
     if (mine !== theirs && !same(typeAt(type, name), mine, theirs)) names.push(name);
   }
   for (const name of Object.keys(b ?? {}))

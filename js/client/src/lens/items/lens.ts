@@ -103,10 +103,8 @@ export class Direction {
 
   /** Plain values have no ids, so they find their items by content. An item with no value stays at its index. */
   private wrap(value: Value, memory: Item[]): Value {
-    const [values, visible] = [
-      listOf(value) as Value[],
-      memory.filter((item) => this.showsValue(item)),
-    ];
+    const values = listOf(value) as Value[];
+    const visible = memory.filter((item) => this.showsValue(item));
     if (value === null && visible.length === memory.length) return null;
     const bare = (plain: Value) => withMember({}, VALUE, strip(this.source.of, plain));
     const pairs = align([
@@ -169,7 +167,8 @@ export class Direction {
     const inputs = compute.length > 0 ? this.inputs(source, item, from) : undefined;
     const keeps = former !== null && (!inputs || equal(inputs, this.inputs(source, shown, from)));
     to.forEach((name, i) => {
-      const [tree, field] = [inputs ? compute[i] : start, type.fields![name]];
+      const tree = inputs ? compute[i] : start;
+      const field = type.fields![name];
       if (keeps || tree === undefined) return withMember(result, name, at(former, name));
       const value = this.evaluate(
         tree,
@@ -253,7 +252,9 @@ export class Direction {
   /** Returns the paths that a path into the source becomes in the target: none if its field is removed. */
   follow(path: string[]): string[][] {
     if (this.back.wraps) return [];
-    let [type, route, i] = [this.source, this.route, 0];
+    let type = this.source;
+    let route = this.route;
+    let i = 0;
     for (; i < path.length && (type.of || path[i] === route[0]); i++) {
       if (type.of) type = type.of;
       else [type, route] = [type.fields![route[0]], route.slice(1)];

@@ -137,7 +137,8 @@ class Matcher {
 
   /** Reports whether a saved and a shown item have a value that no other item on either side has in that field. */
   private isRare(f: number, i: number, j: number): boolean {
-    const [{ shown, saved }, text] = [this, this.saved.texts[i][f]];
+    const { shown, saved } = this;
+    const text = this.saved.texts[i][f];
     return (
       text === shown.texts[j][f] &&
       shown.counts[f].get(text) === 1 &&
@@ -146,7 +147,8 @@ class Matcher {
   }
 
   private hasOtherKey(i: number, j: number): boolean {
-    const [saved, shown] = [this.labelOf(this.saved, i), this.labelOf(this.shown, j)];
+    const saved = this.labelOf(this.saved, i);
+    const shown = this.labelOf(this.shown, j);
     return this.isKey && saved !== "" && shown !== "" && saved !== shown;
   }
 
@@ -185,7 +187,9 @@ class Matcher {
 
   /** Pairs the items that are left on both sides, with the best evidence first. All of those are in doubt, unless their keys tell them apart. */
   private byGuess(free: number[]): void {
-    const [{ shown, saved }, left, count] = [this, this.left(), this.shown.contents.length];
+    const { shown, saved } = this;
+    const left = this.left();
+    const count = this.shown.contents.length;
     if (left.length === 0 || free.length === 0) return;
     if (left.length * count > MAX_COMPARISONS)
       return free.forEach((j, n) => {
@@ -196,7 +200,8 @@ class Matcher {
     const anchors = new Set(ascending(this.pairs.filter((j) => j >= 0)));
     const gaps = (indexes: number[], passed = 0) =>
       indexes.map((j) => (anchors.has(j) ? passed++ : passed));
-    const [savedGaps, shownGaps] = [gaps(this.pairs), gaps([...shown.contents.keys()])];
+    const savedGaps = gaps(this.pairs);
+    const shownGaps = gaps([...shown.contents.keys()]);
     const labels = shown.values.map((values) => triples(values[this.label]));
     const guesses = left.flatMap((i) => {
       const [likest, lead] = mostLike(triples(saved.values[i][this.label]), labels);
@@ -233,7 +238,9 @@ function triples(label: Value | undefined): Set<string> {
 
 /** Returns which of some labels is most like one, and by how much it leads the next, from 0 to 1. */
 function mostLike(label: Set<string>, others: Set<string>[]): [index: number, lead: number] {
-  let [index, best, next] = [0, 0, 0];
+  let index = 0;
+  let best = 0;
+  let next = 0;
   others.forEach((other, j) => {
     const shared = [...label].filter((triple) => other.has(triple)).length;
     const likeness = shared / Math.max(Math.min(label.size, other.size), 1);
