@@ -233,6 +233,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
 | [What a copy holds](what-a-copy-holds.md) | How does a device know whether a downloaded or moved record has its undecided edit? |
+| [Long values on a device](long-values-on-a-device.md) | Where is a long array or text spelled as a difference, and what does that gain? |
 | [The digest of a conflict](digest-of-a-conflict.md) | How does a settlement avoid deciding more than its author was shown? |
 | [Needless conflicts in ordinary use](needless-conflicts.md) | What causes them, and which can be avoided safely? |
 | [Changed grounds for conflicts](changed-grounds-for-conflicts.md) | Which rightful conflicts did the judge of ordinary use call needless? |
@@ -241,6 +242,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Four rare histories, and the rule of the judge that changed](changed-lifecycle-judge.md) | Which were bugs, and why is a delete that was undone before an amendment excused? |
 | [A changed test of the first message](changed-first-message.md) | What may travel with Hello? |
 | [A changed test of steering](changed-steering-test.md) | What is a device told when it must move a second time? |
+| [A changed test of live queries](changed-query-pacer.md) | When do the queries of a busy device first run? |
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 
