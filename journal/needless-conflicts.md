@@ -37,3 +37,8 @@ That had been put down to the judge of the fault suite (seed 41071), which was r
 At first a retried delete also lost to the empty create that it had been waiting for, which broke six tests. So a repeated delete is taken to know that its record exists.
 
 The second of two equal moves of an item had the same gap (season 51008.2): it changed nothing, so it left no claim. Any other op that can be applied and change nothing deserves the same question.
+
+## Afterwards
+
+Seeds 51001 to 51007 had 58 in 70,336 saves before these changes, or 8.2 in 10,000. Seeds 51008 to 51013 had 21 in 60,288 with them, or 3.5, and none had over 5.
+Most of that is the judge's: by the table, the change to the product is worth at most 0.7. It was not measured by itself.
