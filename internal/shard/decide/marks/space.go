@@ -16,6 +16,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -145,9 +146,10 @@ func (s *Space) CatchUp() {
 		return
 	}
 	var entry wire.Entry
+	var yielder pause.Yielder // a new leader reads the tails of all its busy spaces at once
 	for change, notes := range s.tx.Log(s.last) {
 		s.tx.Unreadable(change.Each(nil, &entry, func(e *wire.Entry) error {
-			if e.Stamp.Position > s.last {
+			if yielder.Yield(); e.Stamp.Position > s.last {
 				s.add(&Edit{Stamp: e.Stamp, Body: e.Body, Ops: e.Ops, Effects: e.Effects, Notes: notes, Index: e.Index}, change.Revision)
 			}
 			return nil
