@@ -217,7 +217,7 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 		verdicts.Wait = p.wait(busyWait)
 	case errors.Is(err, errQueueFull):
 		verdicts.Wait = p.wait(fullWait)
-	case errors.Is(err, errPartsLost):
+	case errors.Is(err, errPartsLost) || errors.Is(err, errPartlyDecided): // the device can go on at once
 	case err != nil:
 		g.Logger.Debug("a push was not decided", "author", p.Author, "error", err)
 		verdicts.Wait = p.wait(retryWait)

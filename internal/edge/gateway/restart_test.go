@@ -32,3 +32,13 @@ func TestAStoppingNodeSendsADeviceAfterItsShard(t *testing.T) {
 		t.Errorf("%s sent its device to %q", leader.URL, moved.URL)
 	}
 }
+
+func TestAPushThatWasDecidedInPartGoesOnWithoutAWait(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	s.dial(t, hello("ana:north", 1)).push(backlogRun(crew, 1, 5))
+	d := s.dial(t, hello("ana:north", 1), pushOf(backlogRun(crew, 1, 5), backlogRun("north:later", 1, 5)))
+	if got := await[*wire.Verdicts](d); len(got.Outcomes) != 1 || got.Wait != 0 {
+		t.Errorf("got %+v", got)
+	}
+}
