@@ -12,7 +12,6 @@ package marks
 
 import (
 	"hash/maphash"
-	"os"
 	"slices"
 	"strings"
 	"unsafe"
@@ -25,8 +24,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
-
-var xCold, cold = os.Getenv("XCOLD") != "", make(chan struct{}, 3)
 
 // seed keys every hash. It is secret, since writers choose the ids and the values.
 var seed = maphash.MakeSeed()
@@ -135,10 +132,6 @@ func Of(tx *lead.Tx, layout *Layout) *Space {
 	}
 	if s.tx, s.layout = tx, layout; s.folded < tx.Folded() {
 		s.dropFolded()
-	}
-	if xCold && tx.Head()-s.last > 200 {
-		cold <- struct{}{}
-		defer func() { <-cold }()
 	}
 	s.CatchUp()
 	return s
