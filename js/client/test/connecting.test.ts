@@ -2,6 +2,7 @@
 
 import { describe, expect, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
+import { INCOMPLETE } from "../src/wire/frames.js";
 import { intercept, launch, SPACE, tokenFor } from "./support/device.js";
 import { editing } from "./support/editing.js";
 import { close, pass, scripted, verdicts } from "./support/script.js";
@@ -153,6 +154,22 @@ describe("connecting", () => {
     if (speaks) await line.say({ kind: "pong", at: 0 });
     await pass(500);
     expect([line.closed, other.closed, other.messages]).toEqual([isLeft, otherOpens, []]);
+  });
+
+  test("pushes shrink only once two in a row are lost", async () => {
+    const server = scripted();
+    const { db, inspections } = await launch(1, { ...server.options, connect: false });
+    for (let i = 0; i < 20; i++) await inspections.create({ title: "x".repeat(5000) });
+    db.connect();
+    const line = await server.accept();
+    await line.welcome();
+    const sizes: number[] = [];
+    while (sizes.length < 3) {
+      await pass(100);
+      sizes.push(line.sent("push")[sizes.length].runs.flatMap((run) => run.edits).length);
+      await line.say(verdicts([{ status: INCOMPLETE }]));
+    }
+    expect([sizes[0], sizes[1], sizes[2] < 20]).toEqual([20, 20, true]);
   });
 
   test("the wait between connections stays short while each of them is of use", async () => {
