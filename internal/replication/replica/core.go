@@ -131,6 +131,7 @@ type contact struct {
 	heardAt int
 	beat    Beat // its last, without the pulses
 	gone    bool // its machine has said that nothing listens there
+	readyAt int  // since when it has been heard without a break, and fit to lead
 	next    *Beat
 }
 
@@ -391,6 +392,9 @@ func (c *Core) onBeat(from string, b *Beat) {
 	n := c.contact(from)
 	if n.beat.Process != b.Process && n.beat.Process != 0 && !n.gone {
 		c.orphan(from)
+	}
+	if c.now-n.heardAt >= electionTicks || !n.beat.Ready || n.beat.Closed || n.beat.Process != b.Process {
+		n.readyAt = c.now
 	}
 	n.heardAt, n.gone, n.beat = c.now, false, *b
 	n.beat.Pulses = nil

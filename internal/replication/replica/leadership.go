@@ -23,7 +23,12 @@ const (
 	transferTicks         = 10
 	retransferTicks       = 100
 	urgentRetransferTicks = 10
+	// returnTicks is over how long a node that has returned takes back its busy shards. journal/failing-over.md has the measurements.
+	returnTicks = 150
 )
+
+// busyEntries is how many entries a busy shard has committed lately: see [tenure].
+const busyEntries = 10
 
 // election is what a replica needs in order to follow a leader, or to become one.
 type election struct {
@@ -454,11 +459,30 @@ func (r *Replica) considerTransfer() {
 		}
 		// A node that is still catching up on other shards would make this one's edits queue behind them.
 		node, preferred := r.core.contact(member.Address).beat, member.Address == heir
-		if !node.Closed && (preferred && node.Ready || urgent && t.transferee == 0) {
+		if !node.Closed && (preferred && node.Ready && (urgent || r.mayReturn()) || urgent && t.transferee == 0) {
 			t.transferee, t.transferEnd, t.ordered = member.ID, now+transferTicks, false
 		}
 	}
 	r.orderTransfer()
+}
+
+// mayReturn reports whether it is this shard's turn to go back to its preferred leader. A new leader has to read each busy
+// space into memory, so a node that has returned takes its busy shards back one by one.
+func (r *Replica) mayReturn() bool {
+	c, preferred := r.core, r.plan().Leader
+	waited := c.now - c.contact(preferred).readyAt
+	if waited >= returnTicks || r.heir() != preferred || r.head.Commit-r.tenure.lately < busyEntries {
+		return true
+	}
+	turn, all := 0, 0
+	for group, g := range c.layout.Groups {
+		if g.Leader == preferred {
+			if all++; uint64(group) <= r.Group {
+				turn++
+			}
+		}
+	}
+	return waited*all >= turn*returnTicks
 }
 
 // orderTransfer tells the transferee to stand, once it has the whole log.

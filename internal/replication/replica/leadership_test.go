@@ -6,15 +6,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A follower that was held up answers its whole backlog at once. It acknowledges what it had already, and rejects what follows a gap.
-func TestALeaderAnswersManyRejectionsForOneReasonOnce(t *testing.T) {
-	const has, last = 5, 20
+func candidate(last uint64) *Replica {
 	r := stored(last)
 	r.Opened(last, nil)
 	r.admit()
 	r.startRaft()
 	_ = r.raft.Campaign()
 	r.advance()
+	return r
+}
+
+// A follower that was held up answers its whole backlog at once. It acknowledges what it had already, and rejects what follows a gap.
+func TestALeaderAnswersManyRejectionsForOneReasonOnce(t *testing.T) {
+	const has, last = 5, 20
+	r := candidate(last)
 	const term = 3
 	// resent gives the leader some of member 2's messages, and counts the times that it sends that member the entries which it lacks.
 	resent := func(messages ...raftpb.Message) (count int) {
@@ -49,5 +54,36 @@ func TestALeaderAnswersManyRejectionsForOneReasonOnce(t *testing.T) {
 			t.Errorf("in round %d it sends the same entries %d times", round, count)
 		}
 		r.core.now += probeTicks
+	}
+}
+
+func TestOnlyABusyShardWaitsToGoBackToANodeThatHasReturned(t *testing.T) {
+	for _, c := range []struct {
+		commands        int // in each tick
+		stopping, waits bool
+	}{{0, false, false}, {busyEntries, false, true}, {busyEntries, true, false}} {
+		r, orderedAt := candidate(20), 0
+		r.plan().Leader = "b"
+		hear := func(kind raftpb.MessageType) {
+			r.core.Synced(r.core.Take().Batch)
+			r.receive("b", &Message{Kind: kindRaft, From: 2, To: r.ID, Raft: raftpb.Message{Type: kind, Term: 3, Index: r.log.last.Index}})
+		}
+		hear(raftpb.MsgPreVoteResp)
+		hear(raftpb.MsgVoteResp)
+		r.core.SetConditions(Conditions{Closed: c.stopping})
+		for orderedAt == 0 && r.core.now <= returnTicks+recentTicks {
+			for range c.commands {
+				_, _ = r.Propose([]byte("edit"))
+			}
+			hear(raftpb.MsgAppResp)
+			beat := Beat{Process: 2, Ready: true, Pulses: []Pulse{{From: 2, To: r.ID, Term: 3, Current: true}}}
+			r.core.Receive("b", &Message{Kind: kindBeat, Beat: &beat})
+			if r.core.Tick(); r.tenure.ordered {
+				orderedAt = r.core.now
+			}
+		}
+		if orderedAt == 0 || orderedAt > recentTicks != c.waits {
+			t.Errorf("%+v: leadership is passed on at tick %d", c, orderedAt)
+		}
 	}
 }
