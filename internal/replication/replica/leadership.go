@@ -471,7 +471,7 @@ func (r *Replica) considerTransfer() {
 func (r *Replica) mayReturn() bool {
 	c, preferred := r.core, r.plan().Leader
 	waited := c.now - c.contact(preferred).readyAt
-	if waited >= returnTicks || r.heir() != preferred || r.head.Commit-r.tenure.lately < busyEntries {
+	if waited >= returnTicks || r.heir() != preferred || r.head.Commit-r.tenure.lately < busyEntries || c.leadsTooMany() {
 		return true
 	}
 	turn, all := 0, 0
@@ -483,6 +483,20 @@ func (r *Replica) mayReturn() bool {
 		}
 	}
 	return waited*all >= turn*returnTicks
+}
+
+// leadsTooMany reports whether the node leads over a third more groups than the map gives it, as when several others have just restarted.
+func (c *Core) leadsTooMany() bool {
+	led, planned := 0, 0
+	for _, r := range c.held {
+		if r.leads() && r.tenure.transferee == 0 {
+			led++
+		}
+		if r.plan().Leader == c.config.Address {
+			planned++
+		}
+	}
+	return led > planned+max(planned/3, 1)
 }
 
 // orderTransfer tells the transferee to stand, once it has the whole log.
