@@ -103,6 +103,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Placement](placement.md) | How are replicas spread and rebuilt, with no operator? |
 | [Leaders](leaders.md) | Which node should lead each shard, when some shards have ten times the traffic of others? |
 | [Steering](steering.md) | Why did a distant device need eleven round trips to sync? |
+| [Losing and restarting nodes in a storm](failing-over.md) | Where did the slowest devices wait, and what does a new leader pay? |
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
 | [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? *Partly replaced.* |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
