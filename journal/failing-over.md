@@ -35,7 +35,7 @@ These are single runs on a shared machine, with **four nodes of one core at thre
 | A returning node takes its busy shards | No fault | Kill | Freeze | In turn |
 |---|---|---|---|---|
 | At once, in two runs | 0.35, 0.27 | 0.96, 1.06 | | 4.4, 2.8 |
-| At once, and reads only three spaces at a time (`COLD`) | 0.26 | 0.85 | | 3.2 |
+| At once, and reads only three spaces at a time (`6198d0f7`) | 0.26 | 0.85 | | 3.2 |
 | Over 5 s, on a busier machine | 0.54 | 0.93 | | 5.2 |
 | Over 12 s | 0.39 | 0.51 | | 1.8 |
 | Over 15 s | 0.26 | 0.50 | 1.4 | 3.8 |
