@@ -41,7 +41,9 @@ These are single runs on a shared machine, with **four nodes of one core at thre
 | Over 15 s | 0.26 | 0.50 | 1.4 | 3.8 |
 | **Over 15 s, but at once from a node that leads too many.** The cores were shared during the restarts | 0.23 | 0.39 | 1.0 | 4.8 |
 
-Taking shards back slowly halves the tail after a kill. **For restarts in turn the runs show no clear gain, and the target is missed.** Over 15 s, leadership piled up on two nodes, which is why one that leads a third more than its share no longer waits. That rule has not been measured in quiet.
+Before any of this, `5388c17e` gave 0.43, 2.3, 2.6 and 6.5 s. Its cores were shared, and it also lacks other gains in deciding and queueing, so the difference is not all from these changes.
+
+Taking shards back over 12 s or more about halves the tail after a kill. **For restarts in turn the runs show no clear gain, and the target is missed.** Over 15 s, leadership piled up on two nodes, which is why one that leads a third more than its share no longer waits. That rule has not been measured in quiet.
 At the full load for each core, three nodes of these four could not carry the storm during restarts, and the p99 was over 20 s with slow returns or without.
 All the rows also let other goroutines pass while a tail is read, which was not measured by itself.
 
