@@ -27,30 +27,32 @@ type Memory struct {
 
 	mu      sync.Mutex
 	cursor  uint64
-	records map[lens.Key]*past
+	records map[recordKey]*past
 	entry   wire.Entry
 	scratch lens.Record
 }
 
-// A past is the cells that one record has gained, in log order.
-type past struct {
-	cells []cell
-	// since is the first position as of which the record can be read, because the cells up to there have been pruned.
-	since   uint64
-	pruneAt int
+// A recordKey names one of the first records.
+type recordKey struct {
+	table schema.Slot
+	index uint32
 }
 
-// A cell is a [lens.Cell] with no more of its stamp than its position.
-type cell struct {
-	position uint64
-	lens.Set
-	wide *lens.Wide
+func keyOf(key lens.Key) recordKey { return recordKey{key.Table, uint32(seededIndex(key.ID))} }
+
+// A past is the cells that one record has gained, in log order.
+type past struct {
+	// cells are encoded, with no more of their stamps than positions. Readers share these bytes, so none is ever overwritten.
+	cells []byte
+	// since is the first position as of which the record can be read, because the cells up to there have been pruned.
+	since  uint64
+	recent int // how many of the cells have come after that
 }
 
 // NewMemory returns the memory of a space whose log has reached a position. records is the space as of then.
 // It may be nil if the log has only the seed.
 func NewMemory(model *Model, space string, position uint64, records *lens.State) *Memory {
-	m := &Memory{model: model, space: xxh3.HashString(space), cursor: position, records: map[lens.Key]*past{}}
+	m := &Memory{model: model, space: xxh3.HashString(space), cursor: position, records: map[recordKey]*past{}}
 	if records != nil {
 		for key, r := range records.All {
 			m.replace(key, r, position)
@@ -97,16 +99,19 @@ func (m *Memory) install(step *lens.Step) {
 	for i := range m.scratch.Cells {
 		p.add(&m.scratch.Cells[i], step.Stamp.Position)
 	}
-	if len(p.cells) >= p.pruneAt+2*recentCells {
+	if p.recent >= 2*recentCells {
 		m.prune(step.Key.Table, p)
 	}
 }
 
 // replace takes a whole record, as of a position.
 func (m *Memory) replace(key lens.Key, r *lens.Record, position uint64) {
-	delete(m.records, key)
+	if !isSeeded(key.ID) {
+		return
+	}
+	delete(m.records, keyOf(key))
 	for i := range r.Cells {
-		if c := &r.Cells[i]; isSeeded(key.ID) && c.Position > m.model.SeedEdits() {
+		if c := &r.Cells[i]; c.Position > m.model.SeedEdits() {
 			p := m.pastOf(key)
 			p.add(c, position)
 			p.since = position
@@ -115,37 +120,29 @@ func (m *Memory) replace(key lens.Key, r *lens.Record, position uint64) {
 }
 
 func (m *Memory) pastOf(key lens.Key) *past {
-	p := m.records[key]
+	p := m.records[keyOf(key)]
 	if p == nil {
 		p = new(past)
-		m.records[lens.Key{Table: key.Table, ID: strings.Clone(key.ID)}] = p
+		m.records[keyOf(key)] = p
 	}
 	return p
 }
 
 func (p *past) add(c *lens.Cell, position uint64) {
-	if c.Wide != nil {
-		c = &wire.ReadCells(new(wire.NewReader(wire.Freeze(wire.AppendCells(nil, []lens.Cell{*c})))), nil)[0]
-	}
-	p.cells = append(p.cells, cell{position, cloneSet(c.Set), c.Wide})
+	p.cells = wire.AppendCells(p.cells, []lens.Cell{{Stamp: lens.Stamp{Position: position}, Set: c.Set, Wide: c.Wide}})
+	p.recent++
+}
+
+func (p *past) appendTo(cells []lens.Cell) []lens.Cell {
+	return wire.ReadCells(new(wire.NewReader(wire.Freeze(p.cells))), cells)
 }
 
 // prune drops what no longer matters from all but the recent cells of a record.
 func (m *Memory) prune(table schema.Slot, p *past) {
-	old := p.cells[:len(p.cells)-recentCells]
-	p.since, m.scratch.Cells = old[len(old)-1].position, m.scratch.Cells[:0]
-	for _, c := range old {
-		m.scratch.Cells = append(m.scratch.Cells, c.whole())
-	}
-	kept := m.model.translator.Prune(table, m.scratch.Cells)
-	for i, c := range kept {
-		old[i] = cell{c.Position, c.Set, c.Wide}
-	}
-	p.cells, p.pruneAt = slices.Delete(p.cells, len(kept), len(old)), len(kept)
-}
-
-func (c cell) whole() lens.Cell {
-	return lens.Cell{Stamp: lens.Stamp{Position: c.position}, Set: c.Set, Wide: c.wide}
+	m.scratch.Cells = p.appendTo(m.scratch.Cells[:0])
+	old, recent := m.scratch.Cells[:len(m.scratch.Cells)-recentCells], m.scratch.Cells[len(m.scratch.Cells)-recentCells:]
+	p.since, p.recent = old[len(old)-1].Position, recentCells
+	p.cells = wire.AppendCells(wire.AppendCells(nil, m.model.translator.Prune(table, slices.Clip(old))), recent)
 }
 
 // appendCells appends the cells that a record had gained by a position, and returns that position. If the record is no
@@ -153,10 +150,11 @@ func (c cell) whole() lens.Cell {
 func (m *Memory) appendCells(cells []lens.Cell, key lens.Key, position uint64) ([]lens.Cell, uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p := m.records[key]; p != nil {
+	if p := m.records[keyOf(key)]; p != nil {
 		position = max(position, p.since)
-		for i := 0; i < len(p.cells) && p.cells[i].position <= position; i++ {
-			cells = append(cells, p.cells[i].whole())
+		before := len(cells)
+		for cells = p.appendTo(cells); len(cells) > before && cells[len(cells)-1].Position > position; {
+			cells = cells[:len(cells)-1]
 		}
 	}
 	return cells, position
