@@ -8,17 +8,20 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A locker is a temporary file that holds the backlogs of the devices that are away. So a worker
+// A locker is a temporary file that holds the backlogs of the devices that are away, and the tapes. So a worker
 // needs memory only for the backlogs that are being written or sent.
 type locker struct {
 	file *os.File
 	end  atomic.Int64
 }
 
-// A stowed backlog is a stretch of the locker: each edit's lane, number and size, and then the bodies.
+// An extent is a stretch of the locker.
+type extent struct{ offset, size int64 }
+
+// A stowed backlog has each edit's lane, number and size, and then the bodies.
 type stowed struct {
-	launch       *launch // that made the edits
-	offset, size int64
+	launch *launch // that made the edits
+	extent
 }
 
 func newLocker() (*locker, error) {
@@ -29,6 +32,19 @@ func newLocker() (*locker, error) {
 	return &locker{file: file}, os.Remove(file.Name()) // so that a killed run leaves nothing behind
 }
 
+func (l *locker) put(b []byte) (extent, error) {
+	size := int64(len(b))
+	at := extent{l.end.Add(size) - size, size}
+	_, err := l.file.WriteAt(b, at.offset)
+	return at, err
+}
+
+func (l *locker) get(at extent) ([]byte, error) {
+	b := make([]byte, at.size)
+	_, err := l.file.ReadAt(b, at.offset)
+	return b, err
+}
+
 // stow moves the queue of a device that is offline into the locker.
 func (d *device) stow() error {
 	var b []byte
@@ -36,12 +52,11 @@ func (d *device) stow() error {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, q.lane.index), q.seq), q.size)
 	}
 	b = append(b, d.bodies...)
-	size := int64(len(b))
-	d.stowed = stowed{d.app, d.run.locker.end.Add(size) - size, size}
-	d.queue, d.bodies = nil, nil
-	if _, err := d.run.locker.file.WriteAt(b, d.stowed.offset); err != nil {
+	at, err := d.run.locker.put(b)
+	if err != nil {
 		return fmt.Errorf("put a backlog aside: %w", err)
 	}
+	d.stowed, d.queue, d.bodies = stowed{d.app, at}, nil, nil
 	return nil
 }
 
@@ -50,9 +65,10 @@ func (d *device) unstow() {
 	if d.absence == nil || d.stowed.size == 0 {
 		return
 	}
-	from, b := d.stowed, make([]byte, d.stowed.size)
+	from := d.stowed
 	d.stowed = stowed{}
-	if _, err := d.run.locker.file.ReadAt(b, from.offset); err != nil {
+	b, err := d.run.locker.get(from.extent)
+	if err != nil {
 		d.run.meter.fail("check", "read the backlog of device %d: %v", d.index, err)
 		d.backlogLeft = 0
 		return

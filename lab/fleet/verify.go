@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/ledger"
@@ -112,21 +113,24 @@ func (d *device) compare(ctx context.Context, nextAPI func() *admin.Client) erro
 	}
 	d.disconnect()
 	for _, l := range d.lanes {
-		list := func(collection string) []model.Document { return l.replica.List(d.app.version.Number, collection) }
+		kept := replica.New(d.run.translator, d.author)
+		if err := l.tape.play(d.run.locker, kept); err != nil {
+			return fmt.Errorf("install what device %d was sent of %s: %w", d.index, l.space.name, err)
+		}
+		list := func(collection string) []model.Document { return kept.List(d.app.version.Number, collection) }
 		if err := d.run.compare(ctx, nextAPI(), fmt.Sprint("device ", d.index), l.space, d.app.version, list); err != nil {
 			return err
 		}
-		if err := d.compareConflicts(ctx, l); err != nil {
+		if err := d.compareConflicts(ctx, l, kept); err != nil {
 			return err
 		}
-		l.replica = nil
 	}
 	d.run.meter.update(func(p *report.Report) { p.ReplicasCompared++ })
 	return nil
 }
 
 // compareConflicts holds the conflicts that a device has gathered from the log against those that it would be sent afresh.
-func (d *device) compareConflicts(ctx context.Context, l *lane) error {
+func (d *device) compareConflicts(ctx context.Context, l *lane, kept *replica.Replica) error {
 	fresh, err := d.run.download(ctx, l.space, d.author)
 	if err != nil {
 		return err
@@ -139,7 +143,7 @@ func (d *device) compareConflicts(ctx context.Context, l *lane) error {
 		return conflicts
 	}
 	for key, r := range fresh.All {
-		if held, sent := spell(l.replica.Record(key.Table, key.ID)), spell(r); !slices.Equal(held, sent) {
+		if held, sent := spell(kept.Record(key.Table, key.ID)), spell(r); !slices.Equal(held, sent) {
 			d.run.meter.fail("P12", "%s: the %d conflicts of %s on device %d differ from the %d of a download",
 				l.space.name, len(held), key.ID, d.index, len(sent))
 			break
