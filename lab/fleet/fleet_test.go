@@ -59,13 +59,41 @@ func TestAVerySmallStormWithFieldsThatMerge(t *testing.T) {
 	}
 }
 
-func TestAVerySmallNationalFleet(t *testing.T) {
-	options := startCluster(t, 1)
-	s := must.Get(scenario.Load(scenarios+"national.yaml", 1, "fleet={devices: 60, depots: 2, lift_links: 1ms}",
+// passTogether has several workers pass a scenario, and merges their reports as they would be read from files.
+func passTogether(t *testing.T, s *scenario.Scenario, options fleet.Options, workers int) *report.Report {
+	options.Workers, options.Meeting = workers, "together"
+	parts := make([]*report.Report, workers)
+	var running sync.WaitGroup
+	for i := range parts {
+		share, file := options, filepath.Join(t.TempDir(), "part.json")
+		share.Worker = i
+		running.Go(func() {
+			must.Get(0, pass(t, s, share).WriteJSON(file))
+			parts[i] = must.Get(report.Read(file))
+		})
+	}
+	running.Wait()
+	return must.Get(report.Merge(parts))
+}
+
+func verySmallNationalFleet() *scenario.Scenario {
+	return must.Get(scenario.Load(scenarios+"national.yaml", 1, "fleet={devices: 60, depots: 2, lift_links: 1ms}",
 		"fleet.large_crews=[{name: hot, crews: 1, devices: 15, records: 50}, {name: vast, crews: 1, devices: 3, records: 400}]",
 		"data={crew_records: 100, depot_records: 20}", "live.rate=100", "warmup=500ms", "edits.daily=2", "checks.replicas=0.2",
 		"waves=[{name: outage, devices: 24, edits: 100}, {name: two weeks, devices: 8, edits: 200, absence: 336h}, {name: empty, devices: 4, empty: 1}]"))
-	r := pass(t, s, options)
+}
+
+func TestAVerySmallNationalFleet(t *testing.T) {
+	checkNationalReport(t, pass(t, verySmallNationalFleet(), startCluster(t, 1)))
+}
+
+// Both workers find the cluster empty, and so race to publish its migrations and its rules.
+func TestWorkersShareTheNationalFleet(t *testing.T) {
+	checkNationalReport(t, passTogether(t, verySmallNationalFleet(), startCluster(t, 1), 2))
+}
+
+func checkNationalReport(t *testing.T, r *report.Report) {
+	t.Helper()
 	covered := map[string]int64{}
 	for _, target := range r.Targets {
 		if covered[target.Name] = target.Devices; target.Devices == 0 || target.Unfinished > 0 {
@@ -160,16 +188,8 @@ func TestAnUnknownSchemaTwice(t *testing.T) {
 	if whole.EditsMissed != 8*2*20 || whole.Relaunches != 8 || whole.EditsRejected == 0 || whole.CatchUpBytesDown == 0 {
 		t.Errorf("the waves did not have their mishaps:\n%v", whole)
 	}
-	options.Workers, options.Meeting, s.Fleet.Away = 3, "second", "crews"
-	parts := make([]*report.Report, options.Workers)
-	var workers sync.WaitGroup
-	for i := range parts {
-		share := options
-		share.Worker = i
-		workers.Go(func() { parts[i] = pass(t, s, share) })
-	}
-	workers.Wait()
-	if merged := must.Get(report.Merge(parts)); merged.Devices != whole.Devices || merged.Records != whole.Records ||
+	s.Fleet.Away = "crews"
+	if merged := passTogether(t, s, options, 3); merged.Devices != whole.Devices || merged.Records != whole.Records ||
 		merged.Returning != whole.Returning {
 		t.Errorf("three workers ran\n%v\nand one ran\n%v", merged, whole)
 	}
