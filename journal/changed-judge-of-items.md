@@ -9,4 +9,23 @@ The national fleet edits single items of an array, on both sides of an extractio
 
 The judge also gained rules for races on such arrays, which it had only counted. `TestItemsAreJudgedOnBothSidesOfAnExtraction` plants eight faults, and each is found.
 
-These rules do not allow for an addition that was rejected. Its author's next edit to that item is a stray, which they report as a lost item. Such a run has failed already, since the fleet's edits to items are all valid.
+## A second reading
+
+Another model read both changes against the specification. The second is as strict as the rule that it replaced.
+
+The first was too loose. It accepted a conflict at any guess, although a guess that cannot matter must open none, so a server that troubled users with every guess would have passed.
+Now an earlier op must also have written that item in another form, unless the two ops raced. `TestAGuessIsAConflictOnlyIfTheItemHasWhatItsAuthorCannotSee` plants a conflict that the looser rule let through.
+The judge still does not ask whether the value that was written in the other form is one that the guesser could not see, and it never demands a `guess` conflict.
+
+## An addition that was rejected
+
+That reader also made the changes below, which nobody else has checked yet. An author's later edits still have the item in their bases and their values. The judge took the first of them for its addition, and reported the item as lost.
+
+| Old | New | Why |
+|---|---|---|
+| The first applied write whose value has an item added it | Only if its base lacks the item. Otherwise the item must be absent at the end, and each change or removal of it needs a `stray` conflict | Such a change is [a stray](../spec/arrays.md#7-strays-and-moves) |
+| A `stray` conflict is a needless doubt | It is right if the op's base has the item, and no earlier applied op added it | The same |
+| A last writer who had seen every write gets the whole array as written | If that writer had had a write to the array rejected, the rules for items judge it instead. Where they do not apply, the old rule does | The array as written includes what was rejected. Order goes unjudged in this case, as in any race |
+
+If the item of a stray is added later after all, the array is counted as unjudged. The fleet never retries an edit, so it does not meet that.
+`TestAnItemWhoseAdditionWasRejectedIsNotLost` failed under the old rules, and plants three faults for the new ones.

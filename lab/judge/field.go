@@ -14,6 +14,9 @@ func (r *record) judgeField(writes []change) {
 	last := writes[len(writes)-1]
 	field := last.slot.Field()
 	isRaced := last.by.isStale || slices.ContainsFunc(writes, func(c change) bool { return !last.by.saw(c.by, field...) })
+	if last.slot.HasItems() && r.liesOnRejected(last) && r.canJudgeItems(field, writes) {
+		isRaced = true // the array that it wrote includes what was rejected, so only its own changes to items must stand
+	}
 	if !isRaced { // whatever the field is, an author who had seen all of it gets what they wrote
 		r.needValue(last)
 	}

@@ -18,29 +18,44 @@ type itemLife struct {
 
 // judgeItems follows each item of an array that merges, by its hidden id. It reports false if the ids alone do not say what was meant.
 func (r *record) judgeItems(field []*lens.Slot, writes []change) bool {
-	if r.watched[r.key] != nil || !r.mergesByID(field) || slices.ContainsFunc(writes, r.hidesItsItems) {
+	if !r.canJudgeItems(field, writes) {
 		return false
 	}
 	lives := map[string]*itemLife{}
+	strays := map[string][]*op{} // that changed or removed an item which the record did not have
 	for _, w := range writes {
 		was, is := itemsByID(w.base), itemsByID(w.value)
 		for id, item := range is {
-			if lives[id] == nil {
+			if lives[id] == nil && was[id] != nil {
+				continue
+			} else if lives[id] == nil {
 				lives[id] = &itemLife{adder: w.by, fields: map[string]change{}}
 			}
 			r.changeItem(id, lives[id], w, was[id], item)
 		}
 		for id, item := range was {
-			if life := lives[id]; life != nil && is[id] == nil && life.remover == nil {
+			if life := lives[id]; life == nil && encode(is[id]) != encode(item) {
+				strays[id] = append(strays[id], w.by)
+			} else if life != nil && is[id] == nil && life.remover == nil {
 				r.removeItem(id, life, w, item)
 			}
 		}
+	}
+	for id, ops := range strays {
+		if lives[id] != nil { // the item arrived after all, and the changes were made as of then
+			return false
+		}
+		r.needStrays(id, ops)
 	}
 	for _, s := range field {
 		r.needItems(s, lives)
 	}
 	r.tally.Items += len(lives)
 	return true
+}
+
+func (r *record) canJudgeItems(field []*lens.Slot, writes []change) bool {
+	return r.watched[r.key] == nil && r.mergesByID(field) && !slices.ContainsFunc(writes, r.hidesItsItems)
 }
 
 // mergesByID reports whether a field is an array in which everybody's additions and removals stay, whose items have
@@ -111,6 +126,47 @@ func (r *record) needItemConflict(kind lens.ConflictKind, id string, lost, won *
 		}
 	}
 	r.fail("P12", "the removal of the item %s hides %v, which it had not seen, and there is no conflict", id, lost)
+}
+
+// needStrays requires that each change to an item which was never added is kept in a conflict.
+func (r *record) needStrays(id string, ops []*op) {
+	for _, o := range ops {
+		if !slices.ContainsFunc(r.lost[o.key], func(c *conflict) bool { return c.Kind == lens.Stray && c.Item == id }) {
+			r.fail("P12", "%v changed the item %s, which no applied edit added, and no conflict keeps that", o, id)
+		}
+	}
+}
+
+// anyBefore reports whether some change by an op before this one passes a test. It tries the latest first.
+func (r *record) anyBefore(o *op, test func(change) bool) bool {
+	for i := slices.Index(r.life, o) - 1; i >= 0; i-- {
+		if slices.ContainsFunc(r.changesOf(r.life[i]), test) {
+			return true
+		}
+	}
+	return false
+}
+
+// item returns one item as it was before a change and after it. Either is nil if the array did not have it.
+func (c change) item(id string) (was, is items.Item) {
+	if !c.slot.HasItems() {
+		return nil, nil
+	}
+	return itemsByID(c.base)[id], itemsByID(c.value)[id]
+}
+
+// strays reports whether the author of an op had an item on show that no earlier op had added.
+func (r *record) strays(o *op, id string) bool {
+	shows := func(c change) bool { was, _ := c.item(id); return was != nil }
+	adds := func(c change) bool { was, is := c.item(id); return was == nil && is != nil }
+	return slices.ContainsFunc(r.changesOf(o), shows) && !r.anyBefore(o, adds)
+}
+
+// liesOnRejected reports whether a write may have been made on top of a rejected one to the same field.
+func (r *record) liesOnRejected(w change) bool {
+	return slices.ContainsFunc(r.rejectedBefore(w.by, r.key), func(o *op) bool {
+		return slices.ContainsFunc(w.slot.Field(), func(s *lens.Slot) bool { return o.Find(s.ID) != nil })
+	})
 }
 
 // needItems requires that one form of an array has just the items that were added and not removed, each as it was last changed in any form.
@@ -191,7 +247,15 @@ func itemsByID(array value.Raw) map[string]items.Item {
 	return byID
 }
 
-// guessed reports whether an op says that its device had to guess at an item.
-func (o *op) guessed(item string) bool {
-	return slices.ContainsFunc(o.Writes, func(w lens.Write) bool { return w.Items != nil && slices.Contains(w.Items.Guessed, item) })
+// guessesBlindly reports whether an op's device had to guess at an item that had been written in another form, and so may have values that it cannot show.
+func (r *record) guessesBlindly(o *op, id string) bool {
+	return slices.ContainsFunc(o.Writes, func(w lens.Write) bool {
+		return w.Items != nil && slices.Contains(w.Items.Guessed, id) && r.anyBefore(o, func(c change) bool {
+			if c.slot.ID == w.Slot {
+				return false
+			}
+			was, is := c.item(id)
+			return is != nil && encode(was) != encode(is)
+		})
+	})
 }

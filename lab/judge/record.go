@@ -113,7 +113,11 @@ func (r *record) judgeConflict(c *conflict) {
 		r.fail("P3", "a conflict at %d names an edit that was not applied", c.Position())
 	case !c.lostKnows || !c.wonKnows:
 		r.fail("P12", "only one author is told of the conflict between %v and %v", lost, won)
-	case (c.Kind == lens.Guess || c.Kind == lens.Hidden) && won.guessed(c.Item): // the item may have values that its author could not see
+	case (c.Kind == lens.Guess || c.Kind == lens.Hidden) && r.guessesBlindly(won, c.Item):
+	case c.Kind == lens.Stray:
+		if lost != won || !r.strays(lost, c.Item) {
+			r.fail("P12", "%v is said to have strayed at the item %s, and has not", lost, c.Item)
+		}
 	case lost == won:
 		if !lost.isDoubtful {
 			r.fail("P12", "%v is in doubt, although its bases were what its author saw", lost)
