@@ -11,6 +11,8 @@ import (
 
 // download returns a space as a device with nothing stored is sent it, with the conflicts that concern that device.
 func (r *run) download(ctx context.Context, s *space, author string) (*replica.Replica, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	d := &downloader{run: r, replica: replica.New(r.translator, author), end: end}

@@ -58,7 +58,7 @@ func (r *run) judgeSpace(ctx context.Context, nextAPI func() *admin.Client, s *s
 	}
 	s.ledger.EachVerdict(s.judge.Decided)
 	var records *lens.State
-	err := each(ctx, s.judge.Authors(), checkingSpaces, func(ctx context.Context, author string) error {
+	err := each(ctx, s.judge.Authors(), heldCopies, func(ctx context.Context, author string) error {
 		copied, err := r.download(ctx, s, author)
 		if err != nil {
 			return err
@@ -80,7 +80,7 @@ func (r *run) judgeSpace(ctx context.Context, nextAPI func() *admin.Client, s *s
 			r.judged.Add(tally)
 		})
 	}
-	return each(ctx, r.last.Versions(), 1, func(ctx context.Context, v *schema.Version) error {
+	return each(ctx, r.last.Versions(), 1, func(_ context.Context, v *schema.Version) error {
 		if r.last.Retired(v.Number) {
 			return nil
 		}

@@ -167,7 +167,9 @@ func (rd *rider) settle(ctx context.Context) error {
 func (rd *rider) compare(ctx context.Context) error {
 	r := rd.run
 	err := r.compare(ctx, r.api, "the SDK", rd.space, rd.version, func(collection string) (docs []model.Document) {
-		_ = rd.ask(ctx, "list", collection, &docs) // a failure leaves no records, which differs
+		step, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_ = rd.ask(step, "list", collection, &docs) // a failure leaves no records, which differs
 		return docs
 	})
 	r.meter.update(func(p *report.Report) { p.Riders++ })

@@ -43,6 +43,8 @@ const (
 	// connectingDevices and checkingSpaces bound what is done at once outside the timed phase.
 	connectingDevices = 256
 	checkingSpaces    = 16
+	// heldCopies bounds the copies of spaces that one check has at once. That of a busy crew takes over 100 MB.
+	heldCopies = 8
 	// spareFiles is how many descriptors a worker needs besides its devices'.
 	spareFiles    = 512
 	progressEvery = 5 * time.Second

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"net/url"
 	"reflect"
 	"slices"
 	"sync"
@@ -49,9 +51,9 @@ func (r *run) verify(ctx context.Context, riders riders) {
 	var checks sync.WaitGroup // these only read
 	checks.Go(func() { eachSpace(r.audit) })
 	checks.Go(func() {
-		note(each(ctx, r.devices, checkingSpaces, func(ctx context.Context, d *device) error { return d.compare(ctx, nextAPI) }))
+		note(each(ctx, r.devices, heldCopies, func(_ context.Context, d *device) error { return d.compare(ctx, nextAPI) }))
 	})
-	checks.Go(func() { note(riders.each(ctx, (*rider).compare)) })
+	checks.Go(func() { note(riders.each(ctx, func(rd *rider, _ context.Context) error { return rd.compare(ctx) })) })
 	checks.Go(func() { note(r.checkPhotos(ctx, nextAPI)) })
 	checks.Go(func() { note(r.judge(ctx, nextAPI)) })
 	checks.Wait()
@@ -152,11 +154,13 @@ func (d *device) compareConflicts(ctx context.Context, l *lane, kept *replica.Re
 	return nil
 }
 
+// compare holds some records against what the HTTP interface reads. A large space can take many minutes,
+// so each page has the client's patience, and ctx should set no limit on the whole.
 func (r *run) compare(ctx context.Context, api *admin.Client, who string, s *space, version *schema.Version,
 	list func(collection string) []model.Document,
 ) error {
 	for _, collection := range version.Collections() {
-		served, err := api.AllRecords(ctx, s.name, collection, version.Number)
+		served, err := readAll(ctx, api, s.name, collection, version.Number)
 		if err != nil {
 			return fmt.Errorf("read %s of %s: %w", collection, s.name, err)
 		}
@@ -167,6 +171,19 @@ func (r *run) compare(ctx context.Context, api *admin.Client, who string, s *spa
 		r.meter.update(func(p *report.Report) { p.RecordsCompared += int64(len(served)) })
 	}
 	return nil
+}
+
+// readAll reads a collection in the largest pages that a node gives, since each page of an extracted one costs a scan of its space.
+func readAll(ctx context.Context, api *admin.Client, space, collection string, version uint32) (all []model.Document, _ error) {
+	path := fmt.Sprintf("/v1/spaces/%s/records/%s?version=%d&limit=%d&after=", url.PathEscape(space), url.PathEscape(collection), version, math.MaxInt32)
+	for after := new(string); after != nil; {
+		page, err := admin.Get[model.Records](ctx, api, path+url.QueryEscape(*after))
+		if err != nil {
+			return nil, err
+		}
+		all, after = append(all, page.Records...), page.Next
+	}
+	return all, nil
 }
 
 // difference returns the first way in which two sets of records differ.
