@@ -149,6 +149,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Judging the fault suite](judging-the-fault-suite.md) | How is a history judged without restating the specification, and what did that find? |
 | [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? *Partly replaced by [the fault suite's judge](judging-the-fault-suite.md).* |
 | [The time that `make test` takes](test-time.md) | Where do ten minutes on two cores go? |
+| [The generator's memory](generator-memory.md) | How do 600,000 simulated devices fit in 18 machines? |
 | [The judge of items](changed-judge-of-items.md) | Which of the judge's rules were wrong about edits to single items? |
 | [The judge of items that came back](changed-judge-of-returns.md) | May an edit remove work unseen although its cursor has passed it? |
 | [Resent pushes on a slow disk](resent-pushes-on-a-slow-disk.md) | Why did a device on short connections never hear its verdicts? |
