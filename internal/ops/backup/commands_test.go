@@ -142,7 +142,12 @@ func TestEditsAreSetAsideWhicheverClusterHasTheLaterEpoch(t *testing.T) {
 			standby := start(t, local.Config{Shards: 1})
 			dir := old.backUpTo()
 			epochOf := func(s *site) uint64 { return must.Get(s.BackupInfo(s.ctx, machine.BackupFormat)).Epoch }
+			must.Do(t, old.AbandonNodes(old.ctx))
+			// A recovery adds a random part of a minute, which may be too little. Without a restart, another would only prolong it.
 			for epochOf(old) <= epochOf(standby) {
+				must.Do(t, old.cluster.Nodes[0].Kill())
+				must.Do(t, old.cluster.Nodes[0].Start())
+				must.Do(t, old.cluster.WaitReady(old.ctx))
 				must.Do(t, old.AbandonNodes(old.ctx))
 			}
 			if old.write("north:other", "office", edit(1, "create", "b", fields{"title": "Hull"})); isInBackup {
