@@ -13,3 +13,8 @@ Its 274 failures of P12 add up too: 128 conflicts were opened after that, and 73
 | A pending create of a record that has moved must be on show, unless it is later rejected | It must not be on show | The server can only reject it, as `id_taken`. The two that were read were lost first, when their device was put back to a backup, so the judge knew of no rejection. |
 
 `TestACreateOfARecordThatHasMovedIsNeverOnShow` fails both ways with the old rule.
+
+## Second reading
+
+A model that did not write the change found the new rule as strict: it demands one view, as the old did, and that view follows from [the promise about ids](../docs/moves.md#ids-that-clash).
+It saw the test fail both ways with the old rule, and did not judge the history of seed 51041 again.

@@ -67,3 +67,10 @@ What remains is mostly reading the record, and translating an array twice when i
   Folds were 9.7 µs there, and heads 8.2, of which 3.8 was finding and unpacking pages. So short a run leaves much of each tail unfolded in both releases, and a long one is still needed.
 
 The largest gaps left are packing pages, at 5 µs, and the contested writes behind lenses, at 6 to 8. The first needs rarer folds or a cheaper format. The second needs [heads that read no page](marks.md#measurements), and a quicker resolver.
+
+## Second reading
+
+A model that did not write the change read both changed tests. The test of storms is as strict as before: it fails if the fold comes at 128 KB, or at 2 MB.
+The test of lag bounds both intervals to one size, so the package's tests passed with lag measured in either. They also passed if a storm ended at the rate that began it.
+`TestSmallSpacesLagOnlyBeyondTheTailsThatAStormAllows` and `TestAStormEndsAtHalfTheRateThatBeganIt` now fail in those two cases.
+Lag is measured in the longer interval outside storms too, so small spaces slow backlogs down at tails of 2 MB, where they did at 256 KB.

@@ -29,3 +29,7 @@ With the comparison turned off, the stories in [the tests](../model/resolve/arra
 
 `TestAKeepThatReturnsWritesOnlyTheFieldsThatItsConflictHad` expected Bo's address beside Ana's status, with the conflict open. It is now `TestAKeepThatReturnsIsRejectedIfItsConflictHasGainedAField`,
 and expects both of Ana's values, a `conflict_closed` rejection and the open conflict, since a settlement is now all or nothing. A second keep still gives both of Bo's values.
+
+## Second reading
+
+A model that did not write the change found the new expectation as strict. It fixes both fields at each of the three stages, and now the verdict too. The test fails with the comparison turned off.

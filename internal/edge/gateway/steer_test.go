@@ -42,6 +42,9 @@ func TestADeviceFollowsTheLeaderOfItsShard(t *testing.T) {
 
 	must.Do(t, first.Cluster.Drain(t.Context())) // its gateway stays open
 	moved := d.awaitClose(wire.Moved)
+	if !slices.ContainsFunc(servers, func(s server) bool { return s.URL == moved.URL }) {
+		t.Errorf("the device was sent to %q, which is no node's URL", moved.URL)
+	}
 	if _, second := steered(t, servers); second.URL == first.URL || moved.URL == first.URL {
 		t.Error("the device was sent back to a node that does not lead")
 	}

@@ -3,6 +3,7 @@ package upkeep_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -63,6 +64,37 @@ func TestAStormPutsFoldsOffButNotForEver(t *testing.T) {
 		store.Measure(time.Second)
 	}
 	expect("after the storm", 144, false)
+}
+
+func TestAStormEndsAtHalfTheRateThatBeganIt(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	store := s.Leading().Store
+	grow(s, crew, interval)
+	// These 8 edits make an average of 12,000 a second for each core, which halves at each later measurement.
+	store.Measure(8 * time.Second / time.Duration(24_000*runtime.GOMAXPROCS(0)))
+	for _, rate := range []int{12_000, 6000, 3000} {
+		if got := store.Load().Storm; got != (rate > 4000) {
+			t.Errorf("at %d edits a second for each core, Storm is %v", rate, got)
+		}
+		store.Measure(time.Second)
+	}
+}
+
+func TestSmallSpacesLagOnlyBeyondTheTailsThatAStormAllows(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	store := s.Leading().Store
+	s.Settle()
+	for _, c := range []struct {
+		bytes int
+		lags  bool
+	}{{1 << 20, false}, {2 << 20, true}} {
+		for i := range 30 {
+			grow(s, fmt.Sprint("south:", i), c.bytes)
+		}
+		if store.Measure(time.Hour); store.Load().FoldLag > 0 != c.lags {
+			t.Errorf("%d more bytes in each space give a lag of %v", c.bytes, store.Load().FoldLag)
+		}
+	}
 }
 
 func TestFoldsLagOnlyIfManyTailsAreLong(t *testing.T) {
