@@ -36,6 +36,9 @@ The opposite mistake was found at the same time. A delete looked only at claims,
 That had been put down to the judge of the fault suite (seed 41071), which was right. A record now remembers its creates. The leader's shortcut for deletes had the same gap, for a create with no writes.
 At first a retried delete also lost to the empty create that it had been waiting for, which broke six tests. So a repeated delete is taken to know that its record exists.
 
+One expectation changed with that. In `TestHistoryShowsWhatWasOverwritten`, Bo's program gives no `seen`, and deletes a record in which all of Ana's values have been replaced. The test expected four conflicts, and now expects those and a fifth, for her create.
+The fifth has no fields, and its `work` reads as an update that sets nothing. It follows the rule, but tells Ana little.
+
 The second of two equal moves of an item had the same gap (season 51008.2): it changed nothing, so it left no claim. Any other op that can be applied and change nothing deserves the same question.
 
 ## Afterwards

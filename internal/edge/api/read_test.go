@@ -127,6 +127,7 @@ func TestHistoryShowsWhatWasOverwritten(t *testing.T) {
 			{"lost": {"author": "ana", "value": "Leeds"}, "won": {"author": "bo"}},
 			{"fields": ["city"], "lost": {"author": "bo", "set": {"city": "York"}}, "won": {"author": "cy", "set": {"city": "Hull"}}},
 			{"kind": "delete", "lost": {"author": "cy"}, "won": {"author": "bo"}, "work": [{"set": {"title": "y", "address": "1 Low St, Hull, HU1"}}]},
+			{"kind": "delete", "fields": [], "lost": {"author": "ana", "position": 1}, "won": {"author": "bo"}, "work": [{"collection": "inspections", "id": "i1"}]},
 			{"kind": "delete", "lost": {"author": "ana"}, "work": [{"collection": "inspections.photos", "id": "p1"}]}]}`)
 	s.get(crew + "/conflicts?version=1&after=3&limit=1").has(`{"conflicts": [{"won": {"author": "cy"}}]}`)
 	s.get(crew + "/conflicts?version=1&limit=1").has(`{"conflicts": [{"won": {"author": "bo"}}]}`)

@@ -31,7 +31,7 @@ func TestAConvertedRecordIsRepairedAsInTheOldReleaseOrListed(t *testing.T) {
 				isListed[key.ID] = true
 			}
 			if now.Put(key, &r.Record); repairer.NeedsRepair(key.Table, r) {
-				now.Put(key, repairer.Repair(key, r, func(lens.Key) *resolve.Record { return nil }).Effects[0].Whole)
+				now.Put(key, repairer.Repair(key, r, 0, func(lens.Key) *resolve.Record { return nil }).Effects[0].Whole)
 			}
 		}
 		for _, v := range right.New.Catalog().Versions() {
