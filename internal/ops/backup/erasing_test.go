@@ -1,15 +1,19 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -50,4 +54,42 @@ func TestNobodyIsServedUntilARestoreHasRepeatedItsErasures(t *testing.T) {
 		t.Errorf("the rejected edits are %v", ana.Rejected())
 	}
 	fresh.agree(nil)
+}
+
+// The erasure cannot know of the photo, which the restore has lost. Only its returning create says whose child it was.
+func TestAChildThatReturnsToAnErasedRecordIsErasedWithItsLaterEdits(t *testing.T) {
+	old, storages, ana, _ := withRecord(t)
+	b := old.backUp()
+	for _, op := range []lens.NamedOp{
+		{Op: "create", Collection: "inspections.photos", ID: "p", Parent: "a", Set: fields{"url": "gone-first"}},
+		{Op: "update", Collection: "inspections.photos", ID: "p", Set: fields{"url": "gone-second"}},
+	} {
+		must.Get(ana.Space(crew).Edit(op))
+		old.sync(ana)
+	}
+
+	spaces := []string{crew, "south:away"}
+	for _, last := range spaces {
+		t.Run("erased in "+last, func(t *testing.T) {
+			t.Parallel()
+			fresh := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
+			must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+			if last != crew {
+				must.Get(fresh.Move(fresh.ctx, crew, "inspections", "a", 1, last))
+			}
+			must.Get(fresh.EraseRecord(fresh.ctx, last, "inspections", "a", 1, model.Erase{}))
+			fresh.sync(fresh.tablet(clones(storages, 0)[0]))
+			for {
+				erased, kept := must.Get(fresh.Erasures(t.Context(), "")).Erasures, ""
+				for _, name := range spaces {
+					kept += string(must.Get(admin.Get[json.RawMessage](t.Context(), fresh.Client, "/v1/spaces/"+name+"/rejections?version=1")))
+				}
+				if len(erased) == 2 && !strings.Contains(kept, "gone-") {
+					return
+				} else if !pause.For(fresh.ctx, 20*time.Millisecond) {
+					t.Fatalf("the server has erased %v, and keeps %s", erased, kept)
+				}
+			}
+		})
+	}
 }

@@ -241,6 +241,8 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 && !w.resolver.OnlyPlaces(op) {
 			if isBlanked = true; !resolve.WasApplied(op) { // or else the erasure came after the edit, and spares the rest of it
 				erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
+			} else if at > 0 { // a restore may have lost the record, and only this op says that it goes with its parent
+				erase.Search(w.tx, w.tx.Head())
 			}
 			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
 				op.Parents = append(slices.Clip(op.Parents), parent)
