@@ -120,22 +120,26 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
     });
     return { ...edit, ops };
   };
-  changeHistory(tx, redact);
-  for (const [key, edit] of tx.all(REJECTED)) {
-    const redacted = redact(edit);
-    const hasLost = redacted.ops.some(
-      (op, i) => valuesOf(op).length < valuesOf(edit.ops[i]).length,
-    );
-    // The reason may have quoted a value.
-    tx.put(
-      REJECTED,
-      key,
-      hasLost && edit.code === "invalid" ? { ...redacted, reason: "erased" } : redacted,
-    );
-  }
-  for (const [key, edit] of tx.all(QUEUE)) {
-    tx.put(QUEUE, key, redact(edit));
-    dropUploads(tx, edit, key, tx.get(QUEUE, key)!.ops);
+  // An edit may be stored before the create that shows its record to be the child of an erased one.
+  for (let known; known !== names.size;) {
+    known = names.size;
+    changeHistory(tx, redact);
+    for (const [key, edit] of tx.all(REJECTED)) {
+      const redacted = redact(edit);
+      const hasLost = redacted.ops.some(
+        (op, i) => valuesOf(op).length < valuesOf(edit.ops[i]).length,
+      );
+      // The reason may have quoted a value.
+      tx.put(
+        REJECTED,
+        key,
+        hasLost && edit.code === "invalid" ? { ...redacted, reason: "erased" } : redacted,
+      );
+    }
+    for (const [key, edit] of tx.all(QUEUE)) {
+      tx.put(QUEUE, key, redact(edit));
+      dropUploads(tx, edit, key, tx.get(QUEUE, key)!.ops);
+    }
   }
   for (const [key, conflict] of tx.all(CONFLICTS)) {
     const { lost, won } = conflict;
