@@ -42,7 +42,9 @@ func TestTheGatewayJudgesWhatArrivesThroughAnyNode(t *testing.T) {
 	expect(t, http.StatusOK, nodes[2], "send %s 1\n%s", name, notHello[1:])
 
 	answer := expect(t, http.StatusOK, nodes[1], "receive %s 0\n", name)
-	frame, _, _ := wire.NextFrame(string(must.Get(ws.ReadFrame(strings.NewReader(answer))).Payload))
+	received := bytes.NewBufferString(answer)
+	header := must.Get(ws.ReadHeader(received))
+	frame, _, _ := wire.NextFrame(string(received.Next(int(header.Length))))
 	if refusal, ok := frame.(*wire.Close); !ok || refusal.Cause != wire.Malformed {
 		t.Fatalf("got %v", frame)
 	}
