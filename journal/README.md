@@ -87,6 +87,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The size of the SDK](size-of-the-sdk.md) | Where are its bytes, and why is it still over 90 KB? |
 | [The console](console.md) | How does a binary built with Go alone serve a web app? |
 | [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
+| [The first work on speed, timed as a whole](first-speed-results.md) | Which gains held at full size on a quiet machine, and what became slower? |
 | [Two weeks away](two-weeks-away.md) | Where did the time of a device that returns with 2,000 edits go? |
 
 ### The cluster
