@@ -2,10 +2,50 @@
 
 Does the second core pass its checks on seeds that its authors have not tried? A tester who wrote none of the code ran them, and eased no rule, limit or workload.
 
-## The latest runs, at `d56ad045`
+## The latest runs, at `8fffc75f`
+
+**Not yet.** Ordinary use failed on 2 of 20 seeds. One failure is the product's: a tick was lost, and its author was not told. The other is probably the judge's mistake.
+P17 does not hold either. All else passed, and no run was repeated on this commit. [The known issues](../docs/known-issues.md) list what is open.
+
+The runs shared 32 cores with each other and with other work for 12 minutes, with a load average of up to 255. `make bench-contain` ran last, on a nearly idle machine.
+
+| Check                              | Seed                 | Size                  | Result                           |
+| ---------------------------------- | -------------------- | --------------------- | -------------------------------- |
+| Ordinary use, 3 nodes              | 61001 to 61019, odd  | 100,480 saves         | **Failed** with 61001 and 61005  |
+| Ordinary use, 5 nodes              | 61002 to 61020, even | 100,480 saves         | Passed                           |
+| A record's life, 3 and 5 nodes     | 61023, 61025         | 1,164 and 1,186 edits | Passed                           |
+| Promises, 3 and 5 nodes            | 61033, 61035         | 8,150 and 9,297 edits | Passed                           |
+| Restores, 3 and 5 nodes            | 61043, 61045         | 2,912 and 2,863 edits | Passed                           |
+| `fleet faults`                     | 61051                | 94,773 edits          | Passed                           |
+| The same, with `--moves`           | 61052                | 29,151 edits          | Passed                           |
+| The first audit's three main runs  | 61061 to 61063       | 142,590 edits         | Passed                           |
+| The second audit's three main runs | 61071 to 61073       | 39,512 edits          | Passed                           |
+| Reproductions of earlier findings  |                      | 41                    | None shows its fault             |
+| What release 0.1 stored            |                      | 1,939 values          | Only the intended differences    |
+| `make bench-contain`               |                      | 19 attacks            | **Failed:** 327 ms under `moves` |
+
+The audits' probes, the other parts of `make promises` and the fault suite's other settings were not run.
+
+Ordinary use counted 2 untold losers, 3 needless rejections and 77 needless conflicts, or 3.8 in 10,000 saves. Seed 61017 alone had 10 of those conflicts, just within the limit.
+Every other count of errors was zero. Counted apart, 91 wrong guesses at an item were conflicts, and 841 conflicts are explained only by a guess.
+
+A strict comparison with what release 0.1 showed fails, with 3,231 differences. None remains once [the intended ones](../lab/released/README.md#the-intended-differences) are expected instead.
+
+### What they found
+
+- **Season 61005.1: a tick was lost, and its author was not told.** Cy removed an item of a plain list that Di had ticked. Ana's stale list brought it back, which closed Di's conflict before she had synced.
+  Cy then kept his list, and the item went again. A settlement tells only those whose work came after the kept list. [The test](../lab/bugs/kept-list-removes-earlier-work.test.js) needs three devices and no fault.
+  In the season, Cy's device had shown the tick. In the test his version cannot show it, so he cannot have meant to remove it.
+- **Season 61001.1: probably the judge's mistake.** Stale lists undid Ana's removal twice, and a colleague's `keep` then removed the item again. At her next sync it was gone, and she still had her first conflict, whose lost side lacks the item.
+  The judge accepts so old a conflict only if it has the lost value, and a removal has none. This was read from the history and the judge's code. The judge is unchanged.
+- **Season 61017.2: one `keep` was rejected three times as `record_missing`.** It was to move an item to a job that had since gone to another space. That cannot be done, but the reason misleads. The seed passed, and this has [a test](../lab/bugs/kept-move-misses-its-destination.test.js).
+- **P17 allows a p99 of 250 ms.** Moves of large records exceed it even on an idle machine, and `packed` came next, with 204 ms. A run at `63e14f29`, on a busy machine, had 426 ms under `moves` and 297 ms under `conflicts`, which took only 40 ms here.
+  The promise check on 5 nodes came close too, with 238 ms beside edits of 1 MB. Under its overload the p99 was 388 ms, which it does not hold to P17.
+
+## The runs at `d56ad045`
 
 **Not yet.** Ordinary use found 3 errors in 200,960 saves, all the product's: one value was lost in silence, and twice an item was in the wrong place. One of five runs of the fault suite failed, probably by its judge's mistake.
-All else passed. No run was repeated. Fixes have landed since, and **have not had these runs.** [The known issues](../docs/known-issues.md) list what is still open.
+All else passed. No run was repeated.
 
 The runs shared 8 cores for 22 minutes.
 
