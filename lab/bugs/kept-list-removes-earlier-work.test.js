@@ -1,8 +1,8 @@
 // Promised (spec/arrays.md): a colleague is told if to keep a side replaces another value of hers.
 import assert from "node:assert";
-import { knownBug, show, World } from "./world.js";
+import { show, story, World } from "./world.js";
 
-knownBug("a colleague is told when a kept list removes her ticked item again", async () => {
+story("a colleague is told when a kept list removes her ticked item again", async () => {
   const w = await World.start([
     `{create: jobs, fields: {steps: {type: array, of: {text: string}}}}`,
     `{add: jobs.steps.done, type: bool}`,

@@ -1,10 +1,10 @@
 // An item cannot move between spaces, and its user must be given that reason.
 import assert from "node:assert";
-import { knownBug, SPACE, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
 const AWAY = "g:away";
 
-knownBug("a kept move does not call a job in another space missing", async () => {
+story("a kept move does not call a job in another space missing", async () => {
   const w = await World.start([
     `{create: jobs, fields: {parts: {type: array, of: {sku: string}}}}`,
     `{extract: jobs.parts, into: parts, parent: job}`,
@@ -19,7 +19,8 @@ knownBug("a kept move does not call a job in another space missing", async () =>
   await bo.sync();
   await w.http("records/jobs/b/move?version=2", { to: AWAY });
   await bo.sync();
-  await bo.db.conflicts[0].keep("lost").catch((error) => assert.match(error.message, /space/));
+  await bo.db.conflicts[0].keep("lost");
   await bo.sync();
-  assert.notEqual(bo.db.rejected[0]?.code, "record_missing");
+  assert.equal(bo.db.rejected[0].code, "parted");
+  assert.match(bo.db.rejected[0].reason, /jobs "b", which is no longer in this space/);
 });

@@ -17,7 +17,7 @@ var deletion = []lens.Set{{Slot: lens.DeletedSlot, Value: lens.True}}
 // reportHidden reports the work that the present op hides, and the deletes that hide its own. own is its step on its own record.
 func (d *decision) reportHidden(own *step) {
 	after := own.preview()
-	if d.op.Kind() == lens.Delete && after.Deleted() {
+	if own.deletes() && after.Deleted() {
 		d.reportBuried(own)
 	} else if own.record.Deleted() && !after.Deleted() {
 		own.closeHidden()
@@ -141,7 +141,7 @@ func (d *decision) reportBuried(own *step) {
 	visited := map[lens.Key]bool{own.key: true}
 	for queue := []lens.Key{own.key}; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
-		own.effect.Opened = append(own.effect.Opened, own.unseenWork(key.Table, d.record(key), relative(key, own.key))...)
+		own.effect.Opened = append(own.effect.Opened, own.buriedWork(key.Table, d.record(key), relative(key, own.key))...)
 		for _, link := range d.t.Below(key.Table) {
 			for _, id := range d.children(link.Table, link.Slot, key.ID) {
 				if child := (lens.Key{Table: link.Table, ID: id}); !visited[child] && !d.Record(link.Table, id).Deleted() {
@@ -167,6 +167,26 @@ func (d *decision) isSuperseded() bool {
 		}
 	}
 	return false
+}
+
+// deletes reports whether the step's op is a delete, or keeps one that had lost.
+func (s *step) deletes() bool {
+	return s.keptDelete != nil || s.op != nil && s.op.Kind() == lens.Delete
+}
+
+// buriedWork is [step.unseenWork] for a step that [step.deletes]. To keep a delete is to choose against the winner alone, so
+// every other colleague whose work that delete had not seen is told.
+func (s *step) buriedWork(table schema.Slot, r *Record, below lens.Key) []lens.Conflict {
+	if s.keptDelete == nil {
+		return s.unseenWork(table, r, below)
+	}
+	conflicts := slices.DeleteFunc((&step{Resolver: s.Resolver, by: s.keptDelete}).unseenWork(table, r, below), func(c lens.Conflict) bool {
+		return c.Lost.Op == s.op.Settle.Conflict.Won || c.Lost.Author == s.by.Author
+	})
+	for i := range conflicts {
+		conflicts[i].Won.Stamp = s.by.Stamp
+	}
+	return conflicts
 }
 
 // unseenWork returns a conflict for each op that has created a record or has a claim in it, and that the step's delete had not seen.

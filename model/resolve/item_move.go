@@ -124,10 +124,8 @@ func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, id string, to le
 	if to.Home == d.edit.Space {
 		to.Home = ""
 	}
-	if to.ID != "" {
-		if err := d.need(to, lens.OpKey{}); err != nil {
-			return err
-		}
+	if r := d.Record(to.Table, to.ID); to.ID != "" && (r == nil || r.Home != to.Home) { // it was here when the move strayed
+		return &lens.Error{Code: lens.Parted, Reason: "the item cannot move to " + d.name(to.Key) + ", which is no longer in this space"}
 	}
 	isNowhere := to.ID != "" && in.ID == ""
 	if isNowhere { // so the item is added where it was to go

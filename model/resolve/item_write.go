@@ -91,7 +91,7 @@ func (s *step) itemWrite(w *lens.Write, now lens.Values) *array.Write {
 	if s.op == nil || s.op.Settle != nil && s.op.Settle.Conflict.Kind == lens.Stray {
 		write.Purpose = array.Land
 	} else if s.op.Settle != nil {
-		write.Purpose = array.Undo
+		write.Purpose, write.Winner = array.Undo, s.op.Settle.Conflict.Won
 	}
 	return write
 }

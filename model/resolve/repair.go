@@ -215,8 +215,8 @@ func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(
 			}
 		}
 	}
-	if e.op != nil && e.op.Kind() == lens.Delete {
-		buried = s.unseenWork(key.Table, r, lens.Key{})
+	if s.deletes() {
+		buried = s.buriedWork(key.Table, r, lens.Key{})
 	}
 	s.run()
 	s.commit(0)

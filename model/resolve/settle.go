@@ -119,11 +119,15 @@ func undeletion() []lens.Write {
 }
 
 // undo returns the writes that bring back the lost side of a conflict. Each has the winner's value as its base.
+// It notes a delete among them in the step.
 func (s *step) undo(c *lens.Conflict) (writes []lens.Write) {
 	if c.Kind == lens.Hidden {
 		if writes = undeletion(); !c.Unapplied {
 			return writes
 		}
+	}
+	if slices.Contains(c.Lost.Sets, deletion[0]) {
+		s.keptDelete = s.loggedActor(&c.Lost.Stamp)
 	}
 	won := s.cellsIfWon(c)
 	for _, set := range c.Lost.Sets {

@@ -41,6 +41,8 @@ type step struct {
 	shared value.Shared
 	// sharesItem says that the op moves an item here that is here already. That is work, although it gives no cell.
 	sharesItem bool
+	// keptDelete is the delete that a settlement brings back, if it does.
+	keptDelete *field.Actor
 	// blank are the writes so far that gave no cell.
 	blank []schema.Slot
 	// readsConflicts says that its effect depends on the conflicts that its record has open.

@@ -107,8 +107,8 @@ type claim struct {
 	vague bool
 	// atBirth says that the op added the item.
 	atBirth bool
-	// discarded says that its author has since chosen to remove the item.
-	discarded bool
+	// discarded says that its author has since chosen to remove the item, and waived that whoever last removed it knew of this claim.
+	discarded, waived bool
 }
 
 // isWork reports whether a removal would hide something that the claim's author cares about.

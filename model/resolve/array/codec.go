@@ -15,6 +15,7 @@ const (
 	vagueFlag = 1 << (3 + iota)
 	atBirthFlag
 	discardedFlag
+	waivedFlag
 	kindMask = vagueFlag - 1
 )
 
@@ -238,6 +239,9 @@ func (e encoder) claim(c claim) {
 	if c.discarded {
 		flags |= discardedFlag
 	}
+	if c.waived {
+		flags |= waivedFlag
+	}
 	e.Actor(c.by)
 	if e.Uint(flags); c.kind == wrote {
 		e.Uint(uint64(c.slot))
@@ -250,7 +254,8 @@ func (e encoder) claim(c claim) {
 
 func (d decoder) claim() claim {
 	by, flags := d.Actor(), d.Uint()
-	c := claim{by: by, kind: claimKind(flags & kindMask), vague: flags&vagueFlag != 0, atBirth: flags&atBirthFlag != 0, discarded: flags&discardedFlag != 0}
+	c := claim{by: by, kind: claimKind(flags & kindMask), vague: flags&vagueFlag != 0, atBirth: flags&atBirthFlag != 0,
+		discarded: flags&discardedFlag != 0, waived: flags&waivedFlag != 0}
 	if c.kind == wrote {
 		c.slot, c.field = d.slot(), d.Text()
 	} else if c.kind == removed {

@@ -22,6 +22,8 @@ type edit struct {
 	creates bool
 	// undoes says that the write brings back a conflict's lost side, and adopts that it may add the item of a stray.
 	undoes, adopts bool
+	// winner is zero unless the write takes back that op's side of a conflict.
+	winner lens.OpKey
 }
 
 // A waiting is a stray.
@@ -324,12 +326,17 @@ func (e *edit) remove(id string, x *truth, shown any) {
 		return
 	}
 	for _, o := range e.workOn(id) {
+		may, must := e.tellsBystander(o)
+		if may {
+			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
+		}
 		if e.allow(e.by, o); e.adopts || e.by.isVague || o.isShared || e.awaitsReturn(id) {
 			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
-		} else if !e.couldSee(e.by, o) || (e.by.isCopy || e.undoes && e.isCalm && o.first > e.by.first) && o.author != e.by.author {
+		} else if must || !e.couldSee(e.by, o) || (e.by.isCopy || e.undoes && e.isCalm && o.first > e.by.first) && o.author != e.by.author {
 			e.must(due{law: "a removal hides work in silence", lost: o.author, won: e.by.key, item: id, isLens: true}, o.key)
 		}
 	}
+	x.removals = append(x.removals, removal{e.by, e.winner, e.winner.IsZero()})
 	others := slices.DeleteFunc(slices.Clone(x.owners["removed"]), func(o owner) bool { return o.author == e.by.author && o.first <= e.by.first })
 	if !slices.ContainsFunc(others, func(o owner) bool { return o.author == e.by.author }) {
 		maps.DeleteFunc(x.takenOut, func(name string, _ any) bool { return strings.HasPrefix(name, e.by.author) })

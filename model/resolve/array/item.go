@@ -153,12 +153,10 @@ func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
 		}
 		st.gone[inner] = true
 		for i, c := range inner.claims {
-			// Whoever replaces a plain list has not chosen to remove this work, even if it is her own, and whatever her cursor says.
-			// Nor has one who keeps an earlier list chosen to remove a colleague's later work.
-			isOwn := !c.by.IsColleague(r.by)
-			isIncidental := !c.vague && (shown == nil && !(isOwn && c.discarded) || r.isLater(&c) && !isOwn)
-			inner.claims[i].discarded = c.discarded || isOwn && shown != nil
-			if innerPaths := r.pathsOf(inner); !c.isWork() || innerPaths == nil || !isIncidental && !r.isStale(&c) && r.saw(st, innerPaths, &c, true) {
+			isChosen := !c.isWork() || r.choosesToRemove(st, r.pathsOf(inner), &c, shown != nil)
+			inner.claims[i].discarded = c.discarded || shown != nil && !c.by.IsColleague(r.by)
+			inner.claims[i].waived = isChosen || c.waived && !isLive
+			if isChosen {
 				continue
 			}
 			form := r.Family.form(c.slot)
@@ -175,6 +173,22 @@ func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
 	}
 	n.add(claim{by: r.by, kind: removed, slot: r.slots[r.form].ID, shown: shown})
 	return true
+}
+
+// choosesToRemove reports whether the author knowingly removes some work with its item, so that nobody need be told.
+// isNamed is false if the item only goes because her plain list replaces another.
+func (r *resolution) choosesToRemove(st *site, paths []path, work *claim, isNamed bool) bool {
+	isOwn := !work.by.IsColleague(r.by)
+	switch {
+	case paths == nil:
+		return true
+	case work.vague:
+	case !isNamed && !(isOwn && work.discarded), !isOwn && r.isLater(work):
+		return false
+	case !isOwn && !r.winner.IsZero() && work.by.Op != r.winner && !work.waived:
+		return false // to keep a side is to choose against the winner alone, however far she has read
+	}
+	return !r.isStale(work) && r.saw(st, paths, work, true)
 }
 
 // restore puts a removed item back, unless a later op has removed it. It returns the item as the author's form has it, or nil.

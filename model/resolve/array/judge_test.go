@@ -94,6 +94,7 @@ type truth struct {
 	past     map[string][]any
 	owners   map[string][]owner // by fact, or "added", "removed", "guessed" or "placed"
 	takenOut map[string]any     // by author and version
+	removals []removal          // even those that have been undone
 }
 
 type judge struct {

@@ -109,7 +109,7 @@ func (t *trial) checkLists(by *actor) {
 			for _, o := range e.workOn(id) {
 				t.allow(by, o)
 			}
-			x.owners["removed"] = []owner{e.owner(id)}
+			x.owners["removed"], x.removals = []owner{e.owner(id)}, append(x.removals, removal{actor: by})
 		}
 		t.made[change{by.key, id}] = true
 	}

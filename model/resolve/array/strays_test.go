@@ -193,7 +193,7 @@ func (t *trial) settle(by *actor) {
 	e, to := &edit{trial: t, by: by, job: job, undoes: true}, t.moves[c.Lost.Op]
 	if c.Kind != lens.Stray {
 		by.first = max(t.firstIn(job, &c.Lost), t.firstIn(job, &c.Won))
-		t.firsts[by.key] = by.first
+		t.firsts[by.key], e.winner = by.first, c.Won.Op
 	} else if holder, there := t.holderOf(id, settle.In.ID, job, to); to != "" && holder != "" {
 		t.move(by, holder, there, to)
 		return

@@ -25,6 +25,8 @@ type Write struct {
 	Base, Value any
 	lens.ItemNotes
 	Purpose Purpose
+	// Winner is the op whose side an [Undo] takes back.
+	Winner lens.OpKey
 }
 
 // Purpose says what a write's base stands for.
@@ -101,6 +103,8 @@ type resolution struct {
 	sight                       sight
 	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
 	isDecided, isUndo bool
+	// winner is zero unless the changes take back that op's side of a conflict.
+	winner lens.OpKey
 	// isPartial says that the base and the value have only the items in question, as those of a stray do.
 	isPartial bool
 	// adopts says that a changed item which is missing is added, and revives that a new item may be a removed one.
@@ -122,6 +126,7 @@ func (s *session) resolution(f *Family, before forms, form int) *resolution {
 // take sets the resolution up for a write.
 func (r *resolution) take(w *Write) {
 	r.note(w.ItemNotes)
+	r.winner = w.Winner
 	r.sight = map[Purpose]sight{Replace: byCursor, Undo: byRecord, Land: byBase}[w.Purpose]
 	r.isUndo, r.adopts, r.recreates, r.revives = w.Purpose == Undo || w.Purpose == Land, w.Purpose == Land, w.Purpose == Recreate, r.by.WholeCopy
 }
