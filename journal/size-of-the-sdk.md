@@ -39,7 +39,20 @@ It is safe without types, since TypeScript allows a private member to be named o
 `#names` would need no build step, but Babel compiles each use into a call for Hermes. We did not measure that.
 
 When the core had grown to 110,560, two smaller steps followed. Writing out each module's numeric constants gained 530 bytes by itself. Renaming the methods whose names
-occur in no interface, object, string or library's types gained 380. Fields are left alone, since one that is stored would change its name from build to build. Sorting the modules by folder, for gzip's window, gained nothing.
+occur in no interface, object, string or library's types gained 380. Sorting the modules by folder, for gzip's window, gained nothing.
+
+At 109,992 the guard stood in the way of every fix. We looked for dead code and duplicates, and found two unused members and a dozen repeated lines, which gzip had already made nearly free.
+So the build took these further steps, which are listed in the order in which they were measured:
+
+| Step | Bytes gained |
+|---|---|
+| Members that share no class get the same letter, and fields are renamed too. All that is stored has an interface, and so keeps its names | 660 |
+| Private names in the order of first use, so that constructors begin alike. By frequency it lost 30 | 100 |
+| Constants that are declared together, as in `const [A, B] = [1, 2]` | 290 |
+| Functions and classes become constants, unless they run while their module loads | 540 |
+| Constants across modules, and reserving only the names that types declare | 250 |
+
+To write out constant strings gained nothing. Terser on each module would gain another 430, but leaves the published files unreadable.
 
 The cost is that a stack trace shows an internal method by its short name. Its file and line are still right. The SDK's own tests run on the source, and the checkers run on the built files.
 

@@ -4,8 +4,9 @@ import { execFileSync } from "node:child_process";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join, relative, resolve } from "node:path";
-import { inlineConstants } from "./constants.js";
-import { renameMethods, shortMethodNames } from "./method-names.js";
+import { exportedConstants, inlineConstants } from "./constants.js";
+import { declareAsConstants } from "./expressions.js";
+import { renameMembers, shortMemberNames } from "./member-names.js";
 import { shortenPrivateNames } from "./private-names.js";
 
 /** The files whose classes apps see as they are, and not through an interface. */
@@ -27,13 +28,18 @@ const inputs = execFileSync(process.execPath, [tsc, ...flags, "--listFilesOnly"]
   .trim()
   .split(/\r?\n/);
 const sources = inputs.filter((file) => !DECLARATIONS.test(file));
-const reserved = inputs.filter((file) => DECLARATIONS.test(file) || PUBLIC_CLASSES.test(file));
-const methods = shortMethodNames(sources.map(read), reserved.map(read));
+const output = (file: string, ending = "js") =>
+  join(dist, relative(src, file).replace(/ts$/, ending));
+const reserved = [
+  ...inputs.filter((file) => DECLARATIONS.test(file)),
+  ...sources.filter((file) => PUBLIC_CLASSES.test(file)).map((file) => output(file, "d.ts")),
+];
+const members = shortMemberNames(sources.map(read), reserved.map(read));
+const constants = exportedConstants(sources.map((file) => read(output(file))));
 
 for (const file of sources) {
-  const compiled = join(dist, relative(src, file).replace(/ts$/, "js"));
-  const code = shortenPrivateNames(read(file), read(compiled));
-  writeFileSync(compiled, inlineConstants(renameMethods(code, methods)));
+  const code = renameMembers(shortenPrivateNames(read(file), read(output(file))), members);
+  writeFileSync(output(file), declareAsConstants(inlineConstants(code, constants)));
 }
 for (const file of ["upgrade/frozen.js", "upgrade/frozen.d.ts"])
   copyFileSync(join(src, file), join(dist, file));

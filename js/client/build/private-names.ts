@@ -2,12 +2,13 @@
 // private, and `#names` would be compiled into slow calls for Hermes. journal/size-of-the-sdk.md has the figures.
 
 import { parseAst } from "vitest/node";
-import { childrenOf, replace, type Node, type Replacement } from "./syntax.js";
+import { childrenOf, membersOf, replace, type Node, type Replacement } from "./syntax.js";
 
 /** A place where a member is named. In a shorthand, as in `const { store } = this`, the name is also a variable's. */
 type Use = { key: Node; shorthand?: boolean };
 
-const LETTERS = "etnrsoialcdufphmgvywbxkjqzETNRSOIALCDUFPHMGVYWBXKJQZ";
+/** member-names.ts has the other letters. */
+const LETTERS = "etnrsoialcdufphmgvywbxkjqzETNRSOIALCDUFP";
 
 /** Rewrites `compiled`, which the compiler made from `source`. */
 export function shortenPrivateNames(source: string, compiled: string): string {
@@ -16,11 +17,14 @@ export function shortenPrivateNames(source: string, compiled: string): string {
   for (const { id, body } of classesIn(parseAst(compiled))) {
     const { own, others } = usesIn(body);
     const free = [...LETTERS].filter((letter) => !own.has(letter) && !others.has(letter));
-    for (const name of privateNames(declared.find((each) => each.id.name === id.name)!)) {
+    const members = membersOf(declared.find((each) => each.id.name === id.name)!);
+    // In the order of first use, so that all constructors begin alike.
+    for (const [name, uses] of own) {
+      if (!members.some((member) => member.name === name && member.isPrivate)) continue;
       // Without types there is no telling whether `other.name` is this member, so such a name stays.
       if (others.has(name) || free.length === 0) continue;
       const short = free.shift()!;
-      for (const { key, shorthand } of own.get(name) ?? [])
+      for (const { key, shorthand } of uses)
         changes.push({ node: key, text: shorthand ? `${short}:${name}` : short });
     }
   }
@@ -32,17 +36,6 @@ function classesIn(program: Node): Node[] {
   return program.body
     .map((statement: Node) => statement.declaration ?? statement)
     .filter((node: Node) => node.type === "ClassDeclaration" && node.id && !node.superClass);
-}
-
-function privateNames({ body }: Node): Set<string> {
-  const members: Node[] = body.body.flatMap((member: Node) =>
-    member.kind === "constructor" ? member.value.params : member,
-  );
-  return new Set(
-    members
-      .filter((member) => member.accessibility === "private")
-      .map(({ key, parameter }) => (key ?? parameter.left ?? parameter).name),
-  );
 }
 
 /** Finds where a class declares its members or reads them from `this`, and which names it reads from anything else. */

@@ -22,3 +22,14 @@ export function replace(code: string, replacements: Replacement[]): string {
     code = code.slice(0, node.start) + text.padEnd(node.end - node.start) + code.slice(node.end);
   return code;
 }
+
+/** Lists the named members of a class in TypeScript, with those that its constructor's parameters declare. */
+export function membersOf({ body }: Node): { name: string; isPrivate: boolean }[] {
+  const members: Node[] = body.body.flatMap((member: Node) =>
+    member.kind === "constructor" ? member.value.params : member,
+  );
+  return members.flatMap(({ key, parameter, computed, accessibility }) => {
+    const name = !computed && (key ?? parameter?.left ?? parameter)?.name;
+    return name ? { name, isPrivate: accessibility === "private" } : [];
+  });
+}
