@@ -35,6 +35,8 @@ To take all of the first save as the base was simpler, but two forms that show o
 
 **A draft guesses only at items that the app has enumerated.** The specification takes every unknown object in a draft to be new. But `draft.items[0] = { ...draft.items[0], done: true }` is common,
 and would lose that item's hidden fields. The draft's proxy sees the spread, so just that item is open to matching.
+An array with no known item left is matched as a whole, since the app may have refilled it from a form. That also took a new item for the only old one, which the app had removed, and gave it a colleague's tick.
+So to take one item out with `splice`, `pop` or `shift` counts as a removal. To count every change in place would have lost the hidden fields of an array that `splice(0, n, ...copies)` refills.
 
 **A move of an item shows only while its source has the item.** The first version placed it regardless, and showed it twice if a colleague had moved it first.
 

@@ -6,42 +6,43 @@ import { define, isPlain, type Plain } from "../base/data.js";
 /** Deeper than any valid value, so a cycle ends here and is then refused as too deep. */
 const MAX_COPY_DEPTH = 40;
 
-/** What is known of one object of a draft. */
-interface Drafted {
-  original: object;
-  /** The keys that have been assigned or deleted. */
-  assigned: Set<PropertyKey>;
-}
-
-const drafted = new WeakMap<object, Drafted>();
+const originals = new WeakMap<object, object>();
+/** For each object of a draft, the keys that have been assigned or deleted. */
+const assignments = new WeakMap<object, Set<PropertyKey>>();
 const arrays = new WeakMap<object, unknown[]>();
-/** The originals whose keys the app has listed in the latest draft, as it does to make a copy. */
-let listed = new WeakSet<object>();
+/**
+ * The originals whose keys the app has listed in the latest draft, as it does to make a copy,
+ * and the arrays from which it has taken a single item.
+ */
+let noted = new WeakSet<object>();
 
 /** Returns a draft, and calls the app's function with it. */
 export function withDraft<T>(
   value: T,
   change: (draft: T) => unknown,
 ): [draft: T, returned: unknown] {
-  const noted = new WeakSet<object>();
-  let isOpen = true;
-  const draft = makeDraft(value, (original) => isOpen && noted.add(original));
+  const parts: object[] = [];
+  const draft = makeDraft(value, parts);
   const returned = change(draft);
-  listed = noted;
-  isOpen = false;
+  noted = new WeakSet(parts);
   return [draft, returned];
 }
 
 /** An item is copied only when the app reads it, so to append to a long array copies none. */
-function draftOfArray(original: unknown[], onList: (original: object) => unknown): unknown[] {
+function draftOfArray(original: unknown[], notes: object[]): unknown[] {
   const items = [...original];
   if (items.every((item) => typeof item !== "object" || !item)) return items;
-  const draft = new Proxy(items, {
+  const draft: unknown[] = new Proxy(items, {
     get(target, key) {
-      const item = Reflect.get(target, key);
+      const item = target[key as never];
+      if (key === "splice" || key === "pop" || key === "shift")
+        return (...args: unknown[]) => {
+          if (!args.length || (args.length === 2 && args[1] === 1)) notes.push(target);
+          return (item as Function).call(draft, ...args);
+        };
       if (typeof item === "object" && item === original[key as never] && Object.hasOwn(target, key))
-        Reflect.set(target, key, makeDraft(item, onList));
-      return Reflect.get(target, key);
+        target[key as never] = makeDraft(item, notes);
+      return target[key as never];
     },
   });
   arrays.set(draft, items);
@@ -51,31 +52,32 @@ function draftOfArray(original: unknown[], onList: (original: object) => unknown
 /** Returns a part of a draft such that, if it is an array, the items which the app has not read are the originals. */
 export const asLeft = <T>(part: T): T => (arrays.get(part as object) as T) ?? part;
 
-function makeDraft<T>(value: T, onList: (original: object) => unknown): T {
-  if (Array.isArray(value)) return draftOfArray(value, onList) as T;
+function makeDraft<T>(value: T, notes: object[]): T {
+  if (Array.isArray(value)) return draftOfArray(value, notes) as T;
   if (!isPlain(value)) return value;
   const assigned = new Set<PropertyKey>();
   const fields = {};
-  for (const key of Object.keys(value)) define(fields, key, makeDraft(value[key], onList));
+  for (const key of Object.keys(value)) define(fields, key, makeDraft(value[key], notes));
   const draft = new Proxy(fields, {
     set: (target, key, v) => assigned.add(key) && Reflect.set(target, key, v),
     deleteProperty: (target, key) => assigned.add(key) && Reflect.deleteProperty(target, key),
-    ownKeys: (target) => (onList(value), Reflect.ownKeys(target)),
+    ownKeys: (target) => (notes.push(value), Reflect.ownKeys(target)),
   });
-  drafted.set(draft, { original: value, assigned });
+  originals.set(draft, value);
+  assignments.set(draft, assigned);
   return draft as T;
 }
 
 /** Returns the object that a part of a draft was made from. */
-export const originalOf = (part: unknown) => drafted.get(part as object)?.original;
+export const originalOf = (part: unknown) => originals.get(part as object);
 
-/** Reports whether the app may have copied an object of the latest draft, as with `{ ...item }`. */
-export const wasCopied = (original: unknown) => listed.has(original as object);
+/** Reports whether the app may have copied an object of the latest draft, as with `{ ...item }`, or has taken a single item out of an array. */
+export const wasTakenFrom = (part: unknown) => noted.has(part as object);
 
 /** Reports whether the app put there what is at a path, itself or as part of an object. */
 export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
   for (const key of keys) {
-    if (drafted.get(object as object)?.assigned.has(key) ?? true) return true;
+    if (assignments.get(object as object)?.has(key) ?? true) return true;
     object = (object as Plain)[key];
   }
   return false;
@@ -88,7 +90,7 @@ export function isSingledOut(object: unknown, keys: readonly string[]): boolean 
   for (const key of keys) {
     if (!isPlain(object)) return false;
     alone &&= Object.keys(object).length === 1;
-    own = drafted.get(object)?.assigned.has(key) ?? false;
+    own = assignments.get(object)?.has(key) ?? false;
     object = object[key];
   }
   return alone || own;
@@ -96,7 +98,7 @@ export function isSingledOut(object: unknown, keys: readonly string[]): boolean 
 
 /** Reports whether an object is the draft or a part of it, as the result of an assignment is. */
 export function isWithin(draft: unknown, object: object): boolean {
-  if (typeof draft !== "object" || draft === null) return false;
+  if (typeof draft !== "object" || !draft) return false;
   return draft === object || Object.values(asLeft(draft)).some((part) => isWithin(part, object));
 }
 

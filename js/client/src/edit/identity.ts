@@ -18,7 +18,7 @@ import {
   type Item,
 } from "../lens/items/index.js";
 import { surplusOf } from "../replica/lay.js";
-import { originalOf, wasCopied } from "./draft.js";
+import { originalOf, wasTakenFrom } from "./draft.js";
 import type { Shown } from "./shown.js";
 
 /** What a call knows of where the objects that it saves have come from. */
@@ -45,12 +45,11 @@ export function identify(
   shown: Shown | undefined,
   saved: unknown,
   value: Value,
-  origins: Origins,
+  { withIds, draft, passed, earlier }: Origins,
 ): Given & { base: Value } {
   const { slot, node, path } = field;
   const { type } = field.def;
   const onShow = shown?.withIds?.get(slot) ?? null;
-  const { withIds, draft, passed } = origins;
   const ids = new Map<unknown, string>();
   const learn = (view: View, fields: object) =>
     eachItem(type, view.withIds?.get(slot) ?? null, valueAt(fields, field.keys), (item, given) =>
@@ -58,17 +57,16 @@ export function identify(
     );
   if (shown && !withIds) learn(shown, shown.fields);
   if (shown && passed?.view === shown) learn(shown, passed.fields);
-  let hasKnown = false;
-  let hasSearched = false;
+  let isSameArray = wasTakenFrom(saved);
   eachItem(type, withIds ? null : value, saved, (item, own) => {
     if (idOf(item)) throw invalid(`${path} cannot have a member named ${ID}`);
     const original = originalOf(own) ?? own;
     // Only what the device has given out is frozen.
-    if (!ids.has(original) && Object.isFrozen(original) && !hasSearched) {
-      hasSearched = true;
-      for (const view of origins.earlier?.() ?? []) learn(view, view.fields);
+    if (!ids.has(original) && Object.isFrozen(original)) {
+      for (const view of earlier?.() ?? []) learn(view, view.fields);
+      earlier = undefined;
     }
-    if (ids.has(original)) [item[ID], hasKnown] = [ids.get(original)!, true];
+    if (ids.has(original)) [item[ID], isSameArray] = [ids.get(original)!, true];
   });
 
   // A form that is saved twice adds its new items once.
@@ -77,15 +75,14 @@ export function identify(
   const base = added.length > 0 ? [...listOf(onShow), ...added] : onShow;
   // An item that a draft has lost without being copied has been removed, unless the whole array has been made anew.
   const copied =
-    draft && hasKnown
-      ? new Set([...ids].flatMap(([object, id]) => (wasCopied(object) ? id : [])))
-      : undefined;
-  const mayBeCopied = (id: string) => !addedIds.has(id) && (copied?.has(id) ?? true);
+    draft &&
+    isSameArray &&
+    new Set([...ids].flatMap(([object, id]) => (wasTakenFrom(object) ? id : [])));
   const given = give(type, base, value, {
     keys: keysOf(node),
     seed: randomNumber(),
     create: !shown,
-    mayBeCopied,
+    mayBeCopied: (id) => !addedIds.has(id) && (!copied || copied.has(id)),
   });
   const kept = new Set(added.length > 0 ? idsOf(given.value) : []);
   const result = {
@@ -103,9 +100,11 @@ export function identify(
   const additions = changes.flatMap(({ id, after, before }) =>
     after && (!before || addedIds.has(id)) ? [after] : [],
   );
-  const others = added.filter((item) => !idsOf(additions).includes(idOf(item)));
   if (passed && additions.length > 0)
-    entry(addedItems, shown, () => new Map()).set(slot, [...others, ...additions]);
+    entry(addedItems, shown, () => new Map()).set(slot, [
+      ...added.filter((item) => !idsOf(additions).includes(idOf(item))),
+      ...additions,
+    ]);
   return result;
 }
 
@@ -119,9 +118,8 @@ export function withAdded(shown: View, slot: Slot, base: Value, value: Value): V
     slot,
     () => new Map(),
   );
-  const surplus = surplusOf(base, value);
   const repeated = [] as Value[];
-  for (const [member, count] of surplus) {
+  for (const [member, count] of surplusOf(base, value)) {
     const before = added.get(member) ?? 0;
     for (let n = Math.min(before, count); n > 0; n--) repeated.push(JSON.parse(member));
     added.set(member, Math.max(before, count));

@@ -1,7 +1,7 @@
 // Writing to a collection whose records are the items of arrays. A change to a row is a write to its array, as an older app
 // would have made it. Only a move to another record is an op of its own.
 
-import { equal, isPlain, type Plain } from "../base/data.js";
+import { equal, type Plain } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { ITEMS, rowsOf, type Row, type Shape, type Value, type View } from "../lens/index.js";
 import {
@@ -22,10 +22,10 @@ import { rowsByFields } from "../view/composed.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
-import { detach, isWithin, withDraft } from "./draft.js";
+import { detach, withDraft } from "./draft.js";
 import { checkNames } from "./saved.js";
 import type { Shown } from "./shown.js";
-import { RecordWriter, type Write } from "./writer.js";
+import { mustNotBeAsync, mustNotBeCopy, RecordWriter, type Write } from "./writer.js";
 
 export class RowWriter {
   private readonly source: Shape;
@@ -66,8 +66,8 @@ export class RowWriter {
   edit(id: string, change: (draft: unknown) => unknown): void {
     const row = this.row(id);
     const [draft, returned] = withDraft<Plain>(row.view.fields, change);
-    if (returned instanceof Promise || (isPlain(returned) && !isWithin(draft, returned)))
-      throw invalid("the function must change the draft, at once; what it returns is not written");
+    mustNotBeAsync(returned);
+    mustNotBeCopy(draft, returned);
     checkNames(this.shape, id, draft);
     const names = Object.keys({ ...row.view.fields, ...draft });
     this.change(row, row, Object.fromEntries(names.map((name) => [name, draft[name] ?? null])));
@@ -78,8 +78,7 @@ export class RowWriter {
     checkNames(this.shape, id, values);
     const parent = passed[this.shape.source!.parent!];
     const shown = this.recalled(id, passed, parent);
-    const present = this.presentRow(id, passed, parent, shown);
-    if (!present) throw this.missing(id);
+    const present = this.presentRow(id, passed, parent, shown) ?? this.missing(id);
     this.change(
       shown?.record === present.record ? shown : this.asShown(present, passed),
       present,
@@ -101,16 +100,11 @@ export class RowWriter {
   }
 
   private row(id: string): Row {
-    const row = this.view.composed(this.shape).get(id);
-    if (row) return row;
-    throw this.missing(id);
+    return this.view.composed(this.shape).get(id) ?? this.missing(id);
   }
 
-  private missing(id: string): ShapeshiftError {
-    return new ShapeshiftError(
-      "record_missing",
-      `${this.shape.name} "${id}" is not on this device`,
-    );
+  private missing(id: string): never {
+    throw new ShapeshiftError("record_missing", `${this.shape.name} "${id}" is not on this device`);
   }
 
   /** Returns the row that a form showed, if the device remembers it. */

@@ -43,9 +43,7 @@ export class RecordWriter {
     const parts = this.build({ ...this.originsOf(id), draft: true }, (builder) =>
       builder.update(this.shape, present, draft),
     );
-    // `(d) => ({ ...d, title })` would be called applied, with nothing written.
-    if (parts.length === 0 && isPlain(returned) && !isWithin(draft, returned))
-      throw invalid("the function must change the draft; what it returns is not written");
+    if (parts.length === 0) mustNotBeCopy(draft, returned);
   }
 
   /** Compares some values with the record that a form showed. */
@@ -151,4 +149,10 @@ export function mustNotBeAsync(returned: unknown): void {
   if (!(returned instanceof Promise)) return;
   returned.catch(() => {});
   throw invalid("the function that makes an edit cannot be async");
+}
+
+/** `(d) => ({ ...d, title })` would be called applied, with nothing written. */
+export function mustNotBeCopy(draft: unknown, returned: unknown): void {
+  if (isPlain(returned) && !isWithin(draft, returned))
+    throw invalid("the function must change the draft; what it returns is not written");
 }
