@@ -43,6 +43,24 @@ An empty cell was not reached before the run ended. The last two columns are fur
 so a bulky answer now waits 10 ms. And one round trip was too little for files, whose window measures both directions: it sat at 4 KB, with answers taking just over two round trips.
 With one request at a time the link idles for a round trip after each batch, so about half of a socket's rate is what this design can give without a longer queue.
 
+## They collapsed again when requests became slower
+
+The test of a proxy that ignores upgrades, which takes 21 s, once ran out of its 120 s on a busy machine. We looked for a wait with no timer, in the fallback and in the node's half of it, and found none.
+We also suspected that a node had failed to start, and that fake timers had leaked between tests. Then we logged every request of 60 copies on six cores. In 144 runs the photo of 700 KB went up in 2 s at the median,
+in 16 to 24 s three times, and once in 60 s. Nothing had stopped: the window sat at its least, 2 KB, and moved 10 KB a second over loopback.
+
+The allowance for waiting was twice the shortest round trip ever seen. Once requests took 60 ms in place of 15, all the rest looked like a queue, and no smaller window could shorten it. A transfer always has something in flight,
+so no Ping had the link to itself to measure it again. A phone that moves to a slower cell would do the same.
+
+| Option | |
+|---|---|
+| A larger least allowance | It only moves the round trip at which the window sticks |
+| At the least window, take the delay for the new base, on every transport | Edits and files share a link. Each would take the other's queue for its base and add to it, with no bound |
+| **At the least window, measure the allowance again** | Chosen, at both ends. The allowance keeps its upper limit |
+
+Only the last was built. Through a proxy that adds 60 to 120 ms to each request for files after the tenth, the test took 92 s and twice ran out of time. With the change, three runs took 24 to 26 s.
+We have no trace of the run that failed, so that this was its cause is an inference.
+
 ## Choosing the transport
 
 An outage looks like a blocked upgrade, and a fleet that fell back after each would load the nodes when they can least bear it. So the WebSocket always goes first, one failure after a
@@ -50,6 +68,7 @@ WebSocket that worked is forgiven, and a device that has fallen back tries again
 
 A proxy that allows the upgrade and then carries nothing looks like a slow link, so the device doubles its patience each time. Waiting for three such connections, for edits and then again for files, did not finish a test of two devices in 40 s.
 Now two are enough, and files follow the edits' choice at once: 21 s. Connections that the network itself ends still need three, since the shortest connections need two tries to get a token through.
+A connection of requests that brought nothing used to clear the count, so one reset cost two more silent WebSockets, each with more patience. Now it costs one.
 For the same kind of proxy, the test for going back waits for a message, and not only for the socket to open.
 
 Our own guide to nginx passed upgrades for `/v1/sync` and not for `/v1/files`. That is corrected, and it is why the device keeps a history for each path.

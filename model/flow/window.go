@@ -61,7 +61,7 @@ type Window struct {
 
 	// baseDelay is the one-way delay with no queue, plus whatever the two clocks differ by.
 	baseDelay time.Duration
-	slack     time.Duration // the shortest round trip, if it is Batched
+	slack     time.Duration // if it is Batched, the shortest round trip since it was last at its smallest
 	based     bool          // it has been measured
 	filled    bool          // a queue has once been longer than the target
 }
@@ -147,6 +147,9 @@ func (w *Window) Pong(f *wire.Pong, now time.Duration) (took time.Duration, ok b
 		w.baseDelay = max(w.baseDelay, delay-targetDelay/2)
 	}
 	if w.Batched {
+		if w.size == minWindow && p.ahead < 2*minWindow {
+			w.slack = 0 // a delay that the smallest window has not cured is not its queue: requests have become slower
+		}
 		w.slack = min(took, cmp.Or(w.slack, maxSlack))
 	}
 	if p.ahead > 0 {

@@ -22,3 +22,17 @@ func TestWaitingForTheNextRequestDoesNotShrinkABatchedWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchedWindowRecoversWhenRequestsBecomeSlowerAndStaySo(t *testing.T) {
+	w, now := Window{Batched: true}, time.Duration(0)
+	for pongs, roundTrip := 0, 10*time.Millisecond; pongs < 200; pongs, roundTrip = pongs+1, 300*time.Millisecond {
+		for w.Open() {
+			w.Seal(make([]byte, w.Part()), now)
+		}
+		now = w.pings[0].sentAt + roundTrip
+		w.Pong(&wire.Pong{At: uint64(now.Milliseconds())}, now)
+	}
+	if w.Size() <= firstWindow {
+		t.Errorf("the window has %d bytes", w.Size())
+	}
+}

@@ -167,3 +167,33 @@ test.each([true, false])(
     expect(window.size > first).toBe(batched);
   },
 );
+
+test("a batched window recovers when requests become slower and stay so", () => {
+  const window = Object.assign(new Window(), { batched: true });
+  const [first, sentAt] = [window.size, [] as number[]];
+  for (let now = 0, pongs = 0; pongs < 200; pongs++) {
+    while (window.open) if (window.seal(window.part, now, true)) sentAt.push(now);
+    now = sentAt.shift()! + (pongs === 0 ? 10 : 500);
+    window.pong(now, now);
+  }
+  expect(window.size).toBeGreaterThan(first);
+});
+
+test("a request that fails costs a device only one more WebSocket that brings nothing", async () => {
+  const dialled: string[] = [];
+  class WebSocket extends SocketEvents {
+    readonly number = dialled.push("socket");
+    send() {}
+    close() {}
+  }
+  const fetch = async () => (dialled.push("requests"), new Response("", { status: 502 }));
+  const Socket = socketsFor({ WebSocket, fetch });
+  const dial = () => new Socket("ws://127.0.0.1/v1/sync");
+  // The third connection is slow to open, so a second attempt races it.
+  for (const attempts of [1, 1, 2, 1, 1]) {
+    const sockets = Array.from({ length: attempts }, dial);
+    if (dialled.at(-1) === "socket") sockets[0].send(new Uint8Array(1));
+    for (const socket of sockets) socket.close();
+  }
+  expect(dialled.join(" ")).toBe("socket socket requests requests socket requests");
+});

@@ -40,6 +40,8 @@ export function socketsFor(options: { WebSocket?: SocketClass; fetch?: Fetch }):
     private sockets: Socket[] = [];
     private hasSent = false;
     private mayPoll = true;
+    /** It is made of requests because WebSockets were silent. If it brings nothing either, one WebSocket is tried next. */
+    private isOnTrial = false;
     private timer?: ReturnType<typeof setTimeout>;
     private probe?: Socket;
     private readonly history;
@@ -48,8 +50,11 @@ export function socketsFor(options: { WebSocket?: SocketClass; fetch?: Fetch }):
       super();
       const history = (this.history = historyOf(url));
       if (history.silence >= MAX_SILENCE) {
-        history.silence = 0;
-        this.poll().addEventListener("message", () => (history.silence = MAX_SILENCE));
+        this.isOnTrial = true;
+        this.poll().addEventListener("message", () => {
+          this.isOnTrial = false;
+          history.silence = MAX_SILENCE;
+        });
       } else if (!WebSocket || historyOf(PATH).polling) {
         this.poll();
       } else {
@@ -69,7 +74,8 @@ export function socketsFor(options: { WebSocket?: SocketClass; fetch?: Fetch }):
       const { history } = this;
       if (history.polling === this) history.polling = undefined;
       else if (this.hasSent && history.silence > 0) history.silence++;
-      this.hasSent = false;
+      if (this.isOnTrial) history.silence = Math.min(history.silence, MAX_SILENCE - 1);
+      this.hasSent = this.isOnTrial = false;
       this.probe?.close();
       this.keep();
     }

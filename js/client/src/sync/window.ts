@@ -12,6 +12,7 @@ const FIRST_WINDOW = 12 << 10;
 /** A part is a quarter of the window, within these limits. */
 const MIN_PART = 1 << 10;
 const MAX_PART = 256 << 10;
+const MIN_WINDOW = 2 * MIN_PART;
 /** The size of the first parts on a connection that may be brief. */
 const BRIEF_PART = 64;
 /** How long bytes count towards the next Ping. So ordinary live edits never cause one. */
@@ -103,6 +104,8 @@ export class Window {
     const delay = at - ping.sentAt;
     // A Ping that had the link to itself measures the base afresh, so drifting clocks do no harm.
     if (ping.alone || delay < this.baseDelay) this.baseDelay = delay;
+    // A delay that the smallest window has not cured is not its queue: requests have become slower.
+    if (this.size === MIN_WINDOW && ping.ahead < 2 * MIN_WINDOW) this.slackMs = MAX_SLACK_MS;
     this.slackMs = this.batched ? Math.min(this.slackMs, 2 * took) : 0;
     const queued = Math.max(delay - this.baseDelay - this.slackMs, 0);
     if (ping.ahead > 0) this.resize(ping.ahead, took, Math.min(queued, took));
@@ -120,6 +123,6 @@ export class Window {
     this.measured = true;
     // The device may simply have had little to send.
     if (queued <= this.targetMs) size = Math.max(size, this.size);
-    this.size = Math.min(Math.max(Math.floor(size), 2 * MIN_PART), 16 * MAX_PART);
+    this.size = Math.min(Math.max(Math.floor(size), MIN_WINDOW), 16 * MAX_PART);
   }
 }
