@@ -1,5 +1,7 @@
 package gateway
 
+import "time"
+
 // Spoil plants a bug in a gateway that has one connection, and returns a function that takes it out.
 func (g *Gateway) Spoil(what string) (mend func()) {
 	c := g.all()[0]
@@ -26,4 +28,14 @@ func (g *Gateway) Connections() (open, counted int) {
 	}
 	g.subjects.mu.Unlock()
 	return len(g.all()), counted
+}
+
+// Inspect holds the lock of a gateway's one connection for so long that others queue for it, and so are given it in turn.
+// It returns how many pushes the connection has yet to finish with, and whether it has anything to write.
+func (g *Gateway) Inspect() (pushes int, hasOutput bool) {
+	c := g.all()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	time.Sleep(2 * time.Millisecond)
+	return len(c.pushes), c.out.Bytes() > 0
 }

@@ -124,7 +124,7 @@ func (c *conn) decideAll() {
 	defer c.mu.Unlock()
 	for more := true; more; {
 		p, done := c.pushes[0], 1
-		if c.refused || c.outdated() != nil || !c.answerGuarded(p) {
+		if c.refused || c.outdated() != nil || !c.answer(p) {
 			c.halted, done = true, len(c.pushes)
 		}
 		for _, p := range c.pushes[:done] {
@@ -175,18 +175,20 @@ func (d deciders) dismiss() {
 	}
 }
 
-// answerGuarded is [conn.answer] for a caller that holds c.mu, which is released meanwhile.
-func (c *conn) answerGuarded(p *push) (decided bool) {
-	c.unlocked(func() { c.guard(func() { decided = c.answer(p) }) })
-	return decided
-}
-
-// answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided.
+// answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided. The caller holds c.mu, which is
+// released only before the answer is queued. So the device cannot hear it, and rewind, before the caller has halted the connection.
 func (c *conn) answer(p *push) bool {
-	verdicts := c.decide(p)
-	answer := encode(verdicts)
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	var verdicts *wire.Verdicts
+	var answer string
+	c.unlocked(func() {
+		c.guard(func() {
+			verdicts = c.decide(p)
+			answer = encode(verdicts)
+		})
+	})
+	if answer == "" { // a bug has ended the connection
+		return false
+	}
 	if !c.afford(len(answer)) { // the device sends the runs again, and they get the same verdicts
 		verdicts = &wire.Verdicts{Wait: jitter(busyWait)}
 		answer = encode(verdicts)

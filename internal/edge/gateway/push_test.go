@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,6 +50,33 @@ func TestPushesBehindAnUndecidedOneAreIgnoredUntilTheDeviceRewinds(t *testing.T)
 	d.send(later, &wire.Rewind{}, pushOf(backlogRun(crew, 99, 1)))
 	if got := await[*wire.Verdicts](d).Outcomes[0]; got.Next != 100 || s.head(t, "north:later") != 0 {
 		t.Fatalf("got %+v, and the later push is at %d", got, s.head(t, "north:later"))
+	}
+}
+
+// Any goroutine may write an answer once it is queued. If the device then rewound before the connection had halted, its next
+// push would be ignored, and it would wait for ever.
+func TestNoAnswerCanLeaveBeforeTheConnectionHasHalted(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	d := s.dial(t, hello("ana:north", 1), &wire.Sync{ID: 1})
+	await[*wire.Synced](d)
+	ctx, stop := context.WithCancel(t.Context())
+	var inspectors sync.WaitGroup
+	defer inspectors.Wait()
+	defer stop()
+	for range 2 {
+		inspectors.Go(func() {
+			for ctx.Err() == nil {
+				if pushes, hasOutput := s.Gateway.Inspect(); pushes > 0 && hasOutput {
+					t.Error("the answer is queued, and its push still is too")
+					return
+				}
+			}
+		})
+	}
+	for range 5 {
+		d.send(&wire.Rewind{}, pushOf(run(crew, 1, 6, create("a", "unpublished"))))
+		await[*wire.Verdicts](d)
 	}
 }
 
