@@ -99,6 +99,12 @@ func (c *Client) startOver(epoch uint64) error {
 		c.track(e)
 		c.saveEdit(e)
 	}
+	for _, e := range c.editsWhere(anyEdit) {
+		if c.hide(e); c.shown.Tie(&e.edit) {
+			e.body = e.edit.Body()
+			c.saveEdit(e)
+		}
+	}
 	if err := c.setCatalog(schema.NewCatalog()); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Edits that return after a restore](returning-edits.md) | Which of two lost writes is the later, and what must a restore not undo? |
 | [Revocations and erasures that come after a backup](outliving-a-restore.md) | How does a restore learn of them, and what does it do if it cannot? |
 | [Erasing by address](erasing-by-address.md) | How does an erasure find every copy of a value, without following its record's past? |
+| [A lost child and the erasure of its parent](lost-children-and-erasure.md) | Which erasure takes a record that a restore has lost? |
 | [Erasure](erasure.md) | How does a value leave every place where it rests, in a system that never rewrites data? *Partly replaced by [erasing by address](erasing-by-address.md).* |
 | [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
 | [Expiry](expiry.md) | What may a server forget, when a device can come back after any time? *Partly replaced by [expiry at the leader](expiry-at-the-leader.md).* |

@@ -7,7 +7,9 @@ import (
 )
 
 // Bare returns what is left of an op once its record is erased: its address, its parents and its key.
-func (op *Op) Bare() Op { return Op{Address: op.Address, Parents: op.Parents, Again: op.Again} }
+func (op *Op) Bare() Op {
+	return Op{Address: op.Address, Parents: op.Parents, Ties: op.Ties, Again: op.Again}
+}
 
 // IsBare reports whether an op would do nothing.
 func (op *Op) IsBare() bool {

@@ -74,6 +74,8 @@ type Op struct {
 	// Parents are the records that the op's writes name as parents, and those that a create in Needs named. One is
 	// left out if it is a written parent whose home is the edit's space and whose create was not pending.
 	Parents []Parent
+	// Ties lead from the record up through its ancestors. Only an op whose device had it in a copy from before a restore has any.
+	Ties []Tie
 	// At most one of Move and Settle is set, and the op then has no writes.
 	Move   *ItemMove
 	Settle *Settlement

@@ -15,8 +15,8 @@ const ErasedReason = "erased"
 // homes spelled out, and a field has its slot for a table and no id. The edits are all that the device keeps, oldest first,
 // whether or not they are on show.
 //
-// A record that is only pending goes with its parent. The ops stay, so each edit still gets its verdict. Erase returns the edits
-// that it has changed.
+// A record that is only pending goes with its parent. Any other may have a new parent, and waits for the server to name it.
+// The ops stay, so each edit still gets its verdict. Erase returns the edits that it has changed.
 func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit) {
 	erased := map[lens.Address]bool{}
 	for _, a := range addresses {
@@ -29,7 +29,8 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 		ops, isChanged := slices.Clone(e.Ops), false
 		for i := range ops {
 			q := queued{e, i}
-			if s, _ := d.newest(q.address()); s == nil && (q.op().Create || !q.op().Needs.IsZero()) &&
+			wasApplied := e.Verdict != nil && e.Verdict.Code == "" || q.op().Again != nil && len(q.op().Again.Former) > 0
+			if s, _ := d.newest(q.address()); s == nil && !wasApplied && (q.op().Create || !q.op().Needs.IsZero()) &&
 				slices.ContainsFunc(d.createdBelow(q), func(p lens.Parent) bool { return erased[p.Address] }) {
 				erased[q.address()] = true
 			}

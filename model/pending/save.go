@@ -45,6 +45,7 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 		t.NoteStarts(e.Version, &e.Ops[i], cmp.Or(author.Saw[origin], author.Space), s)
 		byOrigin[origin] = append(byOrigin[origin], queued{e, i})
 	}
+	s.device.Tie(e)
 	for i, v := range views {
 		if v != nil {
 			views[i] = v.after(byOrigin[i])

@@ -84,7 +84,7 @@ func (e *entry) leastBytes() int {
 // storedOp returns the entry's op without what the history has no use for.
 func (e *entry) storedOp() lens.Op {
 	op := *e.op
-	op.Address, op.Needs, op.Parents = lens.Address{}, lens.OpKey{}, nil
+	op.Address, op.Needs, op.Parents, op.Ties = lens.Address{}, lens.OpKey{}, nil, nil
 	if e.kind != stepEntry {
 		op = lens.Op{Create: op.Create, Program: op.Program, Again: op.Again}
 		if cursor := e.op.Seen.Cursor; cursor.Epoch != e.stamp.Epoch { // it may have been applied in a lost history too

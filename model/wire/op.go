@@ -21,6 +21,7 @@ const (
 	opThrough
 	opConfirmed
 	opRetyped
+	opTie
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -48,7 +49,7 @@ func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
 	if b = appendNumberField(b, opThrough, uint64(op.Through)); op.Confirmed != (lens.Cursor{}) {
 		b = appendField(b, opConfirmed, &op.Confirmed, AppendCursor)
 	}
-	return append(b, op.Extra...)
+	return append(appendFields(b, opTie, op.Ties, appendTie), op.Extra...)
 }
 
 func appendWriteDetails(b []byte, w *lens.Write, index uint64) []byte {
@@ -100,6 +101,8 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 			op.Through = readSlot(r)
 		case opConfirmed:
 			op.Confirmed = ReadCursor(r)
+		case opTie:
+			op.Ties = append(op.Ties, lens.Tie{Child: ReadAddress(r), Slot: readSlot(r), Parent: ReadAddress(r), At: ReadCursor(r)})
 		default:
 			return false
 		}
@@ -136,6 +139,10 @@ func readException(r *Reader) lens.Exception {
 
 func appendParent(p *lens.Parent, b []byte) []byte {
 	return AppendOpKey(&p.Needs, AppendAddress(&p.Address, AppendUint(b, p.Slot)))
+}
+
+func appendTie(t *lens.Tie, b []byte) []byte {
+	return AppendCursor(&t.At, AppendAddress(&t.Parent, AppendUint(AppendAddress(&t.Child, b), t.Slot)))
 }
 
 func appendItemMove(m *lens.ItemMove, b []byte) []byte {

@@ -14,9 +14,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
-func (s *site) tablet(storage client.Storage) *client.Client {
+func (s *site) tablet(storage client.Storage) *client.Client { return s.tabletAt(1, storage) }
+
+func (s *site) tabletAt(version uint32, storage client.Storage) *client.Client {
 	c := must.Get(client.Open(client.Config{
-		Network: session.Network{URLs: s.URLs}, Bundle: must.Get(migration.Catalog(migrations)).Bundle(1),
+		Network: session.Network{URLs: s.URLs}, Bundle: must.Get(migration.Catalog(migrations)).Bundle(version),
 		Storage: storage, Spaces: []string{crew}, Offline: true,
 	}))
 	s.t.Cleanup(func() { c.Close() })

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -91,5 +92,54 @@ func TestAChildThatReturnsToAnErasedRecordIsErasedWithItsLaterEdits(t *testing.T
 				}
 			}
 		})
+	}
+}
+
+// withLostPhoto returns a cluster whose backup has the inspections "a" and "b". Ana has since added a photo to "a", and Bo has set some
+// of its fields. Both devices have seen all that, and run a version in which a photo can change its parent.
+func withLostPhoto(t *testing.T, set fields) (fresh *site, ana, bo *client.Client) {
+	old, _, _, _ := withRecord(t)
+	old.write(crew, "office", edit(1, "create", "b", fields{"title": "York"}))
+	b, storages := old.backUp(), []client.Storage{client.NewMemory(), client.NewMemory()}
+	ana, bo = old.tabletAt(4, storages[0]), old.tabletAt(4, storages[1])
+	old.sync(ana)
+	must.Get(ana.Space(crew).Create("photos", "p", fields{"inspection_id": "a", "url": "ana.jpg"}))
+	old.sync(ana)
+	old.sync(bo)
+	must.Get(bo.Space(crew).Update("photos", "p", set))
+	old.sync(bo)
+	old.sync(ana)
+
+	fresh, _ = old.replace(b)
+	storages = clones(storages, 0, 1)
+	return fresh, fresh.tabletAt(4, storages[0]), fresh.tabletAt(4, storages[1])
+}
+
+func TestALostChildReturnsWholeIfItsFormerParentIsErased(t *testing.T) {
+	fresh, ana, bo := withLostPhoto(t, fields{"inspection_id": "b", "caption": "Bo's"})
+	must.Get(fresh.EraseRecord(fresh.ctx, crew, "inspections", "a", 1, model.Erase{}))
+	fresh.sync(ana)
+	fresh.sync(bo)
+	fresh.agree([]*client.Client{ana, bo}, "York")
+	photo, err := admin.Get[json.RawMessage](fresh.ctx, fresh.Client, "/v1/spaces/"+crew+"/records/photos/p?version=4")
+	for _, want := range []string{`"inspection_id":"b"`, "ana.jpg", "Bo's"} {
+		if !strings.Contains(string(photo), want) {
+			t.Errorf("the photo is %s (%v), which lacks %s", photo, err, want)
+		}
+	}
+}
+
+func TestAnEditToALostChildIsErasedWithTheParentThatItsDeviceSaw(t *testing.T) {
+	fresh, _, bo := withLostPhoto(t, fields{"caption": "secret"})
+	isKept := func() bool {
+		kept := must.Get(admin.Get[json.RawMessage](fresh.ctx, fresh.Client, "/v1/spaces/"+crew+"/rejections?version=4"))
+		return strings.Contains(string(kept), "secret")
+	}
+	if fresh.sync(bo); !isKept() {
+		t.Fatal("the edit to the lost photo is not kept")
+	}
+	must.Get(fresh.EraseRecord(fresh.ctx, crew, "inspections", "a", 1, model.Erase{}))
+	if isKept() {
+		t.Error("its value has outlived the erasure")
 	}
 }

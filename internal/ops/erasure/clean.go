@@ -89,7 +89,9 @@ func (s *site) addRelatives(after uint64) (isNew bool, _ error) {
 	var subject string
 	err := s.read(func(v *space.View) {
 		gone := readTargets(v)
-		found, subject = survey(v, after, gone), gone.subject
+		if found, subject = survey(v, after, gone), gone.subject; after > 0 && len(found.orphans) > 0 {
+			found = survey(v, 0, gone) // an edit that came earlier may know of a later parent
+		}
 	})
 	for _, a := range found.farOrphans {
 		if err == nil {

@@ -9,6 +9,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -20,6 +22,42 @@ type mention struct {
 	isRejected bool
 	// isBirth says that the op is a create, and was sent to its record's home.
 	isBirth bool
+	// at is when the record had those parents, in a history that a restore may have lost. It is zero if the op does not say.
+	at lens.Cursor
+	// isNews says that the op changes the record's parent, and is from no such history.
+	isNews bool
+}
+
+// outdates reports whether a mention's parents replace those that the record had at some time, by an earlier mention.
+func (m *mention) outdates(known lens.Cursor) bool {
+	return m.isNews || known == lens.Cursor{} || lens.CompareCursors(m.at, known) > 0
+}
+
+// mentionsIn returns what an op says of its record's ancestors, and then what it does to that record.
+func mentionsIn(op *lens.Op, binding map[schema.Slot][]schema.Link, via string) (all []mention) {
+	for _, tie := range op.Ties {
+		if !slices.ContainsFunc(binding[tie.Child.Table], func(link schema.Link) bool { return link.Slot == tie.Slot }) {
+			continue
+		} else if len(all) == 0 || all[len(all)-1].Address != tie.Child {
+			all = append(all, mention{Address: tie.Child, at: tie.At})
+		}
+		all[len(all)-1].parents = append(all[len(all)-1].parents, tie.Parent)
+	}
+	m := mention{Address: op.Address, isBirth: op.Create && op.Home == via}
+	for _, link := range binding[op.Table] {
+		isWritten := op.Find(link.Slot) != nil
+		if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); at >= 0 {
+			m.parents = append(m.parents, op.Parents[at].Address)
+		} else if isWritten {
+			m.parents = append(m.parents, lens.Address{Key: lens.Key{Table: link.Table, ID: op.Text(link.Slot)}})
+		}
+		if isWritten && resolve.WasApplied(op) {
+			m.at = op.Again.Former[0]
+		} else if isWritten {
+			m.isNews = !op.Create && (op.Again == nil || op.Again.Rejected == "")
+		}
+	}
+	return append(all, m)
 }
 
 // mentionsAfter ranges over the mentions after a position: those of the kept edits, and then those of the log. A mention may keep a large
@@ -30,16 +68,10 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 		var edit wire.Edit
 		visit := func(ops []lens.Op, via string, isRejected bool) {
 			for i := 0; i < len(ops) && more; i++ {
-				op := &ops[i]
-				m := mention{Address: op.Address, isRejected: isRejected, isBirth: op.Create && op.Home == via}
-				for _, link := range binding[op.Table] {
-					if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); at >= 0 {
-						m.parents = append(m.parents, op.Parents[at].Address)
-					} else if op.Find(link.Slot) != nil {
-						m.parents = append(m.parents, lens.Address{Key: lens.Key{Table: link.Table, ID: op.Text(link.Slot)}})
-					}
+				for _, m := range mentionsIn(&ops[i], binding, via) {
+					m.isRejected = isRejected
+					more = more && (!seat.IsSound(v, m.Address) || yield(m))
 				}
-				more = !seat.IsSound(v, m.Address) || yield(m)
 			}
 		}
 		for kept := range decide.KeptAfter(v, position) {
@@ -84,7 +116,7 @@ func isOrphanable(v *space.View, a lens.Address) bool {
 
 // relatives are the addresses that only the log and the kept edits can show to be erased.
 type relatives struct {
-	// An orphan has no record, since its create was rejected or it has expired, and was last put below an erased parent.
+	// An orphan has no record, since its create was rejected or lost or it has expired, and was last seen below an erased parent.
 	orphans []lens.Address
 	// A stranger is named by a rejected edit, and has its seat in another space.
 	strangers []lens.Address
@@ -95,6 +127,7 @@ type relatives struct {
 // survey finds those after a position.
 func survey(v *space.View, position uint64, gone *targets) (found relatives) {
 	parents, isNamed, isUnborn := map[lens.Address][]lens.Address{}, map[lens.Address]bool{}, map[lens.Address]bool{}
+	known := map[lens.Address]lens.Cursor{}
 	for m := range mentionsAfter(v, position) {
 		if gone.records[m.Address] || !m.isRejected && (len(m.parents) == 0 || len(gone.records) == 0) {
 			continue
@@ -104,7 +137,12 @@ func survey(v *space.View, position uint64, gone *targets) (found relatives) {
 			m.parents[i] = clone(m.parents[i])
 		}
 		if len(m.parents) > 0 {
-			parents[a], isUnborn[a] = m.parents, m.isRejected && (m.isBirth || isUnborn[a])
+			if isUnborn[a] = m.isRejected && (m.isBirth || isUnborn[a]); m.outdates(known[a]) {
+				parents[a] = m.parents
+			}
+			if lens.CompareCursors(m.at, known[a]) > 0 {
+				known[a] = m.at
+			}
 		}
 		for _, named := range append(m.parents, a) {
 			if m.isRejected && seat.IsSound(v, named) {

@@ -10,7 +10,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -26,6 +25,9 @@ func addressesIn(op *lens.Op) iter.Seq[*lens.Address] {
 		}
 		for i := 0; more && i < len(op.Parents); i++ {
 			more = yield(&op.Parents[i].Address)
+		}
+		for i := 0; more && i < len(op.Ties); i++ {
+			more = yield(&op.Ties[i].Child) && yield(&op.Ties[i].Parent)
 		}
 	}
 }
@@ -233,30 +235,15 @@ func (w *work) search() Search {
 
 // objection returns why the seats of the edit's records do not let it be applied, or nil. It takes erased values out of the edit.
 func (w *work) objection(e *edit, isApart bool) *lens.Error {
-	var erased, taken *lens.Error
-	isBlanked := false
+	var taken *lens.Error
+	isApart = w.leaveErasedParents(e) || isApart
+	erased := w.blankErased(e)
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
-		named := w.named(op)
-		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 && !w.resolver.OnlyPlaces(op) {
-			if isBlanked = true; !resolve.WasApplied(op) { // or else the erasure came after the edit, and spares the rest of it
-				erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
-			} else if at > 0 { // a restore may have lost the record, and only this op says that it goes with its parent
-				erase.Search(w.tx, w.tx.Head())
-			}
-			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
-				op.Parents = append(slices.Clip(op.Parents), parent)
-			}
-			*op = op.Bare()
-		}
 		// If the record is here, the resolver judges a create, once it knows whether the record has had that op.
 		if seats := w.seats.Read(w.tx.View, op.Key); op.Create && (seats.Of(op.Home).Moved || seats.BoundToOther(op.Home)) && !w.openMarks().Exists(op.Key) {
 			taken = cmp.Or(taken, rejection(lens.IDTaken, "%s is the id of a record that has moved to or from another space", w.name(op.Key)))
 		}
-	}
-	if before := e.body; isBlanked {
-		w.rewrite(e)
-		w.condemnFiles(before, e.body)
 	}
 	switch {
 	case w.request.Visit != nil && !w.request.Visit.Allowed:

@@ -151,7 +151,7 @@ func (w *forecasting) resolve(f *forecast, t *tail) {
 		write, ok := &f.writes[i], false
 		_ = t.edit.Decode(write.body) // it has been decoded before
 		op := t.edit.Ops[0]
-		op.Writes, op.Needs, op.Parents = op.Writes[write.index:write.index+1], lens.OpKey{}, nil
+		op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
 		if write.effect, heads, ok = w.resolver.DecideOnHeads(heads, &op, write.stamp.Of(&op, 0)); !ok {
 			return
 		}

@@ -208,7 +208,7 @@ func (v *view) decideOnHeads(n uint32, index int, writes []lens.Write) (_ lens.E
 		h := v.head(name)
 		before[i], v.staged = h.Head, append(v.staged, stagedHead{head: h, name: name})
 	}
-	op.Writes, op.Needs, op.Parents = writes, lens.OpKey{}, nil
+	op.Writes, op.Needs, op.Parents, op.Ties = writes, lens.OpKey{}, nil, nil
 	effect, after, ok := v.layout.resolver.DecideOnHeads(before, &op, v.stamp.Of(&op, index))
 	for i := range after {
 		v.staged[first+i].next = after[i]

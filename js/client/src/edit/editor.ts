@@ -22,6 +22,7 @@ import { asWritten, dismiss, enqueue, noteWriter } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
+import { tied } from "../store/ties.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Views } from "../view/views.js";
 import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
@@ -237,7 +238,7 @@ export class Editor {
       (batch = [...this.unsaved]).map(({ edit }) => {
         const isDisowned = heldUpTo(tx, edit.space).epoch === UNKNOWN_EPOCH;
         return enqueue(tx, {
-          ...(isDisowned ? disowned(edit, edit.made.epoch) : edit),
+          ...tied(tx, isDisowned ? disowned(edit, edit.made.epoch) : edit),
           user: edit.user || this.options.user(),
         });
       });

@@ -141,6 +141,14 @@ export interface Again {
   rejected?: Code;
 }
 
+/** A copy from before a restore, which was current up to `at`, had one record below another. */
+export interface Tie {
+  child: Address;
+  slot: Slot;
+  parent: Address;
+  at: Cursor;
+}
+
 /** What an author did to one record. An edit is an atomic list of ops. */
 export interface Op extends Address {
   create?: boolean;
@@ -156,6 +164,8 @@ export interface Op extends Address {
   /** The author's pending create of this record. */
   needs?: OpKey;
   parents?: Parent[];
+  /** They lead from the record up through its ancestors. */
+  ties?: Tie[];
   /** At most one of these two is set, and the op then has no writes. */
   move?: ItemMove;
   settle?: Settlement;

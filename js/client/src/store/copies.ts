@@ -29,6 +29,7 @@ import type { QueuedEdit, WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Transaction } from "./rows.js";
+import { tied } from "./ties.js";
 
 export function keep(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0 });
@@ -103,6 +104,7 @@ export function changeEpoch(
   for (const [key, edit] of tx.all(QUEUE))
     tx.put(QUEUE, key, { ...edit, read: undefined, refused: undefined, restores: restores + 1 });
   requeue(tx, ended, adopts);
+  for (const [key, edit] of tx.all(QUEUE)) tx.put(QUEUE, key, tied(tx, edit));
   for (const bucket of epoch === 0 ? ([QUEUE, REJECTED] as string[]) : [])
     for (const [key, edit] of tx.all<WrittenEdit>(bucket))
       tx.put<WrittenEdit>(bucket, key, disowned(edit, ended));

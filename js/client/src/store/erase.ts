@@ -4,13 +4,14 @@ import { DELETED, nameOfKey, type Address, type Side, type SlotValue } from "../
 import { MAX_ERASED_RECORDS, type Erased } from "../wire/frames.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
-import { changeHistory } from "./history.js";
+import { changeHistory, type DecidedEdit } from "./history.js";
 import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
 import { DOUBTED, SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
 import { createdBelow, filesIn, flagged, withoutValues } from "./queue.js";
 import { redactor } from "./redact.js";
 import type { Transaction } from "./rows.js";
+import { copyOf } from "./ties.js";
 
 /** What has been erased in a space: a record, a field if there is no id, or a file if there is no table. */
 export interface Erasure extends Address {
@@ -94,7 +95,7 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   );
   for (const name of answered) if (tx.get(DOUBTED, name)) tx.delete(DOUBTED, name);
 
-  const redact = <T extends WrittenEdit>(edit: T): T => {
+  const redact = <T extends DecidedEdit>(edit: T): T => {
     const { space } = edit;
     const asSent = flagged(tx, edit);
     const ops = edit.ops.map((op, i): OwnOp => {
@@ -108,8 +109,12 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
         return answered.has(name);
       };
       // A record that is not born yet goes with its parent, and an item with the record that it was moving to.
+      // One that was born may have a new parent by now, so it waits for the server to name it.
+      const wasBorn = () =>
+        edit.applied || op.again?.former || copyOf(tx, { ...op, home: op.home ?? space });
       const goes =
-        [op, ...createdBelow(op), ...(op.move ? [op.move.to] : [])].some(isErased) ||
+        (createdBelow(op).some(isErased) && !wasBorn()) ||
+        [op, ...(op.move ? [op.move.to] : [])].some(isErased) ||
         (op.move && !stays(op.move));
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
       if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };

@@ -147,8 +147,10 @@ export function reject(
   if (code === "restored" && !queued.quiet)
     return void tx.put(QUEUE, key, { ...queued, aside: "restored" });
   const edit = asWritten(queued);
-  // If it has several records, the device hears by other ways which of them is erased.
-  if (code === "record_erased" && new Set(edit.ops.map(nameOfKey)).size === 1) {
+  // If it has several records, the device hears by other ways which of them is erased. So it does if the edit was
+  // applied before a restore, since it may have left out the op that the verdict is about.
+  const isOnOneRecord = new Set(edit.ops.map(nameOfKey)).size === 1 && !edit.ops[0].again?.former;
+  if (code === "record_erased" && isOnOneRecord) {
     edit.ops = edit.ops.map((op) => ({ ...withoutValues(op), erased: true }));
     noteErasure(tx);
   }

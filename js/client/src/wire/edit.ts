@@ -14,7 +14,7 @@ const [CREATE, WHOLE_COPY, PROVISIONAL] = [1, 2, 8];
 /** The tags of an op's details. */
 const [HOME, CURSOR, MINE, EXCEPTION, NEEDS, PARENT] = [1, 2, 3, 4, 5, 6];
 const [MOVE, SETTLE, AGAIN, INCREMENT, FILL, ITEMS] = [7, 8, 9, 10, 11, 12];
-const [THROUGH, CONFIRMED] = [13, 14];
+const [THROUGH, CONFIRMED, TIE] = [13, 14, 16];
 /** The forms of a base. */
 const [NO_BASE, WHOLE, SPLICE] = [0, 1, 2];
 
@@ -82,6 +82,8 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
   op.writes.forEach((write, i) => writeNotes(w, write, i));
   if (through) w.field(THROUGH, () => w.number(through));
   if (!isSameCursor(confirmed, START)) w.field(CONFIRMED, () => writeCursor(w, confirmed));
+  for (const { child, slot, parent, at } of op.ties ?? [])
+    w.field(TIE, () => writeCursor(writeAddress(writeAddress(w, child).number(slot), parent), at));
 }
 
 function writeNotes(w: Writer, write: SlotWrite, index: number) {

@@ -1,0 +1,89 @@
+package decide
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// blankErased takes the values out of each op that names an erased record, and returns the edit's rejection for that, or nil.
+//
+// An op that was applied before a restore came before the erasure, so it is skipped, which spares the rest of its edit. But a record
+// may have been erased only because the server had lost its change of parent. So the author of such a change is told. So is that
+// of a create which the erasure did not know of, unless that would sink other work.
+func (w *work) blankErased(e *edit) *lens.Error {
+	var erased, unknown *lens.Error
+	blanked := 0
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		named := w.named(op)
+		at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased })
+		if at < 0 || w.resolver.OnlyPlaces(op) {
+			continue
+		}
+		problem := rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key))
+		if !resolve.WasApplied(op) || w.givesLivingParent(op) {
+			erased = cmp.Or(erased, problem)
+		} else if at > 0 { // a restore may have lost the record, and only this op says that it goes with its parent
+			if erase.Search(w.tx, w.tx.Head()); op.Create && !w.openMarks().Exists(op.Key) {
+				unknown = problem
+			}
+		}
+		if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
+			op.Parents = append(slices.Clip(op.Parents), parent)
+		}
+		*op, blanked = op.Bare(), blanked+1
+	}
+	if before := e.body; blanked > 0 {
+		w.rewrite(e)
+		w.condemnFiles(before, e.body)
+	}
+	if blanked == len(w.edit.Ops) {
+		return cmp.Or(erased, unknown)
+	}
+	return erased
+}
+
+// givesLivingParent reports whether an op moves its record below one that has not been erased.
+func (w *work) givesLivingParent(op *lens.Op) bool {
+	parents := w.referencesOf(op)
+	if parent, _ := w.parentOf(op); op.Text(parent.Slot) != "" {
+		parents = append(parents, parent)
+	}
+	return !op.Create && slices.ContainsFunc(parents, func(p lens.Parent) bool { return !w.seatOf(p.Address).Erased })
+}
+
+// leaveErasedParents replaces each erased parent that an op names with the one that its device has since seen the record below.
+// The record had left before the erasure, which must not take it. The result says that some new parent is not at hand in this space.
+func (w *work) leaveErasedParents(e *edit) (isApart bool) {
+	isChanged := false
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		for _, tie := range op.Ties {
+			former, _ := w.parentOf(op)
+			if tie.Child != op.Address || tie.Slot != former.Slot || tie.Parent.Table != former.Table ||
+				!w.seatOf(former.Address).Erased || w.seatOf(tie.Parent).Erased {
+				continue
+			}
+			if write := op.Find(tie.Slot); write != nil {
+				id, err := value.Encode(tie.Parent.ID)
+				if err != nil || !resolve.WasApplied(op) || lens.CompareCursors(op.Again.Former[0], tie.At) > 0 { // the write is the later of the two
+					continue
+				}
+				write.Value, write.Base = id, ""
+			}
+			others := slices.DeleteFunc(slices.Clone(op.Parents), func(p lens.Parent) bool { return p.Slot == tie.Slot })
+			op.Parents, isChanged = append(others, lens.Parent{Slot: tie.Slot, Address: tie.Parent}), true
+			s := w.seatOf(tie.Parent)
+			isApart = isApart || !s.IsHere() || s.Frozen != 0
+		}
+	}
+	if isChanged {
+		w.rewrite(e)
+	}
+	return isApart
+}
