@@ -39,3 +39,35 @@ func (r *Record) At(position uint64, prune func([]lens.Cell) []lens.Cell) (then 
 	}
 	return then, exact
 }
+
+// A PastStep is one op in a record's history, with the cells that it added.
+type PastStep struct {
+	lens.Stamp
+	// Op has no address. It is nil if the op was on another record.
+	Op    *lens.Op
+	Cells []lens.Cell
+}
+
+// A Past is all that a record's history says of how it came by its values.
+type Past struct {
+	// Birth is the stamp of the record's create. It is zero if that is no longer known.
+	Birth lens.Stamp
+	// Start has the cells from before the first step: those of the create, and those of ops that have left the history.
+	Start []lens.Cell
+	Steps []PastStep
+}
+
+// Past returns the record's history, oldest first.
+func (r *Record) Past() Past {
+	past := Past{Start: r.start()}
+	for _, raw := range r.entries(0) {
+		switch raw.kind() {
+		case birthEntry:
+			past.Birth = raw.decode().stamp
+		case stepEntry:
+			e := raw.decode()
+			past.Steps = append(past.Steps, PastStep{e.stamp, e.op, e.cellsAfter(nil)})
+		}
+	}
+	return past
+}

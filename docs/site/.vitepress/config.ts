@@ -25,7 +25,7 @@ const SECTIONS = {
   "Build an app": docs("spaces sign-in sdk files networks rules moves http office"),
   "Change the data's shape": docs("migrations cookbook shipping-migrations"),
   "Run it": [
-    ...docs("cli cluster operations backups upgrading"),
+    ...docs("cli cluster operations backups revert upgrading"),
     "deploy/README.md",
     ...docs("console devices erasure security limits"),
   ],

@@ -715,6 +715,56 @@ paths:
           content: *quarantine
         default: *problem
 
+  /v1/admin/spaces/{space}/revert-plan:
+    post:
+      operationId: planRevert
+      summary: Read a page of the edits that would undo a subject's work, and change nothing
+      parameters:
+        - $ref: "#/components/parameters/space"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [since]
+              properties:
+                subject: { type: string }
+                writer: { type: string, description: Only this device or HTTP writer of the subject. }
+                since: { type: string, format: date-time }
+                until: { type: string, format: date-time }
+                dryRun: { type: boolean, description: Leaves out the hidden ids of items. }
+                after: { type: string, description: The `next` of the page before. }
+      responses:
+        "200":
+          description: A page, which may be empty and still have a `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, version, read, next]
+                properties:
+                  version: { type: integer, description: The version to call as. Each edit has its own. }
+                  read: { type: integer, description: How many records the page covers. }
+                  next: { type: string, nullable: true }
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [collection, id]
+                      properties:
+                        collection: { type: string }
+                        id: { type: string }
+                        edits: { type: array, items: { type: object }, description: Edits that lack only their numbers. }
+                        waits: { type: boolean, description: A record above this one must be restored first. }
+                        left:
+                          type: array
+                          items:
+                            type: object
+                            required: [why]
+                            properties: { field: { type: string }, why: { type: string }, was: {}, detail: { type: string } }
+        default: *problem
+
   /v1/admin/spaces/{space}/rejections/{position}/apply:
     post:
       operationId: reapplyEdit

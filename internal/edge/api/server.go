@@ -200,6 +200,7 @@ func (s *Server) routes() []route {
 		{get, "/v1/admin/live", operator, s.formed(s.live)},
 		{get, "/v1/admin/spaces", operator, s.formed(s.spaces)},
 		{post, "/v1/admin/spaces/{space}/quarantine", operator, s.formed(s.quarantine)},
+		{post, "/v1/admin/spaces/{space}/revert-plan", operator, s.opened(s.planRevert)},
 		{post, "/v1/admin/spaces/{space}/rejections/{position}/apply", operator, s.formed(s.reapply)},
 		{post, "/v1/admin/feed", operator, s.formed(s.feed)},
 		{get, "/v1/admin/export", operator, s.formed(s.export)},

@@ -147,3 +147,8 @@ func (c *Client) Known(ctx context.Context, space, collection string, version ui
 	known, err := Post[model.IDs](ctx, c, path, model.IDs{IDs: ids})
 	return known.IDs, err
 }
+
+// PlanRevert reads a page of the edits that would undo a subject's work in a space.
+func (c *Client) PlanRevert(ctx context.Context, space string, request model.Revert) (model.RevertPlan, error) {
+	return Post[model.RevertPlan](ctx, c, "/v1/admin/spaces/"+url.PathEscape(space)+"/revert-plan", request)
+}

@@ -62,6 +62,7 @@ func newRootCommand(start StartNode) *cobra.Command {
 		newLogCommand(),
 		newSpaceCommand(),
 		newDevicesCommand(),
+		newRevertCommand(),
 		newEraseCommand(),
 		newExportCommand(),
 		newImportCommand(),

@@ -30,7 +30,7 @@ import (
 // All returns the reads that every node must be able to answer.
 func All() []query.Runner {
 	return []query.Runner{
-		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication,
+		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan,
 		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
 	}
 }
@@ -49,6 +49,8 @@ type Question struct {
 	Collection, ID string
 	// Writer is the program whose notices [Conflicts] is to list too.
 	Writer string `json:",omitempty"`
+	// Revert is what [RevertPlan] is to plan.
+	Revert *model.Revert `json:",omitempty"`
 	// IDs are those that [Known] is asked about.
 	IDs []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.

@@ -1,0 +1,128 @@
+package revert
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+)
+
+// A spaceRun is what a run knows of one space.
+type spaceRun struct {
+	*run
+	listed model.Space
+	// seq is the number of the last edit that was sent.
+	seq uint64
+	// rejected has, by collection and id, why a record's edit was rejected. The run does not send such a record again.
+	rejected map[[2]string]string
+	// left is what the last pass left alone.
+	left []model.Reversal
+}
+
+// revert makes one pass over the space.
+func (s *spaceRun) revert(ctx context.Context) error {
+	if s.left = nil; s.listed.Quarantined {
+		s.leave(model.Reversal{}, model.LeftAlone{Why: model.LeftQuarantined})
+		return nil
+	}
+	request := s.Revert
+	for after := new(string); after != nil; {
+		request.After = *after
+		page, err := s.Client.PlanRevert(ctx, s.listed.Name, request)
+		if err != nil {
+			return err
+		}
+		for due := s.sort(page.Records); len(due) > 0; {
+			count := fitting(due)
+			if err := s.send(ctx, page.Version, due[:count]); err != nil {
+				return err
+			}
+			due = due[count:]
+		}
+		s.noteRead(page.Read)
+		after = page.Next
+	}
+	return nil
+}
+
+// sort returns the records whose edits are to be sent now, and notes what becomes of the rest.
+func (s *spaceRun) sort(records []model.Reversal) (due []model.Reversal) {
+	for _, record := range records {
+		s.leave(record, s.withinScope(record.Left)...)
+		reason, wasRejected := s.rejected[[2]string{record.Collection, record.ID}]
+		switch {
+		case len(record.Edits) == 0:
+		case s.DryRun:
+			s.noteChange(s.listed.Name, record)
+		case wasRejected:
+			s.leave(record, model.LeftAlone{Why: model.LeftRejected, Detail: reason})
+		case record.Waits || s.pass > writingPasses:
+			s.leave(record, model.LeftAlone{Why: model.LeftUnsettled})
+		default:
+			due = append(due, record)
+		}
+	}
+	return due
+}
+
+// withinScope says that a record is elsewhere only if it has gone to a space which the job does not cover.
+func (s *spaceRun) withinScope(all []model.LeftAlone) []model.LeftAlone {
+	for i, left := range all {
+		if left.Why == model.LeftMoved && !s.covers(left.Detail) {
+			all[i].Why = model.LeftElsewhere
+		}
+	}
+	return slices.DeleteFunc(all, func(left model.LeftAlone) bool { return left.Why == model.LeftElsewhere && s.covers(left.Detail) })
+}
+
+func (s *spaceRun) leave(record model.Reversal, left ...model.LeftAlone) {
+	if len(left) > 0 {
+		s.left = append(s.left, model.Reversal{Collection: record.Collection, ID: record.ID, Left: left})
+	}
+}
+
+// fitting returns how many of some records go into one request, which is at least one.
+func fitting(records []model.Reversal) int {
+	size := 0
+	for i := range records {
+		encoded, _ := json.Marshal(records[i]) // it has just been decoded
+		if size += len(encoded); size > admin.BodyBytes {
+			return max(i, 1)
+		}
+	}
+	return len(records)
+}
+
+// send submits the edits of some records, as a caller at a version.
+func (s *spaceRun) send(ctx context.Context, version uint32, records []model.Reversal) error {
+	request := model.Edits{Version: version, Writer: s.writer}
+	for _, record := range records {
+		for i := range record.Edits {
+			s.seq++
+			record.Edits[i].Seq = s.seq
+		}
+		request.Edits = append(request.Edits, record.Edits...)
+	}
+	verdicts, err := s.Client.Submit(ctx, s.listed.Name, request)
+	if err != nil {
+		return err
+	} else if len(verdicts) != len(request.Edits) {
+		return fmt.Errorf("%d edits got %d verdicts", len(request.Edits), len(verdicts))
+	}
+	for _, record := range records {
+		record.Edits = slices.DeleteFunc(record.Edits, func(edit model.Edit) bool {
+			verdict := verdicts[edit.Seq-request.Edits[0].Seq]
+			if verdict.Status != model.Applied {
+				reason := fmt.Sprintf("%s: %s", verdict.Code, verdict.Reason)
+				s.rejected[[2]string{record.Collection, record.ID}] = reason
+				s.leave(record, model.LeftAlone{Why: model.LeftRejected, Detail: reason})
+			}
+			return verdict.Status != model.Applied
+		})
+		s.noteChange(s.listed.Name, record)
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package revert_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+const valve = `ana v1 create jobs/j {"title": "Valve", "address": "12 Elm, Dover", "fax": "555", "notes": "The valve leaks at night", "parts": 29,` +
+	` "crew": ["Ana", "Bo"], "checks": [{"name": "seal", "result": "ok"}, {"name": "bolt", "result": "worn"}],` +
+	` "photos": [{"id": "p", "url": "p.jpg"}, {"id": "q", "url": "q.jpg"}]}`
+
+// Each story starts with the valve.
+var stories = [][2]string{
+	{"a field that has been changed since is left, and its neighbours come back", `
+		bot v1 update jobs/j {"title": "x", "fax": null}
+		bot v1 update jobs/j {"fax": "0"}
+		bo v2 update jobs/j {"title": "Valve 4"}
+		revert bot j.title:changed
+		ana v1 sees jobs/j {"title": "Valve 4", "fax": "555"}`},
+	{"a colleague's value between two bad ones comes back", `
+		bot v1 update jobs/j {"title": "x"}
+		bo v1 update jobs/j {"title": "Valve 4"}
+		bot v1 update jobs/j {"title": "y"}
+		revert bot j.title:changed
+		ana v1 sees jobs/j {"title": "Valve 4"}`},
+	{"a newer app's part stays", `
+		bot v1 update jobs/j {"address": "x, y"}
+		bo v2 update jobs/j {"city": "Hull"}
+		revert bot j.address:changed
+		ana v1 sees jobs/j {"address": "12 Elm, Hull"}`},
+	{"a sum keeps later additions, and a remainder that the script could not see", `
+		bot v2 update jobs/j {"boxes": 0}
+		bo v2 update jobs/j {"boxes": 1} {"boxes": 0}
+		bo v1 update jobs/j {"parts": 14} {"parts": 12}
+		revert bot
+		ana v1 sees jobs/j {"parts": 43}
+		revert admin
+		ana v1 sees jobs/j {"parts": 14}
+		revert bot
+		ana v1 sees jobs/j {"parts": 43}`},
+	{"a sum that somebody has corrected is not corrected twice", `
+		bot v1 update jobs/j {"parts": 129} {"parts": 29}
+		bo v1 update jobs/j {"parts": 29} {"parts": 129}
+		revert bot j.parts:changed
+		ana v1 sees jobs/j {"parts": 29}
+		cron v1 update jobs/j {"parts": 500}
+		bo v1 update jobs/j {"parts": 31}
+		revert cron j.parts:changed
+		ana v1 sees jobs/j {"parts": 31}`},
+	{"two scripts are reverted one after the other", `
+		bot v1 update jobs/j {"parts": 129} {"parts": 29}
+		cron v1 update jobs/j {"parts": 1129} {"parts": 129}
+		revert bot
+		ana v1 sees jobs/j {"parts": 1029}
+		revert cron
+		revert bot
+		ana v1 sees jobs/j {"parts": 29}`},
+	{"later words and members stay", `
+		bot v1 update jobs/j {"notes": "The XXX leaks at night", "crew": ["Bo", "Robot"]}
+		bo v1 update jobs/j {"notes": "The XXX leaks at night and day", "crew": ["Bo", "Robot", "Cy"]}
+		revert bot
+		ana v1 sees jobs/j {"notes": "The valve leaks at night and day", "crew": ["Ana", "Bo", "Cy"]}`},
+	{"a text that has been written anew is not mixed with the old one", `
+		bot v1 update jobs/j {"notes": null}
+		bo v1 update jobs/j {"notes": "Drips after dark"}
+		revert bot j.notes:changed
+		ana v1 sees jobs/j {"notes": "Drips after dark"}`},
+	{"items come back with the fields of newer versions", `
+		ana v2 update jobs/j {"checks": [{"name": "seal", "result": "ok", "by": "Ana"}, {"name": "bolt", "result": "worn"}]}
+		bot v1 update jobs/j {"checks": [{"name": "bolt", "result": "x"}]}
+		bo v2 update jobs/j {"checks": [{"name": "bolt", "result": "x", "by": "Bo"}, {"name": "pipe"}]}
+		revert bot
+		ana v2 sees jobs/j {"checks": [{"name": "seal", "result": "ok", "by": "Ana"}, {"name": "bolt", "result": "worn", "by": "Bo"}, {"name": "pipe"}]}`},
+	{"an added item stays only if somebody has worked on it", `
+		ana v3 create checks/old {"job": "j", "name": "old", "remark": "mind"}
+		bot v3 delete checks/old
+		bot v3 create checks/used {"job": "j", "name": "used"}
+		bot v3 create checks/junk {"job": "j", "name": "junk"}
+		bo v3 update checks/used {"result": "ok"}
+		revert bot j.items:changed
+		ana v3 sees checks/old {"name": "old", "remark": "mind"}
+		ana v3 sees checks/used {"name": "used", "result": "ok"}
+		ana v3 sees checks/junk`},
+	{"an item's move is listed", `
+		ana v3 create jobs/k
+		ana v3 create checks/c {"job": "j", "name": "c"}
+		bot v3 update checks/c {"job": "k"}
+		revert bot j.items:item_moved k.items:item_moved
+		ana v3 sees checks/c {"job": "k"}`},
+	{"a list's entries return to their places", `
+		ana v1 create jobs/k
+		bot v1 update jobs.photos/p//z {"url": "x"}
+		bot v1 update jobs.photos/q/k
+		bot v1 create jobs.photos/r/j {"url": "r.jpg"}
+		revert bot
+		ana v1 sees jobs/j {"photos": [{"id": "p", "url": "p.jpg"}, {"id": "q", "url": "q.jpg"}]}`},
+	{"a deleted record returns with what was changed in it and below it", `
+		bot v1 update jobs/j {"title": "x"}
+		bot v1 update jobs.photos/p {"url": "x"}
+		bot v1 delete jobs.photos/q
+		bot v1 delete jobs/j
+		revert bot
+		ana v1 sees jobs/j {"title": "Valve", "photos": [{"id": "p", "url": "p.jpg"}, {"id": "q", "url": "q.jpg"}]}
+		revert admin p:deleted q:deleted
+		ana v1 sees jobs/j`},
+	{"a colleague's delete stands", `
+		bot v1 update jobs/j {"title": "x"}
+		bo v1 delete jobs/j
+		revert bot j:deleted
+		ana v1 sees jobs/j
+		bot v1 restore jobs/j
+		revert bot
+		ana v1 sees jobs/j`},
+	{"an entry leaves a restored parent before that is deleted again", `
+		ana v1 create jobs/k
+		ana v1 delete jobs/k
+		bot v1 restore jobs/k
+		bot v1 update jobs.photos/q/k
+		revert bot
+		ana v1 sees jobs/k
+		ana v1 sees jobs/j {"photos": [{"id": "p", "url": "p.jpg"}, {"id": "q", "url": "q.jpg"}]}`},
+	{"a new record goes unless somebody has used it", `
+		bot v1 create jobs/junk {"photos": [{"id": "a"}]}
+		bot v1 create jobs/edited {"title": "x", "photos": [{"id": "b"}]}
+		bot v1 create jobs/parent
+		bot v1 create jobs/named
+		bo v1 update jobs/edited {"notes": "done"}
+		bo v1 create visits/v {"job": "parent", "after": "named"}
+		revert bot edited:in_use parent:in_use named:in_use
+		ana v1 sees jobs/junk
+		ana v1 sees jobs/edited {"title": "x", "notes": "done", "photos": [{"id": "b"}]}
+		ana v1 sees visits/v {}
+		revert admin
+		ana v1 sees jobs/junk {"photos": [{"id": "a"}]}`},
+	{"formulas, entities, partitions and unions", `
+		ana v1 create orders/o {"customer": "Cy", "address": "5 High St"}
+		ana v1 create calls/c {"text": "rang"}
+		bot v2 update jobs/j {"label": "x"}
+		bot v2 update customers/Cy {"address": "x"}
+		bot v2 create alarms/a
+		bot v2 update contacts/c {"text": "x"}
+		bot v2 create contacts/e {"kind": "emails"}
+		revert bot Cy:in_use
+		ana v2 sees jobs/j {"label": "Valve"}
+		ana v2 sees customers/Cy {"address": "5 High St"}
+		ana v1 sees extras/a
+		ana v1 sees calls/c {"text": "rang"}
+		ana v1 sees emails/e`},
+}
+
+func TestStories(t *testing.T) {
+	s := start(t)
+	for i, story := range stories {
+		t.Run(story[0], func(t *testing.T) { s.in(t, fmt.Sprint("north:", i)).do(valve + story[1]) })
+	}
+}

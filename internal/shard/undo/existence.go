@@ -1,0 +1,157 @@
+package undo
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An existence says whether a record is to be deleted once the revert is done.
+type existence struct {
+	deleted bool
+	// isNew says that the record's create is selected.
+	isNew bool
+	// left, unless it is empty, is why a selected create, delete or undelete stands.
+	left string
+}
+
+// existenceOf replays a record's create, deletes and undeletes.
+func (p *Planner) existenceOf(r *record) *existence {
+	if r.existence != nil {
+		return r.existence
+	}
+	stamps, deletes := []*lens.Stamp{&r.Birth}, []bool{(&lens.Record{Cells: r.Start}).Deleted()}
+	for i := range r.Steps {
+		if c := (&lens.Record{Cells: r.Steps[i].Cells}).Last(lens.DeletedSlot); c != nil {
+			stamps, deletes = append(stamps, &r.Steps[i].Stamp), append(deletes, c.Value == lens.True)
+		}
+	}
+	roles := p.roles(stamps)
+	e := &existence{deleted: r.now.Deleted(), isNew: roles[0] == selected}
+	if r.existence = e; !slices.ContainsFunc(stamps, p.selects) {
+		return e
+	}
+	last := 0 // the last op that stands, or else the create
+	for i, role := range roles {
+		if role == kept {
+			last = i
+		}
+	}
+	isUnborn := last == 0 && roles[0] != kept
+	if e.deleted = deletes[last] || isUnborn; !e.deleted {
+		return e
+	}
+	var shownFrom uint64
+	if !isUnborn {
+		undelete := slices.Index(deletes[last:], false)
+		if undelete < 0 {
+			if last > 0 && deletes[last-1] && roles[last-1] == selected {
+				e.left = model.LeftChanged // somebody else has deleted it too
+			}
+			return e
+		}
+		shownFrom = stamps[last+undelete].Position
+	}
+	if p.hasWork(r, shownFrom, map[lens.Key]bool{}) || isUnborn && p.isReferredTo(r) {
+		e.deleted, e.left = false, model.LeftInUse
+	} else if isUnborn && slices.ContainsFunc(p.parents(r), p.takesItsChildren) {
+		e.deleted = r.now.Deleted()
+	}
+	return e
+}
+
+// takesItsChildren reports whether the new records below one go or stay with it.
+func (p *Planner) takesItsChildren(r *record) bool {
+	return p.selects(&r.Birth) && !p.isEntity(r.Table)
+}
+
+// isEntity reports whether a table's records show before anybody has created them, so that their first update is a create.
+func (p *Planner) isEntity(table schema.Slot) bool {
+	return slices.ContainsFunc(p.versions, func(v *schema.Version) bool { return v.IsEntity(table) })
+}
+
+// hasWork reports whether to delete a record would hide an op that stands, and that came after a position.
+func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bool {
+	if visited[r.Key] {
+		return false
+	}
+	visited[r.Key] = true
+	stamps := []*lens.Stamp{&r.Birth}
+	for i := range r.Start {
+		stamps = append(stamps, &r.Start[i].Stamp)
+	}
+	for i := range r.Steps {
+		stamps = append(stamps, &r.Steps[i].Stamp)
+	}
+	for i, role := range p.roles(stamps) {
+		if role == kept && stamps[i].Position > after {
+			return true
+		}
+	}
+	for _, link := range p.t.Below(r.Table) {
+		for id, child := range p.view.Children(link.Table, link.Slot, r.ID) {
+			below := p.load(lens.Key{Table: link.Table, ID: id})
+			if below == nil || child.Deleted() {
+				continue
+			}
+			// A child that the selected ops have brought here must first go back. A later plan then deletes the record.
+			if p.selects(&child.Last(link.Slot).Stamp) && !p.selects(&below.Birth) || p.hasWork(below, after, visited) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isReferredTo reports whether somebody else has made a live record refer to this one, by a reference that does not cascade.
+func (p *Planner) isReferredTo(r *record) bool {
+	for _, v := range p.versions {
+		for i := range v.Tables {
+			for _, ref := range v.Tables[i].Refs {
+				if ref.Table == r.Table && !ref.Cascade && p.referredBy(p.t.Slot(ref.Slot))[r.ID] {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (p *Planner) referredBy(ref *lens.Slot) map[string]bool {
+	if p.referred[ref.ID] == nil {
+		p.referred[ref.ID] = map[string]bool{}
+		for _, r := range p.view.Scan(ref.Def.Table, "") {
+			others := slices.DeleteFunc(slices.Clone(r.Cells), func(c lens.Cell) bool { return p.selects(&c.Stamp) })
+			if id, ok := p.t.FoldField(ref, others)[ref.Index].Value.(string); ok && !r.Deleted() {
+				p.referred[ref.ID][id] = true
+			}
+		}
+	}
+	return p.referred[ref.ID]
+}
+
+// parents returns the records whose deletes would hide one, in any version.
+func (p *Planner) parents(r *record) (parents []*record) {
+	for _, table := range p.tables(r.Table) {
+		for _, link := range table.Parents() {
+			if parent := p.load(lens.Key{Table: link.Table, ID: r.now.Text(link.Slot)}); parent != nil && !slices.Contains(parents, parent) {
+				parents = append(parents, parent)
+			}
+		}
+	}
+	return parents
+}
+
+// hidden reports whether a record is below one that is deleted now, and whether it will be once the revert is done.
+func (p *Planner) hidden(r *record, visited map[lens.Key]bool) (now, afterwards bool) {
+	visited[r.Key] = true
+	for _, parent := range p.parents(r) {
+		if !visited[parent.Key] {
+			aboveNow, aboveAfterwards := p.hidden(parent, visited)
+			now, afterwards = now || aboveNow || parent.now.Deleted(), afterwards || aboveAfterwards || p.existenceOf(parent).deleted
+		}
+	}
+	return now, afterwards
+}

@@ -1,0 +1,177 @@
+package undo
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A write sets one slot through a table of some version.
+type write struct {
+	// round orders the writes of a field that no one version can put back.
+	round       int
+	version     uint32
+	table       *schema.Table
+	slot        *lens.Slot
+	base, value any
+}
+
+// planFields returns the updates that put back a record's fields, and notes in its plan what they leave alone.
+func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
+	var all []write
+	for _, slot := range p.selectedFields(r) {
+		y := p.replayField(r, slot)
+		if slot.IsOrder() && y.wanted[slot.Index].Value == nil { // no op can take a position away, but this one means the same
+			y.wanted.Put(slot, lens.BornKey(r.now.Born))
+		}
+		writes, ok := y.writes()
+		if !ok {
+			y.left = model.LeftUnwritable
+		} else if len(writes) > 0 && y.refersToErased() {
+			y.left = model.LeftErased
+		} else {
+			all = append(all, writes...)
+		}
+		if y.left != "" {
+			plan.Left = append(plan.Left, y.describeLeft(slot))
+		}
+	}
+	return p.edits(r.ID, all)
+}
+
+// selectedFields returns one slot of each field that the selected ops have written.
+func (p *Planner) selectedFields(r *record) (slots []*lens.Slot) {
+	for i := range r.Steps {
+		if !p.selects(&r.Steps[i].Stamp) {
+			continue
+		}
+		for _, c := range r.Steps[i].Cells {
+			if s := p.t.Slot(c.Slot); s != nil && !slices.ContainsFunc(slots, func(other *lens.Slot) bool { return slices.Contains(other.Field(), s) }) {
+				slots = append(slots, s)
+			}
+		}
+	}
+	return slots
+}
+
+// describeLeft names the field by the slot that was written, or else by any that a version shows.
+func (y *replay) describeLeft(written *lens.Slot) model.LeftAlone {
+	left := model.LeftAlone{Why: y.left}
+	for _, s := range append([]*lens.Slot{written}, y.slots...) {
+		for _, table := range y.tables(y.table) {
+			if left.Field = pathIn(table, s); left.Field == "" {
+				continue
+			} else if y.was != nil && y.left != model.LeftErased && !s.HasItems() { // an item may since have been erased with another record
+				left.Was = y.was[s.Index].Value
+			}
+			return left
+		}
+	}
+	return left
+}
+
+// pathIn returns what a table calls a slot, or "" if it cannot write it.
+func pathIn(table *schema.Table, s *lens.Slot) string {
+	switch {
+	case isListLink(table, s):
+		return "parent"
+	case isListOrder(table, s):
+		return "position"
+	}
+	return table.PathOf(s.ID)
+}
+
+func isListLink(table *schema.Table, s *lens.Slot) bool {
+	return table.List != nil && table.Link.Slot == s.ID
+}
+
+func isListOrder(table *schema.Table, s *lens.Slot) bool {
+	return table.List != nil && table.List.Order == s.ID
+}
+
+// refersToErased reports whether the wanted value names an erased record. An entity would show again if anything referred to it.
+func (y *replay) refersToErased() bool {
+	for _, table := range y.tables(y.table) {
+		links := table.Parents()
+		for _, ref := range table.Refs {
+			links = append(links, schema.Link{Table: ref.Table, Slot: ref.Slot})
+		}
+		for _, link := range links {
+			if s := y.t.Slot(link.Slot); slices.Contains(y.slots, s) {
+				if owner, _ := seat.Read(y.view, lens.Key{Table: link.Table, ID: text(y.wanted[s.Index].Value)}).Owner(); owner.Erased {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// writes returns the writes that lead from the actual values to the wanted ones in every version, and false if there are none.
+// Each round takes the table whose writes come nearest.
+func (y *replay) writes() (all []write, ok bool) {
+	for round, values := 0, y.actual; !y.same(values, y.wanted); round++ {
+		var best []write
+		start := values
+		for version, table := range y.tables(y.table) {
+			writes, result := y.writesThrough(write{round: round, version: version, table: table}, start)
+			if y.differing(result, y.wanted) < y.differing(values, y.wanted) {
+				if best, values = writes, result; y.same(values, y.wanted) {
+					break
+				}
+			}
+		}
+		if best == nil {
+			return nil, false
+		}
+		all = append(all, best...)
+	}
+	return all, true
+}
+
+// writesThrough writes each slot of w's table that lacks its wanted value, and returns the values that this leaves.
+func (y *replay) writesThrough(w write, start lens.Values) (writes []write, result lens.Values) {
+	result = start
+	for _, s := range y.slots {
+		if y.t.MergeRule(s, w.version) == schema.MergeSum && !y.same(with(start, s, start), start) {
+			continue // the write would add a difference, and leave the remainder that this form cannot show
+		}
+		w.slot, w.base, w.value = s, start[s.Index].Value, y.wanted[s.Index].Value
+		if pathIn(w.table, s) != "" && !items.Equal(s.Def.Type, w.base, w.value) && (w.value != nil || !s.Def.Required) {
+			writes, result = append(writes, w), with(result, s, y.wanted)
+		}
+	}
+	return writes, result
+}
+
+// edits spells a record's writes as one edit for each round and version.
+func (p *Planner) edits(id string, writes []write) (edits []model.Edit) {
+	slices.SortStableFunc(writes, func(a, b write) int {
+		return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.version, b.version), cmp.Compare(a.table.Name, b.table.Name))
+	})
+	for i, w := range writes {
+		if i == 0 || w.round != writes[i-1].round || w.version != writes[i-1].version {
+			edits = append(edits, model.Edit{Version: w.version})
+		}
+		edit := &edits[len(edits)-1]
+		if len(edit.Ops) == 0 || w.table != writes[i-1].table {
+			edit.Ops = append(edit.Ops, lens.NamedOp{Op: lens.Update.String(), Collection: w.table.Name, ID: id, Set: map[string]any{}, Base: map[string]any{}})
+		}
+		switch op, path := &edit.Ops[len(edit.Ops)-1], pathIn(w.table, w.slot); {
+		case isListLink(w.table, w.slot):
+			op.Parent = text(w.value)
+		case isListOrder(w.table, w.slot):
+			op.Position = text(w.value)
+		case p.dryRun:
+			op.Set[path], op.Base[path] = w.slot.Bare(w.value), w.slot.Bare(w.base)
+		default: // an item that returns under its hidden id is the same item to a device that is offline
+			op.Set[path], op.Base[path] = w.value, w.slot.Bare(w.base)
+		}
+	}
+	return edits
+}
