@@ -75,14 +75,21 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 			}
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
-		n := decodeNote(e.note)
+		n, settled := decodeNote(e.note), e.closedUnder(r)
 		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: n.first, held: e.actor().Kept, items: expireItemNote(n.items)}).encode()}
-		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != ""
+		e.effect.Closed = settled
+		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != "" || len(settled) > 0
 	})
 	for _, u := range resolved {
 		r.append(&entry{kind: outlivedEntry, revision: u.revision, effect: lens.Effect{Omitted: []schema.Slot{u.slot}}})
 	}
 	r.startWith(start)
+}
+
+// closedUnder returns the conflicts over hidden work that an entry closed, if its record is still deleted.
+// A record below may keep its history for longer, and its repair must not open them again.
+func (e *entry) closedUnder(r *Record) []lens.ConflictID {
+	return slices.DeleteFunc(e.effect.Closed, func(id lens.ConflictID) bool { return id.Kind != lens.Hidden || id.Item != "" || !r.Deleted() })
 }
 
 // resolvedSlots returns the slots in which an entry's cells are not its writes, or in which it replaced a value of some earlier cells

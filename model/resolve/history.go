@@ -21,6 +21,7 @@ const (
 	// birthEntry is the record's create, without its writes. Those are the record's original cells.
 	birthEntry
 	// keyEntry is what is left of a create or a retry that has expired, so that it still counts only once.
+	// That of a deleted record may also name the conflicts over hidden work that it closed.
 	keyEntry
 	// shedEntry has original cells that have been pruned.
 	shedEntry
@@ -198,6 +199,8 @@ type historyIndex struct {
 	ops    map[subjectKey]int // the offset of each op's entry
 	// keptLost says, of each conflict that an op has closed, whether its lost side was kept.
 	keptLost map[lens.ConflictID]bool
+	// closed also has the conflicts that have expired, and those whose settlements have left only their keys.
+	closed map[lens.ConflictID]bool
 	// hasTickets says that some op is known only by a ticket: see [TicketSeq].
 	hasTickets bool
 }
@@ -210,7 +213,7 @@ type subjectKey struct {
 // indexed returns the index of the entries before a position. Those at that position may yet be rejected, so it leaves them out.
 func (r *Record) indexed(position uint64) *historyIndex {
 	if r.index == nil {
-		r.index = &historyIndex{ops: map[subjectKey]int{}, keptLost: map[lens.ConflictID]bool{}}
+		r.index = &historyIndex{ops: map[subjectKey]int{}, keptLost: map[lens.ConflictID]bool{}, closed: map[lens.ConflictID]bool{}}
 	}
 	for offset, raw := range r.entries(r.index.offset) {
 		e := raw.decode()
@@ -224,17 +227,17 @@ func (r *Record) indexed(position uint64) *historyIndex {
 }
 
 func (index *historyIndex) add(e *entry, offset int) {
-	if e.stamp.Op.IsZero() {
-		return
-	} else if e.op != nil {
+	for _, id := range e.effect.Closed {
+		if index.closed[id] = true; e.kind == stepEntry && !e.stamp.Op.IsZero() {
+			index.keptLost[id] = e.keepsLost()
+		}
+	}
+	if e.op != nil && !e.stamp.Op.IsZero() {
 		index.ops[subjectKey{e.stamp.Subject, e.stamp.Op}] = offset
 		index.hasTickets = index.hasTickets || isTicket(e.stamp.Op)
 		if s := e.op.Settle; s != nil && s.Lost && s.Conflict.Kind == lens.Hidden && len(e.effect.Closed) > 0 {
 			index.ops[subjectKey{bySettlement, s.Conflict.Lost}] = offset
 		}
-	}
-	for _, id := range e.effect.Closed {
-		index.keptLost[id] = e.keepsLost()
 	}
 }
 

@@ -175,7 +175,7 @@ func (res *Resolver) unreportedWork(key lens.Key, r *Record, table schema.Slot, 
 	if r.Deleted() {
 		return nil
 	}
-	closed, isOpen := ancestor.indexed(ancestor.last+1).keptLost, map[lens.ConflictID]bool{}
+	isClosed, isOpen := ancestor.indexed(ancestor.last+1).closed, map[lens.ConflictID]bool{}
 	for i := range ancestor.Conflicts {
 		isOpen[ancestor.Conflicts[i].ID()] = true
 	}
@@ -184,7 +184,7 @@ func (res *Resolver) unreportedWork(key lens.Key, r *Record, table schema.Slot, 
 			continue
 		}
 		for _, c := range (&step{Resolver: res, by: deleter}).unseenWork(key.Table, r, key) {
-			if _, isClosed := closed[c.ID()]; !isClosed && !isOpen[c.ID()] {
+			if !isClosed[c.ID()] && !isOpen[c.ID()] {
 				isOpen[c.ID()], conflicts = true, append(conflicts, c)
 			}
 		}

@@ -1,11 +1,14 @@
 package resolve_test
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
@@ -62,6 +65,28 @@ func TestAnAmendmentFindsNoHiddenWorkOnceTheRecordIsUndeleted(t *testing.T) {
 			saveJob(h.cy, 1, "restore", nil)
 			amend(true)
 			needSameConflicts(t, nil, h.conflicts())
+		})
+	}
+}
+
+// Histories are dropped record by record, and one that awaits a repair is passed over. So the job can lose its own before its part does.
+func TestAnAmendmentLeavesAConflictSettledOnceItsSettlementHasLeftTheHistory(t *testing.T) {
+	drops := map[string]func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool{"trimmed": (*resolve.Resolver).Trim, "expired": (*resolve.Resolver).Expire}
+	for name, drop := range drops {
+		t.Run(name, func(t *testing.T) {
+			h, amend := buryBehindWrongLens("jobs.parts", "p")
+			for job, c := range maps.Collect(h.cy.Conflicts) {
+				if c.Kind != lens.Hidden {
+					continue
+				}
+				must.Get(h.cy.Settle(1, job, c.ID(), false))
+				h.cy.Sync()
+				if !drop(h.server.Resolver(), job.Table, h.server.Record(job.Table, job.ID), h.server.Head().Position) {
+					t.Fatal("the job has kept its history")
+				}
+			}
+			amend(true)
+			needSameConflicts(t, []string{"bo 1 lost to cy"}, h.conflicts())
 		})
 	}
 }
