@@ -23,7 +23,23 @@ With the comparison turned off, the stories in [the tests](../model/resolve/arra
 
 - A stored conflict grows by up to 7 bytes, and a settlement by up to 5. The time to compute a digest was not measured.
 - A conflict that has shrunk is asked about again too, and a keep no longer applies in part.
-- Two conflicts that differ at the same places, by the same numbers of other words, have the same digest. So do about one in 2³² of all other pairs.
+- About one pair of conflicts in 2³² has the same digest by chance. That matters only between two forms of one conflict.
+
+## Digests that collided
+
+We had accepted that two conflicts which differ by the same numbers of other words have one digest. A random search over four devices, before and after a restore, found that this matters.
+Di's `keep` was shown the word "the", and brought back "seal". Another was shown a winner with one extra item, and removed a colleague's different one. `TestAKeepThatReturnsIsRejectedIfItsConflictIsOverSomethingElse` has both.
+
+The second was an omission: only the lost side's items were named. The winner's now are too. For the first, only the last of these was built.
+
+| Option | Why it lost or won |
+|---|---|
+| The words' lengths, or a few bits of their hash | Collisions are only rarer, and some of an erased value stays |
+| A hash with a secret key | Whoever has the cluster's disks could still guess an erased value |
+| The words' places in the two ops, or the ops that came between | Both need the history, so a trim would change the digest, and a repair would open a settled conflict |
+| **The epoch, for a merged text, a set or a whole array** | It is exact across restores, and says nothing of any value |
+
+So if a restore loses such a conflict, its `keep` is rejected and the user is asked again, even if nothing differs. An amendment keeps the epoch, and still goes by places and counts. We have not searched for collisions there.
 
 ## A changed expectation
 

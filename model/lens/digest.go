@@ -62,7 +62,7 @@ func (d *differences) add(place string, lost, won any) {
 	}
 	list, _ := lost.([]any)
 	others, _ := won.([]any)
-	last := -1
+	last, isShared := -1, make([]bool, len(others))
 	for _, item := range list {
 		if id := items.ID(item); id == "" {
 			continue
@@ -72,7 +72,12 @@ func (d *differences) add(place string, lost, won any) {
 			if d.add(place+"/"+id, item, others[at]); at < last {
 				*d = append(*d, place+"/"+id+" moved")
 			}
-			last = at
+			last, isShared[at] = at, true
+		}
+	}
+	for i, item := range others {
+		if id := items.ID(item); id != "" && !isShared[i] {
+			*d = append(*d, place+"/"+id+" added")
 		}
 	}
 	a, _ := lost.(string)

@@ -69,3 +69,55 @@ func TestAKeepThatReplacesAnotherValueThanTheWinnersIsAConflict(t *testing.T) {
 	keep(h.cy, "bo", "paused")
 	keep(h.ana, "cy", "done")
 }
+
+// After the restore, the same two edits differ by as many words or items as before, but not by the same ones.
+func TestAKeepThatReturnsIsRejectedIfItsConflictIsOverSomethingElse(t *testing.T) {
+	list := func(texts ...string) (items []any) {
+		for _, text := range texts {
+			items = append(items, values{"text": text})
+		}
+		return items
+	}
+	for name, tale := range map[string]struct {
+		field         string
+		first         any
+		saved         [4]any // by Ana, Bo, Cy and Di
+		before, after string // the orders in which they sync
+		winner        string
+	}{
+		"a word": {"{type: string, merge: text}", "valve at the back is fine and the seal leaks", [4]any{
+			"back is fine and the seal leaks", "valve at the back is fine the and seal leaks", "valve at the back is fine and", "valve at seal back is fine and the the drips",
+		}, "bdc", "bac", "cy"},
+		"an item": {"{type: array, of: {text: string}}", list("Valve", "Seal"), [4]any{
+			list("Valve", "Seal", "Tap"), list("Valve", "Seal"), list("Valve", "Seal", "Pump"), list("Valve"),
+		}, "da", "ca", "ana"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := story.NewSpace(translator(`{create: jobs, fields: {work: ` + tale.field + `}}`))
+			saveJob(s.NewDevice("office"), 1, "create", values{"work": tale.first})
+			backup, devices := s.BackUp(), []*story.Device{s.NewDevice("ana"), s.NewDevice("bo"), s.NewDevice("cy"), s.NewDevice("di")}
+			sync := func(initials string) {
+				for _, initial := range initials {
+					devices[initial-'a'].Sync()
+				}
+			}
+			for i, d := range devices {
+				must.Get(d.Edit(1, update("jobs", "j", values{"work": tale.saved[i]}), false))
+			}
+			sync(tale.before + "d")
+			di := devices[3]
+			for key, c := range di.Conflicts {
+				if c.Lost.Author == "di" && c.Won.Author == tale.winner {
+					must.Get(di.Settle(1, key, c.ID(), true))
+				}
+			}
+			if sync("d"); len(di.Edits) != 2 || di.Edits[1].Verdict.Code != "" {
+				t.Fatal("Di has not kept her side")
+			}
+			s.Restore(backup)
+			if sync(tale.after + "d"); di.Edits[1].Verdict.Code != lens.ConflictClosed {
+				t.Errorf("the keep has decided what she was never shown: %v", s.Public.List(1, "jobs"))
+			}
+		})
+	}
+}

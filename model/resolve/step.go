@@ -332,7 +332,7 @@ func (s *step) shorten() {
 	})
 	slices.Sort(s.effect.Overwrote)
 	for i := range s.effect.Opened {
-		s.effect.Opened[i].SetDigest(s.ifWon)
+		s.setDigest(&s.effect.Opened[i])
 		for _, side := range [...]*lens.Side{&s.effect.Opened[i].Lost, &s.effect.Opened[i].Won} {
 			if side.Stamp == s.by.Stamp {
 				side.Stamp = lens.Stamp{}
