@@ -1,7 +1,8 @@
 import { openDB, unwrap, wrap, type IDBPDatabase } from "idb";
 import { scopeOf, startCommitter, type Request, type Run } from "./committer.js";
 import { compacting } from "./compaction.js";
-import { CHUNKS_PREFIX, UNREADABLE } from "./storage.js";
+import { cut, join, type Key, type Stored } from "./pieces.js";
+import { CHUNKS_PREFIX } from "./storage.js";
 import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
 
 const STORES = ["rows", "revision"];
@@ -39,13 +40,24 @@ export function indexeddb(name = "shapeshift"): Storage {
       const mayHurry = await abortsAfterCommit(db);
       const committer = mayHurry ? undefined : await startCommitter(name, VERSION);
       const run = committer?.run ?? ((requests: Request[]) => runHere(db, requests, mayHurry));
+      // Chromium says when it has lost a file, so it needs no pieces. Once a store has some, every write must look for them.
+      let usesPieces = !mayHurry;
+      const requestsFor = (writes: readonly RowWrite[]) =>
+        writes.flatMap(usesPieces ? inPieces : asOne);
       const withRoom = compacting(name);
       void lost.then(() => channel?.close());
       return {
         lost,
-        load: () => load(run),
-        commit: (expected, writes) => withRoom(() => commit(expected, writes, run)),
-        discard: (rows, expected) => withRoom(() => discard(rows, expected, run)),
+        load: () => load(run, () => (usesPieces = true)),
+        commit: (expected, writes) => withRoom(() => commit(expected, requestsFor(writes), run)),
+        discard: (rows, expected) =>
+          withRoom(() =>
+            discard(
+              requestsFor(rows.map(([bucket, key]) => [bucket, key, undefined])),
+              expected,
+              run,
+            ),
+          ),
         async close() {
           channel?.close();
           committer?.close();
@@ -65,13 +77,11 @@ export function indexeddb(name = "shapeshift"): Storage {
   };
 }
 
-type Key = [bucket: string, key: string];
-
 /**
  * It reads a few rows at a time, which leaves time for the screen. Each read is a transaction of its own, so that a page
  * which stops holds up no other. If another tab writes meanwhile, it reads all at once.
  */
-async function load(run: Run): Promise<{ revision: number; rows: Row[] }> {
+async function load(run: Run, onPieces: () => void): Promise<{ revision: number; rows: Row[] }> {
   const getRevision: Request = ["revision", "get", 0];
   const getKeys: Request = ["rows", "getAllKeys"];
   let [revision, keys] = await run([getRevision, getKeys]);
@@ -86,21 +96,19 @@ async function load(run: Run): Promise<{ revision: number; rows: Row[] }> {
     try {
       [revision, keys, values] = await run([getRevision, getKeys, ["rows", "getAll"]]);
     } catch (error) {
-      if (isLostFile(error) || (isUnknown(error) && values.includes(null))) return load(run);
+      if (isLostFile(error) || (isUnknown(error) && values.includes(null)))
+        return load(run, onPieces);
       throw error;
     }
   }
-  const rows = (keys as Key[]).map(([bucket, key], i): Row => {
-    const value = (values[i] as Row | undefined)?.[2];
-    return [bucket, key, typeof value === "object" && value ? value : UNREADABLE];
-  });
-  return { revision: revision ?? 0, rows };
+  if (keys.some((key: Key) => key.length > 2)) onPieces();
+  return { revision: revision ?? 0, rows: join(keys, values as (Stored | null)[]) };
 }
 
 /** A browser keeps large values in files of their own. Other errors may pass, and the row would be deleted for nothing. */
 const isLostFile = (error: unknown) =>
   ["NotReadableError", "NotFoundError"].includes((error as Error)?.name);
-/** Firefox says no more than this of a lost file. It may also pass, so only records, which the server has, are given up for it. */
+/** Firefox says no more than this of a lost file, which a row of release 0.1 can have. It may also pass, so only records, which the server has, are given up for it. */
 const isUnknown = (error: unknown) => (error as Error)?.name === "UnknownError";
 
 /** It gives null for a row whose file is lost. To read that aborts a transaction, so its neighbours each get their own. */
@@ -115,13 +123,26 @@ async function readRows(run: Run, keys: Key[]): Promise<unknown[]> {
   }
 }
 
+function asOne(row: RowWrite): Request[] {
+  const key = [row[0], row[1]];
+  return [row[2] ? ["rows", "put", row, key] : ["rows", "delete", key]];
+}
+
+function inPieces([bucket, key, value]: RowWrite): Request[] {
+  const pieces = value ? cut([bucket, key, value]) : [];
+  return [
+    ["rows", "delete", [bucket, key], [bucket, key, Infinity]],
+    ...pieces.map((piece): Request => ["rows", "put", ...piece]),
+  ];
+}
+
 /**
  * It makes all its requests at once. If it first waited to read the revision, a page that stopped meanwhile, as
  * for `confirm()`, would keep every other tab from the rows. So the browser checks the revision itself: each
  * commit adds a key that says that `expected` is past, and fails if that is there. When a block of
  * revisions is complete, one key takes the place of all of theirs.
  */
-async function commit(expected: number, writes: readonly RowWrite[], run: Run) {
+async function commit(expected: number, writes: Request[], run: Run) {
   const block = ["block", Math.floor(expected / BLOCK_REVISIONS)];
   const isLast = (expected + 1) % BLOCK_REVISIONS === 0;
   const requests: Request[] = [
@@ -130,12 +151,8 @@ async function commit(expected: number, writes: readonly RowWrite[], run: Run) {
     isLast ? ["revision", "delete", ["past"], ["past", expected]] : ["revision", "delete", block],
     ["revision", "put", expected + 1, 0],
   ];
-  for (const row of writes) {
-    const key = [row[0], row[1]];
-    requests.push(row[2] ? ["rows", "put", row, key] : ["rows", "delete", key]);
-  }
   try {
-    await run(requests);
+    await run(requests.concat(writes));
     return expected;
   } catch (error) {
     if ((error as Error)?.name !== "ConstraintError") throw error;
@@ -144,8 +161,7 @@ async function commit(expected: number, writes: readonly RowWrite[], run: Run) {
 }
 
 /** It cannot have the browser check the revision as a commit does, since that takes a write. */
-async function discard(rows: readonly RowWrite[], expected: number, run: Run) {
-  const deletes = rows.map(([bucket, key]): Request => ["rows", "delete", [bucket, key]]);
+async function discard(deletes: Request[], expected: number, run: Run) {
   try {
     await run([["revision", "expect", 0, expected], ...deletes]);
     return expected;

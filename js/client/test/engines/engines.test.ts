@@ -1,85 +1,23 @@
 // Runs the conformance program on the engines that ENGINES names, and checks in Chromium what no stand-in shows.
 
 import { launchBrowser, launchProfile } from "@shapeshift-sync/browser";
-import { build } from "esbuild";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { json } from "node:stream/consumers";
 import { describe, expect, onTestFailed, onTestFinished, test } from "vitest";
 import type { Database } from "../../src/index.js";
-import { chunks, QUEUE } from "../../src/store/layout.js";
 import { blockingProxy } from "../support/proxy.js";
 import { scripts } from "../support/scripts.js";
 import { startCluster } from "../support/cluster.js";
 import { scratchDir, SPACE } from "../support/device.js";
 import { fernhollow, generate, MIGRATIONS } from "../support/schemas.js";
+import { bundle, inBrowser, miniBrowser, start } from "./browsers.js";
 import { runOnHermes } from "./hermes.js";
 import type { Input, Report } from "./program.js";
 
 const EXPRESSIONS = join(import.meta.dirname, "../../../../spec/vectors/expressions");
-
-async function bundle(contents: string): Promise<string> {
-  const stdin = { contents, resolveDir: import.meta.dirname };
-  const options = { bundle: true, write: false, target: "es2022", logLevel: "error" } as const;
-  return (await build({ stdin, ...options })).outputFiles[0].text;
-}
-
-const PROGRAM = `
-  import { indexeddb } from "../../src/storage/indexeddb.js";
-  import { run } from "./program.js";
-  fetch("/input").then((answer) => answer.json()).then((input) => run(input, indexeddb))
-    .catch((error) => ({ failures: [String(error)] }))
-    .then((report) => fetch("/report", { method: "POST", body: JSON.stringify(report) }));`;
-
-/** The page posts its report, so the browser needs no driver. */
-async function inBrowser(
-  input: Input | null,
-  visit: (url: string) => Promise<unknown>,
-  program = PROGRAM,
-): Promise<Report> {
-  const script = await bundle(program);
-  const files: Record<string, string> = {
-    "/": '<!doctype html><meta charset="utf-8"><script src="/program.js"></script>',
-    "/program.js": script,
-    "/input": JSON.stringify(input),
-  };
-  const site = createServer().listen(0, "127.0.0.1");
-  onTestFinished(() => void site.close());
-  await once(site, "listening");
-  return new Promise((resolve, reject) => {
-    site.on("request", async (request, response) => {
-      if (request.url === "/report") resolve((await json(request)) as Report);
-      response.setHeader("content-type", request.url === "/" ? "text/html" : "text/javascript");
-      response.end(files[request.url!]);
-    });
-    visit(`http://127.0.0.1:${(site.address() as AddressInfo).port}/`).catch(reject);
-  });
-}
-
-/** Starts a browser with a home of its own, and ends all its processes after the test. */
-async function start(command: string, ...args: string[]): Promise<never> {
-  const env = { ...process.env, HOME: scratchDir() };
-  const child = spawn(command, args, { env, detached: true, stdio: "ignore" });
-  const exited = once(child, "exit");
-  onTestFinished(async () => {
-    process.kill(-child.pid!, "SIGKILL");
-    await exited;
-  });
-  throw new Error(`${command} has ended with ${await exited}`);
-}
-
-function miniBrowser(): string {
-  const lib = `/usr/lib/${process.arch === "arm64" ? "aarch64" : "x86_64"}-linux-gnu`;
-  return join(
-    lib,
-    readdirSync(lib).find((name) => name.startsWith("webkit2gtk-"))!,
-    "MiniBrowser",
-  );
-}
 
 const VISITS: Record<string, (url: string) => Promise<unknown>> = {
   async chromium(url) {
@@ -275,37 +213,6 @@ test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])
     ]);
   },
 );
-
-describe.runIf(process.env.ENGINES?.includes("firefox"))("in Firefox, a lost file", () => {
-  async function takesNoOtherRow(bucket: string) {
-    const profile = scratchDir();
-    const vandal = createServer((_, response) => {
-      for (const name of readdirSync(profile, { recursive: true, encoding: "utf8" }))
-        if (/http\+.*\.files\/\d+$/.test(name)) rmSync(join(profile, name));
-      response.end();
-    }).listen(0, "127.0.0.1");
-    onTestFinished(() => void vandal.close());
-    await once(vandal, "listening");
-    const program = `
-    import { indexeddb } from "../../src/storage/indexeddb.js";
-    indexeddb().open().then(async (storage) => {
-      const large = new Uint8Array(2 << 20).map(() => Math.random() * 256);
-      await storage.commit(0, [["a", "", {}], ["${bucket}", "", large], ["z", "", {}]]);
-      await fetch("http://127.0.0.1:${(vandal.address() as AddressInfo).port}", { mode: "no-cors" });
-      const values = (await storage.load()).rows.map(([, , value]) => value.length ?? value);
-      return [...values, await storage.commit(1, [["${bucket}", "", undefined]])];
-    }).catch(String).then((failures) => fetch("/report", { method: "POST", body: JSON.stringify({ failures }) }));`;
-    const visit = (url: string) =>
-      start("firefox-esr", "--headless", "--no-remote", "--profile", profile, url);
-    const { failures } = await inBrowser(null, visit, program);
-    expect(failures).toEqual([{}, { unreadable: true }, {}, 1]);
-  }
-
-  test("of records takes no other row with it", () => takesNoOtherRow(chunks(SPACE)));
-
-  // This is a known issue.
-  test.fails("of an edit takes no other row with it", () => takesNoOtherRow(QUEUE));
-});
 
 describe.runIf(!process.env.ENGINES)("in Chromium", () => {
   const MEDIA = join(import.meta.dirname, "../media");

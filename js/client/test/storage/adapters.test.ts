@@ -1,14 +1,15 @@
 import "fake-indexeddb/auto";
 import Database from "better-sqlite3";
+import { openDB } from "idb";
 import { randomUUID } from "node:crypto";
 import { join } from "node:path";
-import { describe, expect, test, vi } from "vitest";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { encrypted } from "../../src/storage/encrypted.js";
 import { expoSqlite } from "../../src/storage/expo-sqlite.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
-import type { Row } from "../../src/storage/storage.js";
+import { UNREADABLE, type Row } from "../../src/storage/storage.js";
 import { launch, scratchDir } from "../support/device.js";
 import { likeExpo } from "../support/expo.js";
 import { atomicity, conformance } from "./conformance.js";
@@ -102,6 +103,29 @@ test("IndexedDB gives the rows of one moment, although another tab writes while 
   const [loaded] = await Promise.all([reader.load(), writer.commit(1, rows(2))]);
   expect(loaded.rows.map(([, , value]) => value)).toEqual(Array(300).fill({ n: loaded.revision }));
   await Promise.all([reader.close(), writer.close()]);
+});
+
+test("where IndexedDB holds a large row in pieces, it is read whole and leaves none behind", async () => {
+  const { commit } = IDBTransaction.prototype;
+  onTestFinished(() => void (IDBTransaction.prototype.commit = commit));
+  const name = randomUUID();
+  const withoutPieces = await indexeddb(name).open();
+  IDBTransaction.prototype.commit = undefined;
+  const [storage, raw] = [await indexeddb(name).open(), await openDB(name)];
+  IDBTransaction.prototype.commit = commit;
+  const rows: Row[] = [
+    ["rows", "1", { text: "😀".repeat(70_000) }],
+    ["rows", "10", new Uint8Array(70_000).map((_, i) => i % 251)],
+    ["rows", "2", {}],
+  ];
+  await storage.commit(0, rows);
+  expect([await raw.count("rows"), (await withoutPieces.load()).rows]).toEqual([6, rows]);
+  await raw.delete("rows", ["rows", "10", 1]);
+  expect((await storage.load()).rows).toEqual([rows[0], ["rows", "10", UNREADABLE], rows[2]]);
+  await withoutPieces.commit(1, [["rows", "1", {}]]);
+  await storage.discard([rows[1]], 2);
+  expect(await raw.getAll("rows")).toEqual([["rows", "1", {}], rows[2]]);
+  await Promise.all([storage.close(), withoutPieces.close(), raw.close()]);
 });
 
 test("expo-sqlite is asked for a connection of its own, and a shared one is refused", async () => {
