@@ -36,13 +36,21 @@ func (d *device) Hello(hello *wire.Hello) {
 }
 
 // Defers has a download after a restore or an upgrade wait for the backlog's verdicts, since records may not list edits that are so old.
+// Every feed waits once a record with a full list of writers has ended a connection.
 func (d *device) Defers(space string) bool {
 	c := (*Client)(d)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.space(space)
 	isOld := s.former != nil || s.converted.Position != 0 && s.replica.Cursor == 0
-	return isOld && slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.id <= c.backlog && c.isSendable(e) })
+	c.metFullList = c.metFullList && c.awaitsBacklog()
+	return c.metFullList || isOld && c.awaitsBacklog()
+}
+
+func (d *device) Stalled() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.backlog = 0
 }
 
 func (d *device) Follow(follow *wire.Follow) {
@@ -147,6 +155,9 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 
 func (d *device) Change(change *wire.Change) error {
 	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+		if err := c.admitChange(change); err != nil {
+			return err
+		}
 		c.noteMoved(s, change)
 		news, err := s.replica.Advance(change)
 		if err != nil {
@@ -192,8 +203,10 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 	return d.onFeed(step.Space, func(c *Client, s *Space) error {
 		if step.First {
 			c.dropStaged(s)
-		} else if step.Resume == "" {
-			s.replica.Download = s.replica.Download.Clone()
+		}
+		unfinished := s.replica.Download
+		if !step.First && step.Resume == "" {
+			s.replica.Download = unfinished.Clone()
 		}
 		if err := s.replica.Download.Add(step); err != nil {
 			return err
@@ -204,6 +217,11 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		}
 		old := *s.replica
 		news, err := s.replica.Install(step)
+		if err == nil && c.admitDownload(s.replica.State) != nil {
+			old.Download = unfinished
+			*s.replica = old
+			return errFullList
+		}
 		for i := range old.Download.Steps - 1 {
 			c.unsaved[stagedKey(s.name, i)] = nil
 		}

@@ -73,6 +73,29 @@ An op that its author had not seen, as one of another tab, is not named. It cove
 - Records of release 0.1 have no full list, and a restore can fill a list with repeated ops. So a download after either waits for the backlog's verdicts.
 - An entry has no subject. A colleague who may write a record could use another device's writer, and so keep that device's edits to it off the show until they are decided. No edit is lost by that.
 
+## A full list
+
+A device missed the verdict on an addition, and 1,024 launches then wrote the record. The device's next connection asks for its feeds and sends its queue at once, so the copy could come first, and the addition showed twice.
+Only the last option was built.
+
+| Option | Why it lost or won |
+|---|---|
+| Never drop an entry | Each op takes a pass over the list, and each download carries it |
+| Hide an undecided op if the list is full | An addition that was never applied would vanish instead |
+| Every connection fetches its verdicts before its feeds | Each reconnection with a backlog would wait a round trip or more, for a rare case |
+| **A whole copy with a full list ends the connection, if its backlog is undecided. The next fetches the verdicts first** | It reuses the wait that follows a restore, and costs one reconnection. A download goes on where it stopped |
+
+What is left has no cure but a stall. A copy of bounded size cannot say, of each of any number of writers, whether it holds that one's edit. So there are two histories with the same copy, of which only one holds the op, and only the verdict tells them apart.
+A device that cannot get the verdict must guess, or refuse the copy and with it the rest of the space. The wait has no bound if the edit's user never signs in again, or its version is never published.
+We also do not wait for edits that were made on the present connection. That part is a choice: their verdicts are already on their way, and a device that keeps adding to a busy counter would never finish a download.
+
+## A record that a restore has lost
+
+A colleague created a job after the backup, so the download after the restore lacks it. Take one run in which her device reconnects a minute later, and one in which it never does. Until then, the server and every other device see the same in both.
+In the second, a device must drop the job to agree with the server. So it drops it in the first too, and any delay only moves the moment. We could keep the old record on show, marked as doubtful, but every edit to it would be rejected.
+A job whose move was undone is like any whose departure is heard before its arrival: to show it throughout, one space's download would wait for another shard, which may be down.
+[The tests](../js/client/test/overtaken.test.ts) show that the app hears of the restore before the job goes, and that its own edit stays listed.
+
 ## What a copy cannot say
 
 The checks of restores then found two wrong views that no list of writers explains.

@@ -62,7 +62,6 @@ type connection struct {
 	// The Sync with id coverID answers the first covered calls of Session.Sync.
 	coverID, covered uint64
 	planned          bool // it has sent its first Follows
-	stalled          bool // the server has answered a push, and decided none of it
 	chasing          bool // an earlier connection has left goals to reach
 	questioning      bool // a question about erasures has no answer
 }

@@ -384,7 +384,10 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 		c.inbox.Reached(runs[i].Space, reached)
 	}
 	c.pushes.answered(f.Outcomes)
-	c.pushAt, c.stalled = time.Now().Add(wait), c.stalled || decided == 0
+	c.pushAt = time.Now().Add(wait)
+	if device, ok := c.device.(Deferrer); ok && decided == 0 {
+		device.Stalled()
+	}
 	return nil
 }
 

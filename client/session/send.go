@@ -200,7 +200,7 @@ func (c *connection) planFeeds() {
 
 func (c *connection) defers(space string) bool {
 	device, ok := c.device.(Deferrer)
-	return ok && !c.stalled && device.Defers(space)
+	return ok && device.Defers(space)
 }
 
 // planPing pings a server that owes an answer and has been quiet for a while, and gives up on one that has

@@ -82,8 +82,10 @@ type Leaver interface {
 
 // A Deferrer is a [Device] that may want verdicts before a feed starts.
 type Deferrer interface {
-	// Defers reports whether the feed of a space is to wait for the queue. None waits for a queue that the server holds up.
+	// Defers reports whether the feed of a space is to wait for the queue.
 	Defers(space string) bool
+	// Stalled says that the server has answered a push, and decided none of it. No feed of this connection should wait any longer.
+	Stalled()
 }
 
 // State is what a device can tell its user about its connection.

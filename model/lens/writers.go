@@ -104,6 +104,15 @@ func (w Writers) HasPassed(edit Numbered) bool {
 	return w.has(func(e writerEntry) bool { return e.writer == edit.Writer && e.repeated == 0 && e.seq >= edit.Seq })
 }
 
+// IsFull reports whether the record may hold edits that it no longer lists.
+func (w Writers) IsFull() bool {
+	count := 0
+	return len(w) >= 3*MaxWriters && w.has(func(writerEntry) bool {
+		count++
+		return count == MaxWriters
+	})
+}
+
 func (w Writers) has(test func(writerEntry) bool) bool {
 	for e := (writerEntry{}); w != ""; {
 		if e, w = w.next(); test(e) {

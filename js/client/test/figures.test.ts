@@ -23,7 +23,7 @@ import { encodePage } from "./support/wire.js";
 const OTHER = "south:depot";
 
 /** The job had 3 hours. Ana has added 5, and a colleague's 10 have come since. */
-async function adding() {
+async function adding(laterWriters = 0) {
   const [schema, storage, server] = [inline(JOBS), memory(), scripted()];
   const { db, jobs, line } = await connected(server, schema, storage, "ana");
   const hours = (n: number, kind = UPDATE) => job(schema, kind, "a", "hours", n);
@@ -38,6 +38,7 @@ async function adding() {
     const whole = recordOf(hours(n));
     const key = { writer, seq: held, index: 0 };
     if (held) listOp(whole, key, isRepeat ? { key } : {});
+    for (let i = 1; i <= laterWriters; i++) listOp(whole, { writer: i, seq: 1, index: 0 }, {});
     return whole;
   };
   const download = (n: number, held = 0, isRepeat = false) => {
@@ -84,6 +85,34 @@ test.each([
     expect(bo.jobs.get("a").hours).toBe(44);
     await bo.db.close();
     const { jobs } = await launch(1, { schema, storage, token: tokenFor("ana") });
+    expect(jobs.get("a").hours).toBe(figure);
+  },
+);
+
+test.each([
+  ["is downloaded", "decided", 44],
+  ["is downloaded", "held up", 49],
+  ["comes back", "decided", 44],
+  ["comes back", "held up", 49],
+])(
+  "a job that %s with a full list of writers waits until the backlog is %s",
+  async (how, queue, figure) => {
+    const { jobs, line, schema, server, download, arrive } = await adding(1024);
+    const held = Number(queue === "decided");
+    const copy = how === "comes back" ? arrive(44, SPACE, 6, held) : download(44, held);
+    async function reconnect() {
+      const next = await server.accept();
+      await next.welcome({ schema, subject: "ana" });
+      return next;
+    }
+    await line.say(close("restarting"));
+    const second = await reconnect();
+    await second.say(copy);
+    expect([jobs.get("a").hours, second.closed]).toEqual([18, true]);
+    const third = await reconnect();
+    expect(third.sent("follow")).toEqual([]);
+    await (held ? third.say(verdicts([{ through: 5 }])) : third.stall());
+    await third.say(copy);
     expect(jobs.get("a").hours).toBe(figure);
   },
 );

@@ -21,7 +21,7 @@ async function restored() {
   const line = await connect();
   await jobs.increment("a", "hours", 5);
   const log = [logged(schema, 2, [create]), { ...line.echo(line.runs[0], 3), revision: 1 }];
-  return { line, connect, log, shown: () => [jobs.get("a")?.hours, db.pending.length] };
+  return { db, line, connect, log, shown: () => [jobs.get("a")?.hours, db.pending.length] };
 }
 
 test("a job stays on show with its applied edit, although an earlier download lacks it", async () => {
@@ -44,4 +44,13 @@ test("an applied edit stays listed until the feed has brought back its job", asy
   expect(shown()).toEqual([undefined, 1]);
   await line.say(...log);
   expect(shown()).toEqual([15, 0]);
+});
+
+test("the app is told of the restore before a lost job goes, and keeps the edit if nobody sends the job again", async () => {
+  const { db, line, shown } = await restored();
+  expect([db.details.restores, ...shown()]).toEqual([1, 15, 1]);
+  await line.say(step({ cursor: 1 }));
+  expect(shown()).toEqual([undefined, 1]);
+  await line.say(verdicts([{ rejections: [{ seq: 1, code: "record_missing", reason: "lost" }] }]));
+  expect(db.rejected).toMatchObject([{ code: "record_missing", ops: [{ id: "a" }] }]);
 });

@@ -1,6 +1,6 @@
 // The conflicts that the app sees, and what it can do about them. The leader has found them, and the log says when they close.
 
-import { entry, freeze } from "../base/data.js";
+import { entry, freeze, unlessSame } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import { holderOf, redo } from "../edit/strays.js";
@@ -60,8 +60,7 @@ export class Conflicts {
       .sort((a, b) => positionOf(a) - positionOf(b))
       .flatMap((row) => entry(this.items, row, () => this.present(row)) ?? []);
     this.stale = false;
-    const isSame = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
-    return isSame ? this.list : (this.list = Object.freeze(list));
+    return (this.list = unlessSame(list, this.list));
   }
 
   /** Takes in writes that have reached the rows, and reports whether the list may have changed. */

@@ -8,7 +8,7 @@ import { collection, collectionWriter, type Place } from "./collection.js";
 import { entry, equal, freeze } from "../base/data.js";
 import { Editor } from "../edit/editor.js";
 import { mustNotBeAsync, type Write } from "../edit/writer.js";
-import { invalid, ShapeshiftError } from "../base/errors.js";
+import { closedError, invalid, ShapeshiftError } from "../base/errors.js";
 import type { FileKeeper, Files, KeepFiles } from "../files/types.js";
 import { QueryPacer } from "./pacer.js";
 import { Ledger } from "./ledger.js";
@@ -373,7 +373,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   }
 
   private checkCanConnect(): void {
-    if (this.closing) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.closing) throw closedError();
     if (this.store.loss) throw this.store.loss;
     if (this.urls.length === 0) throw invalid("the database was opened without a url");
   }
@@ -489,7 +489,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     return new Promise((resolve, reject) => {
       const check = () => {
         const { status, reason } = statusOf(this.situation);
-        if (this.closing) reject(new ShapeshiftError("closed", "the database is closed"));
+        if (this.closing) reject(closedError());
         else if (status === "upgrade-required")
           reject(new ShapeshiftError("upgrade_required", reason!));
         else if (holds()) resolve();

@@ -1,7 +1,7 @@
 // What has become of the device's edits: those pending, rejected, set aside and in conflict.
 // All of it is read from the store, so it is the same in every tab and at every launch.
 
-import { entry, equal, freeze } from "../base/data.js";
+import { entry, equal, freeze, unlessSame } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import type { RowWrite } from "../storage/storage.js";
@@ -47,8 +47,7 @@ class Listing<Row extends object, Item extends { key: string }> {
       if (item) list.push(item);
     }
     this.stale = false;
-    const same = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
-    return same ? this.list : (this.list = Object.freeze(list));
+    return (this.list = unlessSame(list, this.list));
   }
 
   expire(itemsToo: boolean): void {

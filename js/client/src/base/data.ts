@@ -23,6 +23,12 @@ export function equal(a: unknown, b: unknown): boolean {
   );
 }
 
+/** Returns the list that an app already has if a new one has the very same items, and otherwise the new one, frozen. */
+export function unlessSame<T>(list: T[], old: readonly T[]): readonly T[] {
+  const same = list.length === old.length && list.every((item, i) => item === old[i]);
+  return same ? old : Object.freeze(list);
+}
+
 /** Texts are first compared this many characters at a time, which the engine does far faster than a loop. */
 const STRIDE = 256;
 

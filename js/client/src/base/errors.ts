@@ -29,6 +29,8 @@ export function invalid(message: string): ShapeshiftError {
   return new ShapeshiftError("invalid", message);
 }
 
+export const closedError = () => new ShapeshiftError("closed", "the database is closed");
+
 export function messageOf(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }

@@ -5,7 +5,7 @@
 // is not yet saved fails with it, since any of them may have been built on one that failed.
 
 import { entry, equal } from "../base/data.js";
-import { invalid, ShapeshiftError } from "../base/errors.js";
+import { closedError, invalid, ShapeshiftError } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
 import {
   keyOfOp,
@@ -69,7 +69,7 @@ export class Editor {
   /** Makes one edit of all that `build` writes. If it throws, the edit leaves no trace. */
   async edit(space: string, build: (write: Write) => void): Promise<Edit> {
     const { store, views, onChange } = this.options;
-    if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.closed) throw closedError();
     const shown = this.build(space, build);
     const { writer, seq, version, made, ops } = shown.layer;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };

@@ -1,7 +1,7 @@
 // What `db.files` does. copies.ts keeps files, and upload.ts and download.ts move them.
 
 import { equal } from "../base/data.js";
-import { isFull, messageOf, ShapeshiftError } from "../base/errors.js";
+import { closedError, isFull, messageOf, ShapeshiftError } from "../base/errors.js";
 import { Listeners } from "../base/listeners.js";
 import { COUNTERS, device, FILES, SENT, SPACES, UPLOADS } from "../store/layout.js";
 import { Copies, parse, type File } from "./copies.js";
@@ -146,7 +146,7 @@ export class FileService implements Files {
         // Until a new token has named its user, there is no telling whose uploads count.
         const known = user !== "" || !host.credentials.identifying;
         if (left.length === 0 && known) return true;
-        if (host.closed()) return new ShapeshiftError("closed", "the database is closed");
+        if (host.closed()) return closedError();
         const errors = left.map(([key, { error }]) => error ?? sending.unrecorded(key));
         if (!known || errors.includes(undefined)) return false;
         return new ShapeshiftError("upload_failed", errors[0]!.message, { cause: errors[0] });
@@ -223,7 +223,7 @@ export class FileService implements Files {
     this.fetches.add(found);
     try {
       for (;;) {
-        if (host.closed()) throw new ShapeshiftError("closed", "the database is closed");
+        if (host.closed()) throw closedError();
         if (signal?.aborted) throw signal.reason ?? new Error("aborted");
         const id = copies.whole(file);
         if (id) return { id, release: copies.hold(id), downloaded: id === source?.id };

@@ -1,5 +1,6 @@
 // Cells, records and conflicts, and what a reader gets from them.
 
+import { BASE_62_DIGITS } from "fractional-indexing";
 import type { Slot, Value } from "./catalog.js";
 import { DELETED, nameOfOp } from "./op.js";
 import type { Address, ConflictId, Key, OpKey, SlotValue } from "./op.js";
@@ -207,8 +208,6 @@ export interface View {
   basis?: object;
 }
 
-const DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
-
 /**
  * Returns the position of an entry that nobody has placed. It has a fixed width, so such entries stand
  * in log order, and it is a fractional index, so others can be placed around it.
@@ -216,9 +215,9 @@ const DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 export function bornKey(born: number): string {
   let key = "";
   while (key.length < 9) {
-    const digit = born % DIGITS.length;
-    key = DIGITS[digit] + key;
-    born = (born - digit) / DIGITS.length;
+    const digit = born % BASE_62_DIGITS.length;
+    key = BASE_62_DIGITS[digit] + key;
+    born = (born - digit) / BASE_62_DIGITS.length;
   }
   return "i" + key; // in a fractional index, "i" announces nine digits
 }

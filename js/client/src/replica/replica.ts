@@ -195,10 +195,7 @@ export class Replica {
   unpin(): void {
     if (this.pins.size === 0) return;
     this.rows.deferred.finish();
-    for (const name of this.pins.keys()) {
-      const [, table, ...id] = name.split(" ");
-      this.watcher.onRecord({ table: Number(table), id: id.join(" ") });
-    }
+    for (const name of this.pins.keys()) this.noteChanged(name);
     this.pins.clear();
   }
 
@@ -217,7 +214,7 @@ export class Replica {
       const space = bucket === READERS ? key : changedCopy(bucket, key);
       if (space) this.watcher.onCopy(space);
       else if (bucket === QUEUE && !restack) restack = !this.updateEdit(key);
-      else if (bucket === ARRIVALS) this.noteMoved(key);
+      else if (bucket === ARRIVALS) this.noteChanged(key);
       else if (bucket === SPACES) this.noteCursor();
     }
     if (restack) this.restack();
@@ -316,8 +313,8 @@ export class Replica {
     return idsOf(formsOf(lenses.reader, id, record.cells, [slot])[0]).includes(item);
   }
 
-  /** The name of an address is its home, its table and its id. */
-  private noteMoved(name: string): void {
+  /** The name of a pin or of an address is a space, a table and an id. */
+  private noteChanged(name: string): void {
     const [, table, ...id] = name.split(" ");
     this.watcher.onRecord({ table: Number(table), id: id.join(" ") });
   }

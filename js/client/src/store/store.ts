@@ -9,7 +9,7 @@
 // function runs again. Locks and messages between tabs make that rare and cheap; nothing that is
 // written depends on them.
 
-import { isFull, messageOf, ShapeshiftError } from "../base/errors.js";
+import { closedError, isFull, messageOf, ShapeshiftError } from "../base/errors.js";
 import { Pace } from "../base/pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
@@ -277,7 +277,7 @@ export class Store {
 
   private inTurn<T>(task: () => Promise<T>): Promise<T> {
     const result = this.lastTask.then(() => {
-      if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+      if (this.closed) throw closedError();
       return task();
     });
     this.lastTask = result.catch(() => {}).then(() => this.pause);
@@ -348,7 +348,7 @@ export class Store {
 
   /** A row that cannot be read counts as damaged, unless another process has deleted it. */
   private readDisk(bucket: string, key: string): Uint8Array | undefined {
-    if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.closed) throw closedError();
     try {
       const found = this.storage.read!(bucket, key);
       if (typeof found !== "number") return found;

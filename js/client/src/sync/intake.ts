@@ -74,6 +74,8 @@ export class Intake {
     private readonly tx: Transaction,
     private readonly translator: () => Translator,
     private readonly by: Speaker,
+    /** Throws if a record that has come whole must wait. */
+    private readonly admit?: (record: StoredRecord) => void,
   ) {}
 
   /** Edits at or before the cursor are skipped: another process may have stored them already. */
@@ -165,6 +167,7 @@ export class Intake {
   /** A staged record hides no other copy, since the app still reads its space's old records. */
   private stageArrival(space: string, { table, id }: Key, record: StoredRecord): void {
     const key = { table, id };
+    this.admit?.(record);
     if (hasTravelled(this.tx, space, key, record))
       this.tx.put(arriving(space), nameOfKey(key), key);
   }
@@ -202,6 +205,7 @@ export class Intake {
       if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
       const opened = install(record, step);
       if (step.op && step.stamp.author === author) listOp(record, step.stamp.op, step.op);
+      if (kind === PUT) this.admit?.(record);
       if (kind === PUT || kind === DROP)
         dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
       for (const each of closed)

@@ -28,6 +28,7 @@ import type { Rows, Transaction } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, MAX_FOLLOWS, PROTOCOL, SDK, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
+import { hasFullList } from "../wire/writers.js";
 import { restoredTo } from "./batches.js";
 import { Goals, type Barriers } from "./goals.js";
 import { Inbox } from "./inbox.js";
@@ -67,6 +68,8 @@ export interface Carried {
   download: Download;
   goals: Goals;
   shortage: Shortage;
+  /** A record with a full list of writers has come ahead of the backlog's verdicts, so the feeds now wait for those. */
+  deferred?: boolean;
 }
 
 export function carry(rows: Rows, user: string): Carried {
@@ -232,7 +235,15 @@ export class Session {
   record(tx: Transaction, frames: readonly ServerFrame[], enough: () => boolean): number {
     this.checkEpoch(tx);
     const resumes = new Map<string, string>(); // of this batch's steps, which `note` has yet to see
-    const intake = new Intake(tx, () => this.lenses().server, this.speaker);
+    const intake = new Intake(
+      tx,
+      () => this.lenses().server,
+      this.speaker,
+      (record) => {
+        if (hasFullList(record) && (this.carried.deferred = this.awaitsBacklog(tx)))
+          throw new ProtocolError("a record must wait for verdicts");
+      },
+    );
     const decided: [string, DecidedEdit][] = [];
     let taken = 0;
     let answered = 0;
@@ -421,8 +432,12 @@ export class Session {
   /** After a restore or an upgrade, a download waits for the backlog's verdicts, since records may not list edits that are so old. */
   private isDeferred(space: string): boolean {
     const isConverted = this.rows.get(CONVERTED, space) && this.rows.get(SPACES, space)?.refetch;
-    if (!this.rows.get(FORMER, space) && !isConverted) return false;
-    const [front] = undecided(this.rows, this.speaker.user);
+    if (!this.rows.get(FORMER, space) && !isConverted && !this.carried.deferred) return false;
+    return this.awaitsBacklog(this.rows) || (this.carried.deferred = false);
+  }
+
+  private awaitsBacklog(rows: Rows | Transaction): boolean {
+    const [front] = undecided(rows, this.speaker.user);
     return !!front && front[0] <= this.backlog;
   }
 

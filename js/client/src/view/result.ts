@@ -1,7 +1,7 @@
 // The result of a query. It is found by one pass over the index, and from then on it stays up to
 // date by looking again only at the records that change.
 
-import { search } from "../base/data.js";
+import { search, unlessSame } from "../base/data.js";
 import { text } from "../lens/index.js";
 import type { Fields, Shape } from "../lens/index.js";
 import type { Query } from "./types.js";
@@ -104,10 +104,7 @@ export class Result {
       .map((row) => this.documentOf(row))
       .filter((record) => record !== undefined); // the index may list one that is now damaged
     this.changed = new Set();
-
-    const same =
-      window.length === this.window.length && window.every((r, i) => r === this.window[i]);
-    return same ? this.window : (this.window = Object.freeze(window));
+    return (this.window = unlessSame(window, this.window));
   }
 
   /** Returns how many records `read` would. Unless there is a filter function, it makes none. */

@@ -37,6 +37,10 @@ export const hasRepeated = (record: StoredRecord, key: OpKey): boolean =>
 export const hasPassed = (record: StoredRecord, { writer, seq }: Numbered): boolean =>
   entriesOf(record).some((e) => e.writer === writer && !e.repeated && e.seq >= seq);
 
+/** Reports whether a record may hold edits that it no longer lists. */
+export const hasFullList = ({ writers }: StoredRecord): boolean =>
+  !!writers && writers.length >= MAX_ENTRIES && decode(writers).length >= MAX_ENTRIES;
+
 const listWriter = new Writer();
 
 /** Lists an op that has been installed on a record. The other writers' edits that it names were before it in its device's queue. */
