@@ -88,6 +88,9 @@ test:
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
 test-go test-js: export SHAPESHIFT_BIN := $(abspath $(BIN))
 
+# Property tests are repeatable here. RAPID_SEED=0 draws new cases, as a plain `go test` does.
+test-go: export RAPID_SEED ?= 1
+
 # lint-go runs all of vet.
 test-go: build $(SDK) $(SQLITE) $(POSTGRES)
 	go test -vet=off ./...

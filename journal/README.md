@@ -249,6 +249,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Four rare histories, and the rule of the judge that changed](changed-lifecycle-judge.md) | Which were bugs, and why is a delete that was undone before an amendment excused? |
 | [A changed test of the first message](changed-first-message.md) | What may travel with Hello? |
 | [A changed test of steering](changed-steering-test.md) | What is a device told when it must move a second time? |
+| [Tests that asserted a speed by accident](changed-tests-of-speed.md) | Which tests could a slow commit or a new seed have failed? |
 | [A changed test of live queries](changed-query-pacer.md) | When do the queries of a busy device first run? |
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |

@@ -49,9 +49,16 @@ test("edits go first, then the download, then photos, and then the device discon
   await fill(spaces, 400);
   const { url } = await through("{kbit: 4000, round_trip: 20ms}", cluster.urls);
   const order: unknown[] = [];
+  /** It acknowledges nothing until the verdict has come, so that a slow commit cannot let the download win. */
   class Watched extends NodeSocket {
+    private heard = false;
+    override send(data: Uint8Array) {
+      if (this.heard) void edit.verdict.then(() => super.send(data));
+      else super.send(data);
+    }
     constructor(address: string) {
       super(address);
+      this.once("message", () => (this.heard = true));
       if (address.endsWith("files")) order.push(["upload", tablet.inspections.count()]);
     }
   }

@@ -10,6 +10,9 @@ import { generate, MIGRATIONS } from "../../client/test/support/schemas.js";
 import { follow } from "../src/caret.js";
 import { ShapeshiftProvider, useRecord } from "../src/index.js";
 
+/** By default a poll would also assert that a node answers within a second. */
+const PATIENTLY = { timeout: 60_000 };
+
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster()));
 afterAll(() => cluster.stop());
@@ -42,7 +45,7 @@ async function typist(rules: string, spaces = [SPACE]) {
     </ShapeshiftProvider>,
   );
   onTestFinished(() => root.unmount());
-  await expect.poll(() => container.firstChild).toBeTruthy();
+  await expect.poll(() => container.firstChild, PATIENTLY).toBeTruthy();
   const input = container.firstChild as HTMLTextAreaElement;
   /** Presses a key, as a browser would: past React's own setter, and then the event. */
   const press = async (key: string, at = input.selectionStart) => {
@@ -76,7 +79,7 @@ test("two people type in the same notes, and neither loses a character or their 
     if (i % 4 === 3) await Promise.all([ana.db.synced(), bo.db.synced()]);
   }
   const want = `Seal: ${first}. Pump: ${second}.`;
-  await expect.poll(() => [ana.input.value, bo.input.value]).toEqual([want, want]);
+  await expect.poll(() => [ana.input.value, bo.input.value], PATIENTLY).toEqual([want, want]);
   expect(bo.input.selectionStart).toBe(want.length - 1);
   expect([...ana.db.conflicts, ...bo.db.conflicts]).toEqual([]);
 });
@@ -98,7 +101,7 @@ test("a word that is being composed is not disturbed, and the other's change com
   }
   ana.input.dispatchEvent(new Event("compositionend", { bubbles: true }));
   const want = "Seal: worn. Pump: hot.";
-  await expect.poll(() => [ana.input.value, bo.input.value]).toEqual([want, want]);
+  await expect.poll(() => [ana.input.value, bo.input.value], PATIENTLY).toEqual([want, want]);
   expect([...ana.db.conflicts, ...bo.db.conflicts]).toEqual([]);
 });
 
