@@ -11,6 +11,9 @@ We then listed what closes a conflict without a settlement, and tried a keep aft
 - In a plain list whose keeper had never removed the item, and had only saved after its removal.
 - In a record, after an undelete. A kept delete did not look for hidden work at all, so it also hid work that its keeper had never read.
 
+A run with more removals and keeps then found the reverse (season 70004.6): a keep brought back an item that a third person had removed on purpose, and he was not told.
+Every remover but the winner now is. To spare one who had also won a conflict over the item would have left that very case silent, since the keeper had dismissed his conflict.
+
 Nothing but a settlement, a repair or expiry closes a conflict about a text, a set or an object, so those have no such case.
 
 ## The options

@@ -31,3 +31,9 @@ func (e *edit) tellsBystander(work owner) (may, must bool) {
 	}
 	return may || must, must
 }
+
+// undoesBystander reports whether a keep takes back a removal that a colleague had asked for, in another op than the winning one.
+func (e *edit) undoesBystander(o owner) bool {
+	return !e.winner.IsZero() && o.key != e.winner && o.author != e.by.author &&
+		slices.ContainsFunc(e.truths[o.item].removals, func(r removal) bool { return r.key == o.key && (r.isChosen || !r.winner.IsZero()) })
+}

@@ -369,7 +369,7 @@ func (e *edit) putBack(id string, x *truth, item any) {
 		return
 	}
 	for _, o := range x.owners["removed"] {
-		if !e.adopts && !e.by.isVague && (!e.couldSee(e.by, o) || e.by.isCopy && o.author != e.by.author) {
+		if e.undoesBystander(o) || !e.adopts && !e.by.isVague && (!e.couldSee(e.by, o) || e.by.isCopy && o.author != e.by.author) {
 			e.must(due{law: "a removal is undone in silence", lost: o.author, won: e.by.key, item: id}, o.key)
 		}
 	}

@@ -183,10 +183,8 @@ func (r *resolution) choosesToRemove(st *site, paths []path, work *claim, isName
 	case paths == nil:
 		return true
 	case work.vague:
-	case !isNamed && !(isOwn && work.discarded), !isOwn && r.isLater(work):
+	case !isNamed && !(isOwn && work.discarded), !isOwn && r.isLater(work), r.isBystander(work) && !work.waived:
 		return false
-	case !isOwn && !r.winner.IsZero() && work.by.Op != r.winner && !work.waived:
-		return false // to keep a side is to choose against the winner alone, however far she has read
 	}
 	return !r.isStale(work) && r.saw(st, paths, work, true)
 }
@@ -202,7 +200,7 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 		return nil
 	}
 	for _, c := range n.claims {
-		if c.kind == removed && !isTold && (r.isStale(&c) || !r.saw(st, paths, &c, false)) {
+		if c.kind == removed && !isTold && (r.isStale(&c) || r.isBystander(&c) && c.shown != nil || !r.saw(st, paths, &c, false)) {
 			r.lose(c.by, r.by, r.form, p, nil, item)
 		}
 	}

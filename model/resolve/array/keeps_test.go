@@ -52,3 +52,18 @@ func TestAKeptRemovalFromAKeyedListTellsWhoseWorkItRemoves(t *testing.T) {
 	cy.keepOwn()
 	w.expect(w.list("j"), di.lost())("Valve, Meter", 1)
 }
+
+// Bo removes Seal although he sees Ana's tick. Cy removes it unawares, and Ana keeps her side against him.
+func TestAKeepTellsEveryOtherRemoverOfTheItemThatItBringsBack(t *testing.T) {
+	for name, with := range map[string]setting{"plain": plain, "keyed": three} {
+		tell(t, name, with, func(w *world) {
+			cy, ana := w.tablet(1).edit(remove(1)), w.tablet(1).edit(tick(1)).sync()
+			bo := w.tablet(1).edit(remove(1))
+			w.sync(bo, cy)
+			ana.keepOwn()
+			w.expect(w.list("j"), ana.lost(), bo.lost(), cy.lost())("Valve, Seal+, Meter", 0, 1, 0)
+			bo.keepOwn()
+			w.expect(w.list("j"))("Valve, Meter")
+		})
+	}
+}

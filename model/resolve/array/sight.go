@@ -141,6 +141,12 @@ func (r *resolution) isStale(c *claim) bool {
 	return r.by.WholeCopy && !c.vague && c.by.IsColleague(r.by)
 }
 
+// isBystander reports whether the author keeps a side against another op than that of a colleague's claim.
+// She has chosen against the winner alone, however far she has read.
+func (r *resolution) isBystander(c *claim) bool {
+	return !r.winner.IsZero() && c.by.Op != r.winner && c.by.IsColleague(r.by)
+}
+
 // isLater reports whether a claim must not be ended, since the author's op is the earlier: it was held, a restore lost it, or it
 // settles an earlier conflict.
 func (r *resolution) isLater(c *claim) bool {
