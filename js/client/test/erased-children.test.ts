@@ -149,6 +149,18 @@ test("both authors are told if a lost child is erased before its change of paren
   expect(codes(await work("bo"))).toEqual(["record_erased"]);
 });
 
+// A known issue: the first erasure knew all of the job's children, but the restored cluster cannot tell that it did.
+test.fails("a lost child outlives the repeat of an erasure that had spared it", async () => {
+  const { work, restore, eraseJob } = await withVisit();
+  await work("bo", giveToK);
+  await eraseJob("j");
+  await restore();
+  await eraseJob("j");
+  await work("ana");
+  await eraseJob("j"); // which waits for the search that her create has caused
+  expect(JSON.stringify(await work("bo"))).toContain("Bo's");
+});
+
 test.for(["work", "offline"] as const)(
   "a colleague's edit to a lost child of an erased record loses its values (%s)",
   async (how) => {
