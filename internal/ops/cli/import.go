@@ -36,6 +36,7 @@ func newImportCommand() *cobra.Command {
 		zone        string
 		ignored     []string
 		propose     bool
+		keep        bool
 	)
 	cmd := &cobra.Command{
 		Use:   "import [FILE] --version N --collection NAME --space SPACE",
@@ -74,7 +75,7 @@ func newImportCommand() *cobra.Command {
 				return errors.New("give --version, and --space or --space-column")
 			}
 			im.Client = client
-			return runImport(cmd, &r, &im, source, when(in.from == "", "line")+when(in.from != "", "row"))
+			return runImport(cmd, &r, &im, source, when(in.from == "", "line")+when(in.from != "", "row"), keep)
 		}),
 	}
 	flags := cmd.Flags()
@@ -95,11 +96,13 @@ func newImportCommand() *cobra.Command {
 	flags.StringArrayVar(&im.Nulls, "null", nil, "a `cell` that stands for no value even in a column of text; '' if there is none")
 	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import a last row that looks like the totals of the others")
 	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")
+	flags.BoolVar(&keep, "keep-existing", false, "succeed even if changed rows are left out because their records exist")
 	flags.StringVar(&in.from, "from", "", "the `URL` of a PostgreSQL database, instead of a file")
 	flags.StringVar(&in.query, "query", "", "the `SELECT` to run there")
 	flags.BoolVar(&im.DryRun, "dry-run", false, "check the rows and count them, but write nothing")
 	flags.BoolVar(&propose, "propose", false, "print a first migration that fits the rows, and import nothing")
 	cmd.MarkFlagsMutuallyExclusive("space", "space-column")
+	cmd.MarkFlagsMutuallyExclusive("upsert", "keep-existing")
 	cmd.MarkFlagsRequiredTogether("from", "query")
 	r.bind(cmd)
 	return cmd
@@ -136,7 +139,7 @@ func (in *importFlags) open(cmd *cobra.Command, path string) (source importer.So
 }
 
 // runImport calls a place in the source a line or a row.
-func runImport(cmd *cobra.Command, r *remote, im *importer.Import, source importer.Source, place string) error {
+func runImport(cmd *cobra.Command, r *remote, im *importer.Import, source importer.Source, place string, keepExisting bool) error {
 	if _, err := im.Client.Catalog(cmd.Context()); err != nil { // a wrong URL need not take a minute
 		return err
 	}
@@ -164,6 +167,8 @@ func runImport(cmd *cobra.Command, r *remote, im *importer.Import, source import
 	}
 	if err == nil && counts.Bad > 0 {
 		return fmt.Errorf("%s could not be imported", plural(counts.Bad, "row"))
+	} else if err == nil && counts.Unwritten && !keepExisting {
+		return errors.New("some rows have values that are not stored: give --upsert to write them, or --keep-existing to leave the records as they are")
 	}
 	return err
 }

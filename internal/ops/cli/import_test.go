@@ -198,7 +198,9 @@ func TestAnUpsertChangesWhatDiffersAndNothingElse(t *testing.T) {
 		if d.succeed("a.csv", changed, "1 record would be imported, 2 updated, 2 already there", "--upsert", "--dry-run"); d.records() != before {
 			d.Errorf("a dry run gave %s", d.records())
 		}
-		d.succeed("a.csv", changed, "2 rows not written, although the records differ: give --upsert")
+		if said, err := d.run("a.csv", changed); err == nil || !strings.Contains(said, "2 rows not written, although the records differ: give --upsert") {
+			d.Errorf("changed rows gave %v: %s", err, said)
+		}
 		d.succeed("a.csv", changed, "0 records imported, 2 updated, 3 already there", "--upsert")
 		d.succeed("a.csv", changed, "0 updated, 5 already there", "--upsert")
 		d.succeed("a.csv", "id,price\nb,8\n", "1 updated", "--upsert") // without a required field

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -82,6 +83,8 @@ type Counts struct {
 	Updated  uint64 `json:"updated,omitempty"`
 	// Differing is how many of the existing records an upsert would change.
 	Differing uint64 `json:"differing,omitempty"`
+	// Unwritten says that some of those rows are not known to have been imported as they are now, so later edits do not explain the difference.
+	Unwritten bool `json:"unwritten,omitempty"`
 }
 
 // A run is an import under way.
@@ -94,6 +97,7 @@ type run struct {
 	// lines has the line of each space, collection and id, and turns how often each row without an id has come.
 	lines, turns map[xxh3.Uint128]int
 	counts       Counts
+	hasUnwritten atomic.Bool
 }
 
 // An item is a row on its way to the cluster.
@@ -177,7 +181,7 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 		return nil, err
 	}
 	r := &run{
-		version: catalog.Version(im.Version), writer: "import-" + rand.Text()[:12],
+		version: catalog.Version(im.Version), writer: writerPrefix + rand.Text()[:12],
 		spaces: map[string]*spaceState{}, lines: map[xxh3.Uint128]int{}, turns: map[xxh3.Uint128]int{},
 	}
 	if r.version == nil {

@@ -73,6 +73,7 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 			r.counts.Imported++
 		}
 	}
+	r.counts.Unwritten = r.hasUnwritten.Load()
 	if r.Progress != nil {
 		r.Progress(part, r.counts)
 	}

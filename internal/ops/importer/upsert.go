@@ -58,7 +58,7 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 	}
 	changed := r.changes(it, record)
 	if it.differs = slices.Sorted(maps.Keys(changed)); !r.Upsert {
-		return nil
+		return r.judgeDifference(ctx, it)
 	}
 	if it.seen = *stored.seen; it.unfit != nil { // a row that only lacks some required field is good enough
 		r.fillFrom(record, it.op.Set)

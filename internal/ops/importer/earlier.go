@@ -1,0 +1,91 @@
+package importer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// writerPrefix begins the name under which each run writes, so a record's history shows what imports have given it.
+const writerPrefix = "import-"
+
+// judgeDifference notes whether a row that differs from its record brings values that no import has stored.
+// One such row decides the run, so no further history is read.
+func (r *run) judgeDifference(ctx context.Context, it *item) error {
+	if len(it.differs) == 0 || r.hasUnwritten.Load() {
+		return nil
+	}
+	imported, err := r.asImported(ctx, it)
+	if err != nil {
+		return err
+	}
+	changed := slices.Collect(maps.Keys(r.changes(it, imported)))
+	if imported == nil || slices.ContainsFunc(it.differs, func(path string) bool { return slices.Contains(changed, path) }) {
+		r.hasUnwritten.Store(true)
+	}
+	return nil
+}
+
+// asImported returns, by path, what imports last wrote to a row's record. It is nil unless the history shows that one created it.
+func (r *run) asImported(ctx context.Context, it *item) (record map[string]any, _ error) {
+	for after := new(model.Cursor); after != nil; {
+		page, err := r.Client.History(ctx, it.space, r.Collection, it.op.ID, r.Version, after.Position)
+		if admin.Is(err, model.NoRecord) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, event := range page.History {
+			if !strings.HasPrefix(event.Author, writerPrefix) || event.Translated == nil {
+				continue
+			}
+			op := event.Translated.NamedOp
+			if record == nil && op.Op == lens.Create.String() && op.Collection == r.Collection {
+				record = r.emptyRecord()
+			}
+			if record != nil {
+				r.replay(record, op)
+			}
+		}
+		after = page.Next
+	}
+	return record, nil
+}
+
+func (r *run) emptyRecord() map[string]any {
+	record := map[string]any{}
+	for _, field := range r.fields {
+		if slot := r.slots[field.Path]; slot != nil {
+			record[field.Path] = slot.Default
+		} else if field.Kind == schema.JSON && r.isList(field.Path) {
+			record[field.Path] = []any{}
+		}
+	}
+	return record
+}
+
+// replay applies an import's op. It follows a list only while items are appended, and after that the list equals no row's.
+func (r *run) replay(record map[string]any, op lens.NamedOp) {
+	path, isItem := strings.CutPrefix(op.Collection, r.Collection+".")
+	items, isFollowed := record[path].([]any)
+	switch {
+	case !isItem:
+		for _, field := range r.fields {
+			if v, given := valueAt(op.Set, field.Path); given {
+				record[field.Path] = v
+			}
+		}
+	case isFollowed && op.Op == lens.Create.String() && op.Position == "":
+		item := map[string]any{"id": op.ID}
+		maps.Copy(item, op.Set)
+		record[path] = append(items, item)
+	default:
+		record[path] = nil
+	}
+}
