@@ -15,13 +15,14 @@ import (
 
 func TestARevocationOutlivesARestore(t *testing.T) {
 	t.Parallel()
-	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "its file store", "nothing that is left"} {
+	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "its file store", "nothing that is left", "nothing in a new data directory"} {
 		t.Run(knownTo, func(t *testing.T) {
 			t.Parallel()
 			key, backups, data, quiet := newKey(t), t.TempDir(), "", func(backup.Progress) {}
 			withKey := func(c *node.Config) { c.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"})) }
 			old := start(t, withKey, func(c *node.Config) { data, c.Files.Store = c.Cluster.Dir, filestore.Dir{Path: t.TempDir()} })
-			restored := start(t, withKey, func(c *node.Config) { c.Migrations = nil })
+			var newData string
+			restored := start(t, withKey, func(c *node.Config) { newData, c.Migrations = c.Cluster.Dir, nil })
 			for _, s := range []*server{old, restored} {
 				s.signer = must.Get(auth.NewSigner(key))
 				*s = *s.as(auth.Grant{Subject: "ops", Admin: true})
@@ -37,17 +38,19 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				b = take("tuesday")
 			case "a later backup beside it":
 				take("tuesday")
-				b.LearnFromNeighbours()
+				must.Do(t, b.LearnFromNeighbours())
 			case "the old cluster":
 				must.Do(t, b.LearnFromCluster(t.Context(), old.client()))
 			case "an old data directory":
 				must.Do(t, b.LearnFromDirectory(data))
+			case "nothing in a new data directory":
+				must.Do(t, b.LearnFromDirectory(newData))
 			case "its file store":
 				must.Do(t, b.LearnFromFileStores(t.Context(), restored.client()))
 			}
 			b.KeepTokens = strings.Contains(knownTo, "backup")
 			must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
-			if restored.get(crew + "/log").has(`{}`); knownTo == "nothing that is left" {
+			if restored.get(crew + "/log").has(`{}`); strings.HasPrefix(knownTo, "nothing") {
 				other.get(crew + "/log").fails(model.NeedsAuth)
 			} else {
 				other.get(crew + "/log").has(`{}`)

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Lists are what a restore must not undo. They only grow, so a restore takes the union of every copy that it can find.
@@ -72,22 +73,45 @@ func (l *Lists) add(more Lists) {
 	}
 }
 
-// learn adds lists that were current at some time.
-func (b *Backup) learn(more Lists, asOf time.Time) {
+// Learn adds lists that were current at some time.
+func (b *Backup) Learn(more Lists, asOf time.Time) {
 	if b.add(more); asOf.After(b.ListsAsOf) {
 		b.ListsAsOf = asOf
 	}
 }
 
-// LearnFromNeighbours adds the lists of the cluster's other backups that are beside this one.
-func (b *Backup) LearnFromNeighbours() {
+// IsOf reports whether the backup is of the cluster that has some catalog.
+func (b *Backup) IsOf(catalog []schema.Entry) bool {
+	return files.ClusterOf(catalog) == files.ClusterOf(b.Catalog)
+}
+
+// Neighbours returns the path of everything in the backup's parent directory.
+func (b *Backup) Neighbours() (paths []string) {
 	dir, _ := filepath.Abs(b.dir)
 	entries, _ := os.ReadDir(filepath.Dir(dir)) // they are only a source if they can be read
 	for _, entry := range entries {
-		if other, err := Open(filepath.Join(filepath.Dir(dir), entry.Name())); err == nil && files.ClusterOf(other.Catalog) == files.ClusterOf(b.Catalog) {
-			b.learn(other.Lists, other.Finished)
+		paths = append(paths, filepath.Join(filepath.Dir(dir), entry.Name()))
+	}
+	return paths
+}
+
+// LearnFromNeighbours adds what the cluster's other backups and lists of erasures beside this one hold.
+func (b *Backup) LearnFromNeighbours() error {
+	for _, path := range b.Neighbours() {
+		if isFile(path) {
+			if err := b.learnFromList(path); err != nil && !errors.Is(err, errNoList) {
+				return err
+			}
+		} else if other, err := Open(path); err == nil && b.IsOf(other.Catalog) {
+			b.Learn(other.Lists, other.Finished)
 		}
 	}
+	return nil
+}
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // learnNotes adds what a file store holds.
@@ -119,15 +143,18 @@ func (b *Backup) LearnFromFileStores(ctx context.Context, restored *admin.Client
 }
 
 // LearnFromDirectory adds the lists in a later backup, in a file store, or in the data directory of one of the old cluster's nodes.
+// It also takes a list of erasures.
 func (b *Backup) LearnFromDirectory(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
+	if isFile(dir) {
+		return b.learnFromList(dir)
+	} else if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
 		other, err := Open(dir)
 		if err != nil {
 			return err
-		} else if files.ClusterOf(other.Catalog) != files.ClusterOf(b.Catalog) {
+		} else if !b.IsOf(other.Catalog) {
 			return fmt.Errorf("%s is a backup of another cluster", dir)
 		}
-		b.learn(other.Lists, other.Finished)
+		b.Learn(other.Lists, other.Finished)
 		return nil
 	}
 	if notes, err := b.notesIn(dir); len(notes) > 0 {
@@ -139,8 +166,13 @@ func (b *Backup) LearnFromDirectory(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// A new node's directory has no revocations, and a stale one may lack some that are known. Neither speaks for the old cluster.
+	isCurrent := len(revoked) > 0
+	for subject, cutoff := range b.Revoked {
+		isCurrent = isCurrent && revoked[subject] >= cutoff
+	}
 	b.add(Lists{Revoked: revoked})
-	b.HasAllRevoked = true
+	b.HasAllRevoked = b.HasAllRevoked || isCurrent
 	return b.learnNotes(b.notesIn(filepath.Join(dir, "files")))
 }
 
@@ -149,7 +181,7 @@ func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error 
 	info, err := old.BackupInfo(ctx, machine.BackupFormat)
 	if err != nil {
 		return err
-	} else if files.ClusterOf(info.Catalog) != files.ClusterOf(b.Catalog) {
+	} else if !b.IsOf(info.Catalog) {
 		return errors.New("it is not the cluster that the backup was taken from")
 	}
 	lists, err := listsOf(ctx, old, &info)

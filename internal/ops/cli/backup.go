@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade"
 )
 
 // progressEvery is how often a backup or a restore says how far it has got.
@@ -79,7 +80,7 @@ Devices then send again, by themselves, the edits that the backup lacks. If you 
 undo those edits, give --set-aside.
 
 Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
-backup of the cluster beside it, or the old cluster's file store, or whatever --since names. If only
+backup or "erase list" beside it, or the old cluster's file store, or whatever --since names. If only
 backups are left, later erasures are undone, so at a terminal the command asks first. It then also
 revokes every token but yours, unless you give --keep-tokens or the backup is of release 0.1.`,
 		Args: cobra.ExactArgs(1),
@@ -95,7 +96,7 @@ revokes every token but yours, unless you give --keep-tokens or the backup is of
 			if checkOnly {
 				return printBackup(&r, cmd.OutOrStdout(), "Checked", b)
 			}
-			if err := learnLists(cmd.Context(), b, client, since); err != nil {
+			if err := learnLists(cmd.Context(), cmd.ErrOrStderr(), b, client, since); err != nil {
 				return err
 			}
 			if b.SetAside, b.KeepTokens = setAside, b.KeepTokens || keepTokens; !b.HasAllErased && isTerminal(cmd.ErrOrStderr()) && isTerminal(os.Stdin) {
@@ -128,7 +129,7 @@ revokes every token but yours, unless you give --keep-tokens or the backup is of
 	cmd.Flags().BoolVar(&setAside, "set-aside", false, "hand the edits that the backup lacks back to their apps, instead of applying them again")
 	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "let tokens go on working, even if nothing says which were revoked since the backup")
 	cmd.Flags().StringArrayVar(&since, "since", nil,
-		"the old cluster's URL, its file store, one of its data directories or a later backup, as a `source` of what was revoked or erased since; may be repeated")
+		"the old cluster's URL, its file store, one of its data directories, a later backup or a list of erasures, as a `source` of what was revoked or erased since; may be repeated")
 	r.bind(cmd)
 	return cmd
 }
@@ -192,11 +193,21 @@ func EraseAgain(ctx context.Context, client *admin.Client, erasures []model.Eras
 	return failures
 }
 
-func learnLists(ctx context.Context, b *backup.Backup, client *admin.Client, sources []string) (err error) {
-	b.LearnFromNeighbours()
+func learnLists(ctx context.Context, notes io.Writer, b *backup.Backup, client *admin.Client, sources []string) (err error) {
+	if err := b.LearnFromNeighbours(); err != nil {
+		return err
+	}
+	_, unread := upgrade.LearnLists(ctx, b, b.Neighbours()...)
+	for _, err := range unread { // damage to a later backup is a usual reason to restore an earlier one
+		fmt.Fprintln(notes, err)
+	}
 	for _, source := range sources {
 		if strings.HasPrefix(source, "http://") || strings.HasPrefix(source, "https://") {
 			err = b.LearnFromCluster(ctx, &admin.Client{URLs: strings.Split(source, ","), Token: client.Token, Patience: client.Patience, HTTP: client.HTTP})
+		} else if found, unread := upgrade.LearnLists(ctx, b, source); found > 0 {
+			err = errors.Join(unread...)
+		} else if upgrade.IsOldBackup(source) {
+			err = errors.New("it is a backup of another cluster")
 		} else {
 			err = b.LearnFromDirectory(source)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 )
 
 func newEraseCommand() *cobra.Command {
@@ -91,18 +92,7 @@ func newEraseListCommand(r *remote) *cobra.Command {
 		Example: "  shapeshift erase list > erasures.ndjson",
 		Args:    cobra.NoArgs,
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-			out := json.NewEncoder(cmd.OutOrStdout())
-			for after := new(string); after != nil; {
-				page, err := client.Erasures(cmd.Context(), *after)
-				for i := 0; i < len(page.Erasures) && err == nil; i++ {
-					err = out.Encode(page.Erasures[i])
-				}
-				if err != nil {
-					return err
-				}
-				after = page.Next
-			}
-			return nil
+			return backup.WriteErasures(cmd.Context(), client, cmd.OutOrStdout())
 		}),
 	}
 }

@@ -89,8 +89,23 @@ func (e *Eraser) note(ctx context.Context, order Order) error {
 }
 
 // Fields returns the erasures of fields that the node knows of.
-func (e *Eraser) Fields() (all []model.Erasure) {
-	for _, entry := range e.Shards.Translator().Catalog().Entries() {
+func (e *Eraser) Fields() []model.Erasure { return FieldsIn(e.Shards.Translator().Catalog().Entries()) }
+
+// RecordsIn returns the erasures of records that one shard holds.
+func RecordsIn(r *space.Reader) (all []model.Erasure, _ error) {
+	for from := new(Place); from != nil; {
+		page, err := readList.Run(r, *from)
+		if err != nil {
+			return nil, err
+		}
+		all, from = append(all, page.Erasures...), page.Next
+	}
+	return all, nil
+}
+
+// FieldsIn returns the erasures of fields in a catalog.
+func FieldsIn(catalog []schema.Entry) (all []model.Erasure) {
+	for _, entry := range catalog {
 		if entry.Kind == schema.Erase {
 			all = append(all, model.Erasure{Version: entry.Number, Field: entry.Source, Subject: entry.By, Time: time.UnixMilli(entry.Time).UTC()})
 		}

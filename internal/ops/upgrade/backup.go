@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/release01"
 	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
@@ -31,15 +32,18 @@ func Backup(ctx context.Context, dir, out string, progress func(Report)) (*backu
 	if err := errors.Join(json.Unmarshal(old.Catalog, &manifest.Catalog), json.Unmarshal(old.Files, &manifest.Files)); err != nil {
 		return nil, err
 	}
+	if _, err := convertParts(ctx, old, out, progress); err != nil {
+		return nil, fmt.Errorf("the backup cannot be converted: %w", err)
+	}
+	return backup.Converted(old.ID, dir, out, manifest)
+}
+
+func convertParts(ctx context.Context, old *release01.Backup, out string, progress func(Report)) ([]model.Erasure, error) {
 	shards := make([]int, len(old.Parts))
 	for i := range shards {
 		shards[i] = i
 	}
-	err = convertShards(ctx, shards, old.Epoch, out, progress, func(shard int, f func(oldspace.Replica) error) error {
+	return convertShards(ctx, shards, old.Epoch, out, progress, func(shard int, f func(oldspace.Replica) error) error {
 		return old.ReadPart(shard, filepath.Join(out, fmt.Sprint("old-", shard)), f)
 	})
-	if err != nil {
-		return nil, fmt.Errorf("the backup cannot be converted: %w", err)
-	}
-	return backup.Converted(old.ID, dir, out, manifest)
 }

@@ -108,7 +108,7 @@ func exportNode(ctx context.Context, dir, address string, progress func(Report))
 	for group, log := range node.Log.Groups {
 		e.Positions[group] = log.End()
 	}
-	err = convertShards(ctx, node.Shards(), node.Epoch, out, progress, func(shard int, f func(oldspace.Replica) error) error {
+	_, err = convertShards(ctx, node.Shards(), node.Epoch, out, progress, func(shard int, f func(oldspace.Replica) error) error {
 		return node.Read(shard, func(old oldspace.Replica) error {
 			if e.Ends[shard] = old.End(); old.IsImporting() && shard < node.Map.FirstShards {
 				return errRestoring

@@ -14,7 +14,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
 	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -42,15 +44,17 @@ type conversion struct {
 
 	mu       sync.Mutex
 	report   Report
+	erased   []model.Erasure
 	progress func(Report)
 }
 
 // convertShards writes each of some old shards into the folder out, as a part of a backup. read calls f with one of them.
+// It returns the erasures of records that they hold.
 func convertShards(
 	ctx context.Context, shards []int, epoch uint64, out string, progress func(Report), read func(shard int, f func(oldspace.Replica) error) error,
-) error {
+) ([]model.Erasure, error) {
 	all := &conversion{epoch: epoch, out: out, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), report: Report{OfShards: len(shards)}, progress: progress}
-	return each(ctx, shards, shardsAtOnce, "shard", func(ctx context.Context, shard int) error {
+	err := each(ctx, shards, shardsAtOnce, "shard", func(ctx context.Context, shard int) error {
 		err := backup.WriteDurably(backup.PartPath(out, shard), func(part io.Writer) error {
 			return read(shard, func(old oldspace.Replica) error { return all.shard(ctx, shard, old, part) })
 		})
@@ -59,6 +63,7 @@ func convertShards(
 		}
 		return err
 	})
+	return all.erased, err
 }
 
 // each works on so many things at once, and stops at the first error, in which it names the thing.
@@ -95,6 +100,8 @@ func (all *conversion) shard(ctx context.Context, number int, old oldspace.Repli
 	if !old.IsImporting() { // or else it is being split from another, which still has everything
 		if err := all.fill(ctx, shard, old); err != nil {
 			return err
+		} else if err := shard.Replica(0).Read(all.listErasures); err != nil {
+			return err
 		}
 	}
 	const windowBytes = 1 << 20
@@ -103,6 +110,14 @@ func (all *conversion) shard(ctx context.Context, number int, old oldspace.Repli
 		return err
 	}
 	return errors.Join(shard.Backup(0, 0, packer), packer.Close())
+}
+
+func (all *conversion) listErasures(shard *space.Reader) error {
+	erased, err := erasure.RecordsIn(shard)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.erased = append(all.erased, erased...)
+	return err
 }
 
 func (all *conversion) fill(ctx context.Context, shard *scratchShard, old oldspace.Replica) error {
