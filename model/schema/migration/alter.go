@@ -17,6 +17,12 @@ func (c *compiler) alter(step, subject *node) {
 		return
 	}
 	step.refuse("key", "it goes with `type: list`")
+	if p := c.place(subject); p.path != "" && step.get("merge") != nil {
+		if _, _, isInItems := c.itemField(subject.at(p.String())); isInItems {
+			subject.fail("keep it in a collection or a list that was created as one, or add an item for each addition",
+				"%s is stored in an array's items, whose fields cannot have a merge rule", p)
+		}
+	}
 	p := c.field(subject)
 	if p.table.fields[p.path] == 0 {
 		subject.fail("name one of the fields inside it", "%s is an object or a list", p)
