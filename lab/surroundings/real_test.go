@@ -4,6 +4,7 @@ package surroundings_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -129,17 +130,40 @@ func (s *site) write(id, notes string) {
 	must.Get(s.direct.Submit(s.Context(), "north:a", model.Edits{Version: 1, Writer: id, Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}))
 }
 
+// startPool returns the URLs of a new database, and of PgBouncer with two connections to it.
+func startPool(t *testing.T, mode string) (direct, pooled string) {
+	server := must.Get(postgres.Start("fsync=off", "statement_timeout=30s"))
+	t.Cleanup(func() { _ = server.Close() })
+	direct = must.Get(server.NewDatabase(t.Context()))
+	at := must.Get(url.Parse(direct))
+	return direct, "postgres://postgres@" + startProgram(t, func(_ string, port int) (string, []string) {
+		return fmt.Sprintf("[databases]\noffice = host=%s dbname=%s user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
+			"unix_socket_dir =\nauth_type = any\npool_mode = %s\ndefault_pool_size = 2\n", at.Query().Get("host"), at.Path[1:], port, mode), []string{"pgbouncer", "config"}
+	}) + "/office?sslmode=disable"
+}
+
+func TestASinkSaysThatAPoolOfSessionsIsTooSmall(t *testing.T) {
+	t.Parallel()
+	_, pooled := startPool(t, "session")
+	s := newSite(t, localtest.Binary(t), 1)
+	s.fill(100, "")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	sink := exec.CommandContext(ctx, s.binary, "sink", "postgres", "--version", "1", "--to", pooled, "--url", s.url)
+	lines := bufio.NewScanner(must.Get(sink.StderrPipe()))
+	must.Do(t, sink.Start())
+	defer sink.Wait()
+	defer cancel()
+	for !strings.Contains(lines.Text(), "in session mode") {
+		if !lines.Scan() {
+			t.Fatal("it has not named the cause")
+		}
+	}
+}
+
 func TestASinkAndAQueryWorkThroughPgBouncerAndLeaveNothingBehind(t *testing.T) {
 	t.Parallel()
 	binary := localtest.Binary(t)
-	server := must.Get(postgres.Start("fsync=off", "statement_timeout=30s"))
-	t.Cleanup(func() { _ = server.Close() })
-	direct := must.Get(server.NewDatabase(t.Context()))
-	at := must.Get(url.Parse(direct))
-	pooled := "postgres://postgres@" + startProgram(t, func(_ string, port int) (string, []string) {
-		return fmt.Sprintf("[databases]\noffice = host=%s dbname=%s user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
-			"unix_socket_dir =\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 2\n", at.Query().Get("host"), at.Path[1:], port), []string{"pgbouncer", "config"}
-	}) + "/office?sslmode=disable"
+	direct, pooled := startPool(t, "transaction")
 	s := newSite(t, binary, 1)
 	s.fill(100, "")
 	s.dropEvery.Store(3)

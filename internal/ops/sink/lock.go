@@ -56,8 +56,10 @@ func (db *database) lock(ctx context.Context, config *pgx.ConnConfig) (err error
 	}
 	probe, cancel := context.WithTimeout(ctx, poolTimeout)
 	defer cancel()
-	if err := db.conns[0].Ping(probe); err != nil {
-		return fmt.Errorf("a second connection does not answer, and the sink needs a pool of at least two: %w", err)
+	for _, conn := range db.conns {
+		if err := conn.Ping(probe); err != nil {
+			return fmt.Errorf("a further connection does not answer, and the sink needs a pool of at least two, or of %d in session mode: %w", writers+1, err)
+		}
 	}
 	_, err = db.conns[0].Exec(ctx, fmt.Sprintf("%s; SELECT pg_advisory_xact_lock(%d); COMMIT", begin, lockKey(db.schema, writeLock)))
 	return err
