@@ -131,3 +131,18 @@ test.each([
   const record = await fetch(`${url}/records/sites/x?version=1`);
   expect(await record.json()).toMatchObject({ address: want });
 });
+
+test("a search shows where a quotation mark matches, in spaces named in any case", async () => {
+  const [cluster, browser] = await Promise.all([
+    startCluster("--migrations", CLINIC),
+    launchBrowser(),
+  ]);
+  onTestFinished(() => browser.close().then(cluster.stop));
+  const ops = [{ op: "create", collection: "visits", id: "x", set: { ward: 'The "East" wing' } }];
+  const body = JSON.stringify({ version: 1, writer: "office", edits: [{ seq: 1, ops }] });
+  await fetch(`${cluster.url}/v1/spaces/${SPACE}/edits`, { method: "POST", body });
+  const page = await browser.newPage();
+  await page.goto(`${cluster.url}/console/#/spaces/find?version=1&text=east"+wing&within=North`);
+  await page.getByText("1 found in 1 of 1 space").waitFor({ timeout: 60_000 });
+  expect(await page.locator("tbody").innerText()).toContain("wing");
+});

@@ -81,7 +81,9 @@ export async function findPage({ params, signal }) {
   }
 
   const { spaces, complete } = await readSpaces();
-  const left = spaces.map(({ name }) => name).filter((name) => name.includes(within));
+  const left = spaces
+    .map(({ name }) => name)
+    .filter((name) => name.toLowerCase().includes(within.toLowerCase()));
   const total = `${plural(left.length, "space")}${complete ? "" : ", which are not all"}`;
   let searched = 0;
   const report = () =>
@@ -113,7 +115,8 @@ export async function findPage({ params, signal }) {
  * @param {string} text
  */
 function matches(record, text) {
+  const escaped = JSON.stringify(text.toLowerCase()).slice(1, -1);
   return Object.entries(record)
-    .filter(([, each]) => JSON.stringify(each).toLowerCase().includes(text.toLowerCase()))
+    .filter(([, each]) => JSON.stringify(each).toLowerCase().includes(escaped))
     .map(([name, each]) => h("div.field", h("code", name), value(each)));
 }
