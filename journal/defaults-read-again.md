@@ -15,12 +15,25 @@ At each warning and each safety option it asked what happens to somebody who has
 | The dashes below a database client's header became a record | They are left out | |
 | With our recipe for nginx, a feed that broke off looked complete | The recipe uses HTTP/1.1. With the node killed, curl exits with 18, and no longer 0 | |
 
-## Not fixed
+## Where nothing can know
 
-- **A backup of release 0.1 brings back tokens that were revoked after it,** unless `--since` is given. Commit `293a3f41` revoked every token there too, and was taken back. A script that restores such a backup as 0.1 documented, and goes on with the tokens that it has, must keep working, and the check of what 0.1 stored is such a script.
-- **A quantity in an array's items cannot be a sum,** even once they are extracted. Each of three ways to ask for it is refused, so nothing is lost. A sum needs its own rules for increments, retries, rejected bases, restores and units, and arrays have a separate resolver with none of those. Just to add differences there would count some twice.
-- **A scripted restore from backups alone undoes later erasures,** says so, and exits with 0. [Nothing can know of them](outliving-a-restore.md), and to fail would stop every such script in a disaster.
-- **An import without `--upsert` names the rows that differ, and exits with 0.** [It cannot tell a changed file from an edited record](imports.md).
+That reading left four defaults as they were. A third model took them up, and found that in three of them some of the information did exist. Nobody else has checked its changes.
+
+| The default | What knew | Now |
+|---|---|---|
+| A backup of 0.1 brought back tokens that were revoked later | Later backups of 0.1, which were passed over beside it and refused by `--since` | Their revocations are read, and the latest sound one is converted for its erasures |
+| A scripted restore undid later erasures | The list that the guide says to keep beside the backups | Each line names its cluster, and a restore applies it. To go by the file's name could erase by another cluster's list |
+| An import left out changed rows, and exited with 0 | The record's history, where an import's writes have names of their own | It fails unless imports last wrote the row's values. To fail on every difference would break a second run after edits, which 0.1 promised |
+| `--since` took any data directory for the whole list of revocations, even the new node's | Such a directory has none | It counts only if it has some, and all that are known. A cluster that never revoked anything pays with a sign-in. A node that died before the last revocation still passes |
+
+**Tokens.** Take two clusters of 0.1 with the same last backup. One then revokes Bo, and both are lost. The restore gets the same bytes and Bo shows the same token, so it is accepted in both or in neither.
+The check of what 0.1 stored requires that a token from 2020, of a subject whom the backup has never seen, works after the plain command. So no rule by age or by known subjects meets both needs. Commit `293a3f41` revoked every token, and was taken back.
+To read data directories that happen to lie beside the backup would pass that check, but only because of how its fixture is laid out.
+
+**Erasures.** [The same argument holds](outliving-a-restore.md#what-no-design-can-do). A script could be made to fail until it gives a flag. That erases nothing more, and stops every script that follows the guide of 0.1, so it was not done.
+
+**A quantity in an array's items cannot be a sum.** A sum needs its own rules for increments, retries, rejected bases, restores and units, and the resolver of arrays has none of those.
+The migration is refused with what to do instead, `increment` is refused, and different figures are a conflict. Two people who each type 4 over 3 agree, as in any field that is no sum, although each may have meant one more.
 
 ## Read, and left as it is
 
@@ -45,10 +58,25 @@ These were given to a real node. All but the two that are marked gave the right 
 | HTTP | A long integer with an exponent, a misspelt `base`, a misspelt `cutOff` (**wrong**) |
 | Tokens | A scope that only ends in `shapeshift:admin`, another audience, a second `keygen` over the first |
 
-No new input was tried for PgBouncer, Expo, steering, founding, the file store's owner or the screens.
+The third model tried the other kinds. Each input gave the right result or named the cause, unless it is marked.
+
+| Kind | Inputs |
+|---|---|
+| PgBouncer | A pool of one, statement mode, session mode, two sessions (**the sink stalled in silence**; fixed), short idle and server lifetimes, a kill of the pooler, two sinks |
+| Expo, by a stand-in on real SQLite | A first open during the app's write, an exclusive transaction, a save awaited inside the app's transaction (refused), an open read, `VACUUM`, a change of journal mode, `ALTER TABLE`, two instances |
+| Steering behind nginx, three nodes | The recipe, a passed `Host` and `--steer`, each with and without TLS. Nodes with no auth refuse the recipe's `Host`, which the guide now says |
+| Files through the recipe, with TLS | 0 bytes to 20 MB, with nginx killed during the last. One HTTP request of 3 MB gets 413, which the guide now says |
+| Founding | Only `lost+found`, two permits, a permit for a used directory, only the label left, a wiped disk, four values of `SHAPESHIFT_FOUND`, a name in another case or none, loopback with a public URL (**it founds**, as any node on loopback does) |
+| The file store's owner | A symbolic link, `..`, files with no mark, a folder inside the store, `.DS_Store` and `Thumbs.db`, a member on a copy of the store (**wrong, and open**) |
+| The app, in Chromium | Full-width digits, `0x10`, `−5`, `1 000`, 20 digits, an emptied required field, markup, an empty photo. Text in a field that has not been left does not outlive a reload |
+| The console, in Chromium | Ids with `/`, `%#?&`, `..` and emoji; searches for `&`, `<`, accents, a quotation mark or a backslash (**the match was not shown**; fixed), and a space in another case (**none found**; fixed) |
+
+A mark cannot tell a store from its copy. Each node would have to prove at every start that others see a new object of its own. That was not built: uploads would then wait for peers after each restart, and two nodes on the copy would vouch for each other.
 
 ## Changed tests
 
 | Test | Before | Now |
 |---|---|---|
 | Three files and one query with times, in the two `import_test.go` | They were read as UTC | They give `--time-zone UTC`, and expect the same. A new case covers the default |
+| `TestAnUpsertChangesWhatDiffersAndNothingElse` | Changed rows without `--upsert` exited with 0 | They fail, with the same notice |
+| `errors-steps`: a sum on an extracted item | The general error about items | An error about merge rules. A new case keeps the general one |

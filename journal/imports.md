@@ -32,7 +32,7 @@ Sending every row as a blind `create` would have needed no read, but fills the l
 
 A wrong guess: that a `create` with a `base` replaces a list. It removes items only if some item has no id, so the import sends the deletes and positions itself, and reads the record back to be sure.
 
-Without `--upsert`, a row that differs is named, and the exit code stays 0. The import cannot tell a changed file from a record that somebody has edited, and a second run after edits is meant to succeed.
+Without `--upsert`, a row that differs is named. At first the exit code stayed 0, since we thought that an import could not tell a changed file from an edited record. [The record's history tells](defaults-read-again.md#where-nothing-can-know).
 
 ## Cost
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -110,4 +111,19 @@ func TestNoNodePassesIfEachHasAStoreOfItsOwn(t *testing.T) {
 		check(t, s.node(first), nil)
 		check(t, claimer, nil)
 	})
+}
+
+func TestANodeOnACopyOfTheStoreDoesNotPassWhileOthersUseTheOriginal(t *testing.T) {
+	s, original, copied := &site{id: 1}, filestore.Dir{Path: t.TempDir()}, filestore.Dir{Path: t.TempDir()}
+	first := s.node(original)
+	check(t, first, nil)
+	s.others = 2
+	var nodes sync.WaitGroup
+	nodes.Go(func() { check(t, first, nil) })
+	check(t, s.node(original), nil)
+	nodes.Wait()
+	must.Do(t, os.CopyFS(copied.Path, os.DirFS(original.Path)))
+	if s.node(copied).Check(t.Context()) == nil && first.Check(t.Context()) == nil {
+		must.KnownBug(t, "both confirm uploads that the other cannot read")
+	}
 }
