@@ -10,7 +10,10 @@ test("an addition to an item's number is refused, and figures that race there ar
     `{add: jobs.used, type: array, of: {sku: string, qty: int}},
      {extract: jobs.used, into: usages, parent: job_id, key: sku}`,
   );
-  const both = [await newApp(), await newApp()].map(({ db }) => ({ db, usages: db.space(SPACE).usages }));
+  const both = [await newApp(), await newApp()].map(({ db }) => ({
+    db,
+    usages: db.space(SPACE).usages,
+  }));
   const [ana, bo] = both;
   await ana.db.synced();
   const { id } = await ana.usages.create({ job_id: "j", sku: "bolt", qty: 3 });
