@@ -203,6 +203,8 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 		r.hideWork(p, false)
 	} else {
 		item := r.load(parcel.forms)
+		r.crossGuesses(&site{before: item}, p)
+		r.report(r.before) // with no values, since to undo the arrival would remove the item
 		if id, ok := object(r.at(item[r.form], p))["id"].(string); ok && r.typeOf(r.form).Keyed && slices.Contains(items.ShownIDs(after[r.form]), id) {
 			item = r.put(item, r.form, r.withField(item[r.form], p, "id", id+"@"+parcel.from)) // as its row was called, since two items had that id
 		}

@@ -166,6 +166,9 @@ func (t *trial) move(by *actor, from, id, to string) {
 		isReplaced := func(o owner) bool { // nothing is left of her own earlier move
 			return o.author == by.author && o.first <= by.first && slices.ContainsFunc(t.events, func(e *event) bool { return e.stamp.Op == o.key && e.op.Move != nil })
 		}
+		if x.isLive {
+			e.crossGuesses(id, x)
+		}
 		t.count("moves")
 		delete(t.aliases, to+id)
 		t.leftFor[from+id], t.leftFor[to+id] = to, ""
