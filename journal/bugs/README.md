@@ -112,6 +112,7 @@ has not had that yet. Most of these fixes were to the first core, which has been
 - [After `cluster abandon`, one old disk overruled two sound ones](old-copy-from-before-a-recovery.md)
 - [A zone that was put back to copies from before the cluster grew served old data](zone-put-back-from-before-growth.md)
 - [A leader whose state store was stuck kept its shards](sick-state-store.md)
+- [A device could wait for ever on a connection that still answered Pings](answer-leaves-before-the-halt.md)
 - [With 2,048 shards on three nodes, one dead node stopped them all](many-shards-stop-when-a-node-dies.md)
 - [With one node of three dead, the two others were down for good](demoted-node-returns.md)
 - [With five replicas and two nodes long dead, restarting a third stopped every shard](five-replicas-two-dead.md)
