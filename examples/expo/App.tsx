@@ -1,6 +1,7 @@
 import type { Frozen } from "@shapeshift-sync/client";
 import { ShapeshiftProvider, useDetails, usePending } from "@shapeshift-sync/react";
-import { useQuery, useSpace, useStatus } from "@shapeshift-sync/react";
+import { useSpace, useStatus } from "@shapeshift-sync/react";
+import { useSearch } from "@shapeshift-sync/react/search";
 import { Suspense, use, useState } from "react";
 import { Button, FlatList, StyleSheet, Text, TextInput, View } from "react-native";
 import { opening, SPACE } from "./device";
@@ -9,6 +10,7 @@ import type { Collections, Inspections } from "./schema";
 type Inspection = Frozen<Inspections>;
 
 const PAGE = 50;
+const URGENT = { or: [{ priority: 1 }, { title: { contains: "leak" } }] };
 
 export function App() {
   return (
@@ -43,9 +45,14 @@ function StatusLine() {
 function List({ open }: { open(record: Inspection): void }) {
   const { inspections } = useSpace<Collections>(SPACE);
   const [limit, setLimit] = useState(PAGE);
-  const records = useQuery(inspections, { orderBy: "title", limit });
+  const [text, setText] = useState("");
+  const [onlyUrgent, setOnlyUrgent] = useState(false);
+  const where = onlyUrgent ? URGENT : undefined;
+  const { records } = useSearch(inspections, text, { where, orderBy: "title", limit });
   return (
     <>
+      <TextInput style={styles.row} placeholder="Search" value={text} onChangeText={setText} />
+      <Button title={onlyUrgent ? "All" : "Urgent"} onPress={() => setOnlyUrgent(!onlyUrgent)} />
       <Button title="New" onPress={() => inspections.create({ title: "New inspection" })} />
       <FlatList
         data={records}

@@ -64,6 +64,9 @@ await db.transact("a:b", (tx) => tx.photos.create({ inspection_id: tx.inspection
 photos.watch({ parent: "a", orderBy: ["-taken_at", { url: "asc" }] }, (rows) => rows[0].url?.length);
 inspections.list({ where: { "site.city": "York", priority: { gte: 2 } }, orderBy: "site.street" });
 inspections.list({ where: (record) => record.title > "M" });
+inspections.list({ where: { or: [{ title: { contains: "a" } }, { inspectors: { contains: "Ana" } }] } });
+// @ts-expect-error: a number contains nothing
+inspections.list({ where: { or: [{ priority: { contains: 1 } }] } });
 // @ts-expect-error: title is required
 await inspections.create({});
 // @ts-expect-error: version 5 has no address

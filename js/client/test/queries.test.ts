@@ -3,6 +3,7 @@ import { expect, test, vi } from "vitest";
 import type { Query } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { launch, SPACE } from "./support/device.js";
+import { inline } from "./support/schemas.js";
 
 async function crew() {
   const device = await launch(5);
@@ -24,6 +25,13 @@ test.each<[Query<any>, string]>([
   [{ where: { status: { in: ["open", "done"] }, depth_cm: { gt: 40, lte: 90 } } }, "c"],
   [{ where: { depth_cm: { lt: 50 } } }, "b"],
   [{ where: (record: any) => record.title.length === 4 }, "ab"],
+  [{ where: { title: { contains: "M" } } }, "ab"],
+  [{ where: { site: { city: { contains: "ÖR" } } } }, "a"],
+  [{ where: { status: { contains: "" } } }, "bc"],
+  [{ where: { or: [{ priority: 1 }, { status: "done" }] } }, "ac"],
+  [{ where: { priority: 5, or: [{ title: "Pump" }, { or: [{ depth_cm: 40 }] }] } }, "b"],
+  [{ where: { or: [{ priority: 5, status: "open" }, { site: { city: "York" } }] } }, "ab"],
+  [{ where: { or: [] } }, ""],
   [{ orderBy: "title" }, "bac"],
   [{ orderBy: "-depth_cm", limit: 2 }, "cb"],
   [{ orderBy: [{ priority: "desc" }, "-title"] }, "cba"],
@@ -37,6 +45,20 @@ test("a query on a field that the version lacks is an error", async () => {
   expect(() => inspections.list({ where: { address: "x" } })).toThrow(/no field "address"/);
   expect(() => inspections.watch({ orderBy: "city" }, () => {})).toThrow(/no field "city"/);
   expect(() => inspections.list({ parent: "a" })).toThrow(/no parent/);
+});
+
+test("contains finds an array's item, and a field may be named or", async () => {
+  const schema = inline("{create: jobs, fields: {or: {type: array, of: string}}}");
+  const { jobs } = await launch(1, { schema });
+  await jobs.create({ or: ["urgent", "gas"] });
+  const conditions = [{ contains: "gas" }, { contains: "urge" }, ["urgent", "gas"]];
+  expect(conditions.map((or) => jobs.count({ where: { or } }))).toEqual([1, 0, 1]);
+});
+
+test("contains and or refuse what they could never match", async () => {
+  const { inspections } = await crew();
+  expect(() => inspections.list({ where: { priority: { contains: 5 } } })).toThrow(/not text/);
+  expect(() => inspections.list({ where: { or: [() => true] } })).toThrow(/list of objects/);
 });
 
 test("a live query looks only at what changed, and calls only if its result did", async () => {

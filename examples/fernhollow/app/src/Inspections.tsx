@@ -1,6 +1,7 @@
 import { useCount, useQuery, useRecord } from "@shapeshift-sync/react";
+import { useSearch } from "@shapeshift-sync/react/search";
 import { BadgeCheck, Forward, Plus, Trash2 } from "lucide-react";
-import { useContext, useMemo, useState, type ComponentType, type UIEvent } from "react";
+import { useContext, useState, type ComponentType, type UIEvent } from "react";
 import { CrewContext, crewName, useCrew, useObjection } from "./crew";
 import { Text } from "./forms/fields";
 
@@ -50,14 +51,11 @@ function List({ selected, select }: Selection) {
   const { inspections } = useCrew();
   const [search, setSearch] = useState("");
   const [limit, setLimit] = useState(PAGE);
-  const where = useMemo(() => {
-    const words = search.toLowerCase().match(/\S+/g);
-    if (!words) return undefined;
-    return (record: any) => words.every((word) => record.title.toLowerCase().includes(word));
-  }, [search]);
-  const count = useCount(inspections, { where });
-  const live = useQuery(inspections, { where, orderBy: "title", limit });
-  const deleted = useQuery(inspections, { where, orderBy: "title", limit, deleted: true });
+  const query = { orderBy: "title", limit };
+  const { records: live, searching } = useSearch(inspections, search, query);
+  const { records: deleted } = useSearch(inspections, search, { ...query, deleted: true });
+  const total = useCount(inspections).toLocaleString("en");
+  const count = search ? `${live.length}${live.length < limit ? "" : " or more"}` : total;
   const create = async () => select((await inspections.create({ title: "New inspection" })).id);
   const grow = ({ currentTarget: list }: UIEvent) => {
     if (list.scrollTop + 2 * list.clientHeight > list.scrollHeight) setLimit(live.length + PAGE);
@@ -65,7 +63,7 @@ function List({ selected, select }: Selection) {
   return (
     <>
       <div className="finder">
-        <h3>Inspections: {count.toLocaleString("en")}</h3>
+        <h3>Inspections: {count}</h3>
         <input
           type="search"
           aria-label="Search"
@@ -77,7 +75,7 @@ function List({ selected, select }: Selection) {
           <Plus /> New
         </button>
       </div>
-      <nav onScroll={grow}>
+      <nav aria-busy={searching} onScroll={grow}>
         {live.map(({ id, title, status }) => (
           <button key={id} aria-current={id === selected} onClick={() => select(id)}>
             {title}

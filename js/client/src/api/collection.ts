@@ -9,6 +9,7 @@ import type { Editor } from "../edit/editor.js";
 import { RowWriter } from "../edit/rows.js";
 import { RecordWriter, type Write } from "../edit/writer.js";
 import type { Shape } from "../lens/index.js";
+import type { Store } from "../store/store.js";
 import { Result } from "../view/result.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Change, Collection, CollectionWriter, Query, Reads, Untyped } from "./types.js";
@@ -18,6 +19,17 @@ export interface Place {
   /** Of the collection. */
   name: string;
 }
+
+/** What the collections of one database share. */
+export interface Host {
+  store: Store;
+  editor: Editor;
+  queries: Listeners;
+  closed(): boolean;
+}
+
+/** By this the package's /search finds what is behind a collection. */
+export const places = new WeakMap<object, Place & Host>();
 
 function reads({ view, name }: Place): Reads<Untyped[string]> {
   const document = (id: string) => {
@@ -71,19 +83,14 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
   };
 }
 
-export function collection(
-  place: Place,
-  editor: Editor,
-  queries: Listeners,
-  move: Collection["move"],
-): Collection {
-  const { view, name } = place;
+export function collection(place: Place & Host, move: Collection["move"]): Collection {
+  const { view, name, editor, queries } = place;
   const { get, ...otherReads } = reads(place);
   const edit = async (id: string, change: (writer: CollectionWriter) => void) => {
     const made = await editor.edit(view.name, (write) => change(collectionWriter(place, write)));
     return { id, verdict: made.verdict };
   };
-  return {
+  const handle: Collection = {
     get,
     ...otherReads,
     watchOne: (id, listener) => queries.watch(() => get(id), listener),
@@ -120,6 +127,8 @@ export function collection(
     restore: (id) => edit(id, (writer) => writer.restore(id)),
     move,
   };
+  places.set(handle, place);
+  return handle;
 }
 
 /** Returns the id of a record that is to be created. A part has that of its owner. */

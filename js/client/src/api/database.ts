@@ -227,8 +227,10 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   /** Returns the collections of a space. One that is not followed can still be written to. */
   space(name: string): Space<C> {
+    const { store, editor, queries } = this;
+    const closed = () => !!this.closing;
     const make = (place: Place) =>
-      collection(place, this.editor, this.queries, (id, to, options) =>
+      collection({ ...place, store, editor, queries, closed }, (id, to, options) =>
         this.move([name, "records", place.name, id], to, options?.cutOff),
       );
     return entry(this.handles, name, () => this.collections(name, make) as Space<C>);

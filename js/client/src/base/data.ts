@@ -52,12 +52,15 @@ export function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number,
 }
 
 /** Returns the index of the first item that passes a test which all later ones pass too, or else the length. */
-export function search<T>(items: readonly T[], passes: (item: T) => boolean): number {
+export function search<T>(
+  items: ArrayLike<T>,
+  passes: (item: T, index: number) => boolean,
+): number {
   let low = 0;
   let high = items.length;
   while (low < high) {
     const middle = (low + high) >> 1;
-    if (passes(items[middle])) high = middle;
+    if (passes(items[middle], middle)) high = middle;
     else low = middle + 1;
   }
   return low;

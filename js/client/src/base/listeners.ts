@@ -5,7 +5,7 @@ export class Listeners {
   private notifying = false;
   private again = false;
 
-  constructor(private readonly onError: (error: unknown) => void = console.error) {}
+  constructor(readonly onError: (error: unknown) => void = console.error) {}
 
   /** Calls the listener now, and whenever `read` returns something else. Returns a way to stop. */
   watch<T>(read: () => T, listener: (value: T) => void, onStop?: () => void): () => void {

@@ -81,6 +81,8 @@ interface State {
   summary?: Chunk;
   /** The columns that have been decoded. */
   read: Map<string, unknown[]>;
+  /** And the ranges. */
+  ranges: Map<string, unknown[] | undefined>;
 }
 
 /** The columns of one shape, over all the chunks of its table. */
@@ -148,7 +150,8 @@ export class Columns {
 
   /** Returns the least and the greatest value of the records that a chunk shows, if those are known. */
   range(chunk: Chunk, path: string): unknown[] | undefined {
-    return member(this.summary(chunk), this.names.get(path));
+    const decode = () => member(this.summary(chunk), this.names.get(path));
+    return entry(this.state(chunk).ranges, path, decode);
   }
 
   /** Returns, for each path, one value for each row of the chunk. */
@@ -171,7 +174,7 @@ export class Columns {
   }
 
   state(chunk: Chunk): State {
-    return entry(this.byChunk, chunk, () => ({ read: new Map() }));
+    return entry(this.byChunk, chunk, () => ({ read: new Map(), ranges: new Map() }));
   }
 
   private isCurrent(chunk: Chunk): boolean {
@@ -219,7 +222,8 @@ export class Columns {
     );
   }
 
-  private values(chunk: Chunk, paths: string[]): unknown[][] {
+  /** Does what `get` does, but from the records, and keeps nothing. */
+  values(chunk: Chunk, paths: string[]): unknown[][] {
     const { shape, lenses } = this;
     const readers = paths.map((path) => (path === SHOWN ? () => 1 : keyReader(shape, path)));
     const columns = paths.map(() => Array<unknown>(chunk.count).fill(0));

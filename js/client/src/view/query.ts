@@ -3,6 +3,7 @@
 
 import { equal, isPlain } from "../base/data.js";
 import { invalid } from "../base/errors.js";
+import { plainLetters } from "../base/letters.js";
 import type { Fields, Shape } from "../lens/index.js";
 import type { Query } from "./types.js";
 import { compareValues, keyMaker, keyReader } from "./columns.js";
@@ -15,6 +16,11 @@ type Test = (row: Row) => boolean;
 const ordered = (value: unknown, bound: unknown, holds: (sign: number) => boolean) =>
   value !== null && holds(compareValues(value, bound));
 
+const contains = (value: unknown, part: unknown) =>
+  Array.isArray(value)
+    ? value.some((item) => equal(item, part))
+    : typeof value === "string" && plainLetters(value).includes(plainLetters(`${part}`));
+
 const OPERATORS = new Map<string, (value: unknown, operand: unknown) => boolean>([
   ["eq", equal],
   ["ne", (value, operand) => !equal(value, operand)],
@@ -23,6 +29,7 @@ const OPERATORS = new Map<string, (value: unknown, operand: unknown) => boolean>
   ["gte", (value, bound) => ordered(value, bound, (sign) => sign >= 0)],
   ["lt", (value, bound) => ordered(value, bound, (sign) => sign < 0)],
   ["lte", (value, bound) => ordered(value, bound, (sign) => sign <= 0)],
+  ["contains", contains],
 ]);
 
 export class Plan {
@@ -53,7 +60,7 @@ export class Plan {
     this.compare = this.compileOrder(orderBy);
     const sortedBy = this.paths.length;
     if (typeof where === "function") this.filter = where as Plan["filter"];
-    else this.compileWhere(where ?? {}, "");
+    else this.compileWhere(where ?? {}, "", this.tests);
     this.readers = this.paths.map((path) => keyReader(shape, path));
     if (after === undefined) return;
     const bound = this.row(after as Fields);
@@ -73,12 +80,18 @@ export class Plan {
     return true;
   }
 
-  private compileWhere(where: object, prefix: string): void {
+  private compileWhere(where: object, prefix: string, tests: Test[]): Test[] {
     for (const [name, condition] of Object.entries(where)) {
       const path = prefix + name;
       if (condition === undefined) continue;
+      if (name === "or" && Array.isArray(condition) && !this.hasField(path)) {
+        if (!condition.every(isPlain)) throw invalid('"or" takes a list of objects');
+        const branches = condition.map((branch) => this.compileWhere(branch, prefix, []));
+        tests.push((row) => branches.some((all) => all.every((test) => test(row))));
+        continue;
+      }
       if (isPlain(condition) && this.shape.fields.some((f) => f.path.startsWith(`${path}.`))) {
-        this.compileWhere(condition, `${path}.`);
+        this.compileWhere(condition, `${path}.`, tests);
         continue;
       }
       const column = this.column(path);
@@ -88,10 +101,14 @@ export class Plan {
         if (!holds)
           throw invalid(`"${operator}" is not one of ${[...OPERATORS.keys()].join(", ")}`);
         if (given === undefined) continue;
+        const kind = this.shape.fields.find((field) => field.path === path)?.def.type.kind;
+        if (holds === contains && path !== "id" && !/string|enum|array|json/.test(`${kind}`))
+          throw invalid(`"${path}" is not text or an array`);
         const operand = keyMaker(this.shape, path)(given);
-        this.tests.push((row) => holds(row[column], operand));
+        tests.push((row) => holds(row[column], operand));
       }
     }
+    return tests;
   }
 
   private compileOrder(orderBy: Query<any>["orderBy"]): Plan["compare"] {
@@ -114,11 +131,16 @@ export class Plan {
   private column(path: string): number {
     const { shape, paths } = this;
     if (paths.includes(path)) return paths.indexOf(path);
-    const known =
+    if (!this.hasField(path)) throw invalid(`${shape.name} has no field "${path}"`);
+    return paths.push(path) - 1;
+  }
+
+  private hasField(path: string): boolean {
+    const { shape } = this;
+    return (
       shape.fields.some((field) => field.path === path) ||
       shape.part?.owner === path ||
-      shape.lists.some((child) => child.list!.path === path);
-    if (!known) throw invalid(`${shape.name} has no field "${path}"`);
-    return paths.push(path) - 1;
+      shape.lists.some((child) => child.list!.path === path)
+    );
   }
 }

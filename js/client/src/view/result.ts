@@ -8,18 +8,18 @@ import type { Query } from "./types.js";
 import { isIndexed } from "./columns.js";
 import { lazyArray, sortOnDemand } from "./lazy.js";
 import { Plan, type Row } from "./query.js";
-import { hiddenIds, isLarge, isSound, scan } from "./scan.js";
+import { doubtful, hiddenIds, isLarge, isSound, scan } from "./scan.js";
 import type { SpaceView } from "./space-view.js";
 
 /** With more changed records than this, one sort is cheaper than placing each. */
 const MAX_SINGLE_CHANGES = 256;
 /** How many matches a live query keeps beyond its limit, so that one which leaves has a successor at hand. */
-const SPARE_MATCHES = 64;
+export const SPARE_MATCHES = 64;
 /** A result that would have to make more documents than this makes them when they are read. */
 const MAX_EAGER_DOCUMENTS = 2048;
 
 export class Result {
-  private readonly plan: Plan;
+  readonly plan: Plan;
   /** The first matches, in order. */
   private matches: Row[] = [];
   /** Set if there are further matches. They all come after it. */
@@ -119,7 +119,7 @@ export class Result {
   }
 
   /** A match keeps its document after its values. When the record changes, the match is replaced. */
-  private documentOf(match: Row): Fields | undefined {
+  documentOf(match: Row): Fields | undefined {
     return (match[this.plan.paths.length] ??= this.document(match[0] as string)) as Fields;
   }
 
@@ -179,22 +179,32 @@ export class Result {
 
   /** Visits the rows that pass the plan's tests. The visitor must copy a row to keep it. */
   private scan(visit: (row: Row) => unknown, horizon?: () => Row | undefined): void {
-    const { view, shape, plan, query } = this;
-    const needsLists = shape.lists.some((child) => plan.paths.includes(child.list!.path));
-    let rest: Iterable<string>;
-    if (shape.sources) rest = view.composed(shape, query.deleted).keys();
-    else if (query.parent !== undefined) rest = view.childIds(shape, query.parent);
-    else if (needsLists || !isIndexed(shape)) rest = view.ids(shape.slot);
-    else if (query.deleted) rest = hiddenIds(view, shape);
-    else rest = scan(view, shape, plan, (row) => plan.test(row) && visit(row), horizon);
+    const { view, shape, plan } = this;
+    let rest = this.unindexed();
+    if (!rest) {
+      const unsure = (rest = doubtful(view, shape));
+      Array.from(scan(view, shape, plan, unsure, (row) => plan.test(row) && visit(row), horizon));
+    }
     for (const id of rest) {
       const row = this.rowOf(id);
       if (row) visit(row);
     }
   }
 
+  /** Returns the records that may match, unless the index can answer the query. `all` lists those of the table. */
+  unindexed(
+    all = (): Iterable<string> => this.view.ids(this.shape.slot),
+  ): Iterable<string> | undefined {
+    const { view, shape, plan, query } = this;
+    const needsLists = shape.lists.some((child) => plan.paths.includes(child.list!.path));
+    if (shape.sources) return view.composed(shape, query.deleted).keys();
+    if (query.parent !== undefined) return view.childIds(shape, query.parent);
+    if (needsLists || !isIndexed(shape)) return all();
+    return query.deleted ? hiddenIds(view, shape) : undefined;
+  }
+
   /** Returns nothing unless the record passes the plan's tests. */
-  private rowOf(id: string): Row | undefined {
+  rowOf(id: string): Row | undefined {
     const { plan } = this;
     const { parent } = this.query;
     if (parent !== undefined && this.parentOf(id) !== parent) return undefined;
@@ -209,7 +219,7 @@ export class Result {
     return text(view.record(shape.slot, id), shape.link!.slot);
   }
 
-  private passesFilter(row: Row): boolean {
+  passesFilter(row: Row): boolean {
     const { filter } = this.plan;
     const record = filter && this.document(row[0] as string);
     return !filter || (!!record && filter(record));

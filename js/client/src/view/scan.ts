@@ -9,20 +9,21 @@ import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
 
 /**
  * Visits the indexed values of each record that a collection shows, in one array that it reuses.
- * It leaves out, and returns, the records of which the index may be wrong.
+ * It leaves out the `unsure`, which `doubtful` gives, and takes a step for each chunk.
  *
  * If the plan has a limit, it begins with the chunks that may have the first records in its order, and
- * stops at those whose records all come after the `horizon`.
+ * stops at those whose records all come after the `horizon`. `select` marks the only rows of a chunk to visit, if there are any.
  */
-export function scan(
+export function* scan(
   view: SpaceView,
   shape: Shape,
   { paths, descending, lead, compare, end }: Plan,
+  unsure: Set<string>,
   visit: (row: Row) => unknown,
   horizon?: () => Row | undefined,
-): Set<string> {
+  select?: (chunk: Chunk) => Uint8Array | undefined,
+): Iterable<void> {
   const { stored } = view.table(shape.slot);
-  const unsure = doubtful(view, shape);
   const skipped = new Map<Chunk, Uint8Array>();
   for (const id of unsure) {
     const found = stored.find(id);
@@ -40,13 +41,15 @@ export function scan(
   }
   bounded.sort((a, b) => compare(a.first!, b.first!));
   for (const { chunk, first } of [...unbounded, ...bounded]) {
+    yield;
     const last = horizon?.();
     if (first && last && compare(first, last) > 0) break;
+    const shown = stored.chunks.get(chunk) && (select ? select(chunk) : index.get(chunk, SHOWN)[0]);
+    if (!shown) continue;
     const skip = skipped.get(chunk) ?? chunk.replaced;
     // Most records come after the horizon by their first key alone. The few others take their ids from the chunk.
-    const [shown, ...others] = index.get(chunk, SHOWN, ...paths.slice(1));
-    const ids = last && lead > 0 ? [] : index.get(chunk, "id")[0];
-    const columns = [ids, ...others];
+    const ids = select || (last && lead > 0) ? [] : index.get(chunk, "id")[0];
+    const columns = [ids, ...index.get(chunk, ...paths.slice(1))];
     for (let i = 0; i < chunk.count; i++) {
       if (skip[i] || !shown[i]) continue;
       if (last && sign * compareValues(columns[lead][i], last[lead]) > 0) continue;
@@ -54,7 +57,6 @@ export function scan(
       if ((row[0] ??= stored.id(chunk, i))) visit(row);
     }
   }
-  return unsure;
 }
 
 /** Returns the ids of all the records that a collection does not show, and perhaps of others. */
@@ -77,7 +79,7 @@ export function isSound(view: SpaceView, { slot }: Shape): boolean {
 }
 
 /** Returns the records that the device has edited, those that have newer copies elsewhere, and those that an ancestor may hide. */
-function doubtful(view: SpaceView, shape: Shape): Set<string> {
+export function doubtful(view: SpaceView, shape: Shape): Set<string> {
   const ids = new Set([
     ...view.edited(shape.slot),
     ...view.replica.superseded(view.name, shape.slot),

@@ -55,13 +55,21 @@ export interface Comparison<V> {
   gte?: NonNullable<V>;
   lt?: NonNullable<V>;
   lte?: NonNullable<V>;
+  /** A part of a text, whatever its case and accents, or exactly one of an array's items. */
+  contains?: V extends string ? string : V extends readonly (infer Item)[] ? Item : never;
 }
+
+type Conditions<R> = { [P in Path<R>]?: At<R, P> | Comparison<At<R, P>> };
+
+/** All that are given must hold, and at least one of those under `or`. */
+export type Where<R> =
+  "or" extends Path<R> ? Conditions<R> : Conditions<R> & { or?: readonly Where<R>[] };
 
 export type Order<R> = Path<R> | `-${Path<R>}` | { [P in Path<R>]?: "asc" | "desc" };
 
 export interface Query<R> {
   /** A function must depend on nothing but its record. */
-  where?: { [P in Path<R>]?: At<R, P> | Comparison<At<R, P>> } | ((record: Frozen<R>) => boolean);
+  where?: Where<R> | ((record: Frozen<R>) => boolean);
   /** Nulls come first, and ties go by id. */
   orderBy?: Order<R> | readonly Order<R>[];
   limit?: number;

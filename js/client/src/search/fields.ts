@@ -1,0 +1,71 @@
+// Which of a record's text is searched.
+
+import { valueAt, type Plain } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import type { Shape, Type } from "../lens/index.js";
+import { eachTerm } from "./words.js";
+
+export interface TextField {
+  path: string;
+  /** It is not among the record's own cells, so the index of a chunk cannot have it. */
+  isElsewhere?: boolean;
+  texts(value: unknown): string[];
+}
+
+const whole = (value: unknown) => (value === null || value === undefined ? [] : [String(value)]);
+
+/** Without `paths`, it returns every field that can hold text, apart from lists, and from the ids and positions that tie records together. */
+export function textFields(shape: Shape, paths?: readonly string[]): TextField[] {
+  if (paths && !(Array.isArray(paths) && paths.length > 0))
+    throw invalid("`fields` must be a list of at least one field");
+  const { link, position, source, refs = [] } = shape;
+  const ties = [link?.slot, position, ...refs.map(({ slot }) => slot)].filter(Boolean);
+  const chosen =
+    paths ??
+    shape.fields
+      .filter(({ def, slot }) => hasText(def.type) && !ties.includes(slot))
+      .map(({ path }) => path)
+      .filter((path) => path !== source?.parent && path !== source?.position);
+  return [...new Set(chosen)].sort().map((path) => textField(shape, path));
+}
+
+function textField(shape: Shape, path: string): TextField {
+  const type = shape.fields.find((field) => field.path === path)?.def.type;
+  if (path === "id" || type?.kind === "int") return { path, texts: whole };
+  if (type && hasText(type)) return { path, texts: (value) => textsIn(value, type) };
+  if (type) throw invalid(`"${path}" has no text to search`);
+  const list = shape.lists.find((child) => child.list!.path === path);
+  if (!list) throw invalid(`${shape.name} has no field "${path}"`);
+  const inner = [
+    ...textFields(list),
+    ...list.lists.map((child) => textField(list, child.list!.path)),
+  ];
+  const texts = (items: unknown) =>
+    ((items ?? []) as Plain[]).flatMap((item) => textsOf(item, inner));
+  return { path, isElsewhere: true, texts };
+}
+
+function hasText({ kind, of, fields = {} }: Type): boolean {
+  if (kind === "string" || kind === "enum" || kind === "json") return true;
+  return of ? hasText(of) : Object.values(fields).some(hasText);
+}
+
+function textsIn(value: unknown, type?: Type): string[] {
+  if (!value || !type) return [];
+  if (typeof value === "string") return hasText(type) ? [value] : [];
+  return Object.entries(value).flatMap(([key, member]) =>
+    textsIn(member, type.kind === "json" ? type : (type.of ?? type.fields?.[key])),
+  );
+}
+
+function textsOf(record: object, fields: TextField[]): string[] {
+  return fields.flatMap(({ path, texts }) => texts(valueAt(record, path.split("."))));
+}
+
+/** Asks of one record what the index is asked of a chunk. */
+export function hasWords(record: object, fields: TextField[], words: string[]): boolean {
+  const terms: string[] = [];
+  for (const text of words.length > 0 ? textsOf(record, fields) : [])
+    eachTerm(text, (term) => terms.push(term));
+  return words.every((word) => terms.some((term) => term.startsWith(word)));
+}
