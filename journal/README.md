@@ -243,6 +243,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Long values on a device](long-values-on-a-device.md) | Where is a long array or text spelled as a difference, and what does that gain? |
 | [The digest of a conflict](digest-of-a-conflict.md) | How does a settlement avoid deciding more than its author was shown? |
 | [Whom a keep tells](keeping-a-side-and-bystanders.md) | Who must be told when a kept side removes an item or a record again? |
+| [The laws of a keep](changed-laws-of-keeps.md) | Which of the resolver's laws changed with that? |
 | [Needless conflicts in ordinary use](needless-conflicts.md) | What causes them, and which can be avoided safely? |
 | [Changed grounds for conflicts](changed-grounds-for-conflicts.md) | Which rightful conflicts did the judge of ordinary use call needless? |
 | [A run with moves that did not drain](changed-creates-on-show.md) | Why did seed 51041 fail, and which rule of the judge changed? |

@@ -59,7 +59,7 @@ func (c *crew) judge() {
 		law(!c.isCalm || court.may[pair] || isOverWords, conflictsAreReal, pair, side)
 	}
 	for pair, conflict := range court.hid {
-		lost, won := c.deeds[pair[0]], c.deeds[pair[1]]
+		lost, won := c.deeds[pair[0]], court.deleteOf(c.deeds[pair[1]])
 		wasSeen := conflict.Lost.Position < conflict.Won.Position && won.screens[lost.id] != nil && won.screens[lost.id].sure[lost.key]
 		law(!c.isCalm || !wasSeen, conflictsAreReal, "a delete", pair)
 	}
@@ -148,7 +148,7 @@ func (c *court) hear(step *lens.Step) {
 	if deletes := slices.Contains(changes, fieldChange{name: "deleted", value: "yes"}); len(changes) > 0 && !deletes {
 		c.hearWork(d, d.id)
 		c.hearWork(d, c.parents[d.id])
-	} else if deletes && d.settle == nil && c.judges[d.id].facts["deleted"] != "" {
+	} else if deletes && c.judges[d.id].facts["deleted"] != "" {
 		c.hearDelete(d)
 	}
 }
@@ -162,6 +162,14 @@ func (c *court) hearWork(d *deed, hider string) {
 	}
 }
 
+// deleteOf returns a delete, or the one that a settlement keeps.
+func (c *court) deleteOf(d *deed) *deed {
+	if d.settle != nil {
+		return c.deeds[d.settle.Conflict.Lost]
+	}
+	return d
+}
+
 // hearDelete requires a conflict with each colleague whose work a delete hides unseen.
 func (c *court) hearDelete(d *deed) {
 	for id, j := range c.judges {
@@ -169,7 +177,8 @@ func (c *court) hearDelete(d *deed) {
 			continue
 		}
 		for _, work := range j.workers() {
-			isTold := work.user == d.user || d.screens[id] != nil && d.screens[id].any[work.key]
+			deleter, isWinner := c.deleteOf(d), d.settle != nil && d.settle.Conflict.Won == work.key
+			isTold := isWinner || work.user == d.user || work.user == deleter.user || deleter.screens[id] != nil && deleter.screens[id].any[work.key]
 			for pair, conflict := range c.hid {
 				isTold = isTold || pair[1] == d.key && conflict.Lost.Author == work.user
 			}
