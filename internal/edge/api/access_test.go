@@ -45,7 +45,7 @@ func TestTheOpenAPIFileHasExactlyTheRoutes(t *testing.T) {
 // allowed says, apart from the server's own table, which of the valid callers may use a path.
 func allowed(path string) []string {
 	switch {
-	case path == "/v1/catalog" || strings.HasSuffix(path, "/edits"):
+	case path == "/v1/catalog" || path == "/v1/changes" || strings.HasSuffix(path, "/edits"):
 		return []string{"admin", "reader", "writer", "neighbour", "scraper", "ci"}
 	case path == "/v1/admin/catalog/check":
 		return []string{"admin", "ci"}

@@ -10,11 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/contain"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -38,6 +40,9 @@ type bigFeed struct {
 	*Server
 	call      *call
 	in        model.Feed
+	read      query.Read[reads.FeedQuestion, reads.Fed]
+	copies    bool // read sends whole spaces, and not only what follows in their logs
+	heads     bool // see [model.Follow]
 	began     time.Time
 	following chan struct{} // holds one for each page
 	copying   chan struct{}
@@ -48,15 +53,9 @@ type bigFeed struct {
 
 // feed streams the records of all spaces, or of those that match, and then each record that changes.
 func (s *Server) feed(c *call) error {
-	f := &bigFeed{
-		Server: s, call: c, began: time.Now(), places: map[string]reads.Place{},
-		following: make(chan struct{}, feedPages), copying: make(chan struct{}, copyPages),
-	}
+	f := &bigFeed{Server: s, call: c, read: reads.Feed, copies: true, places: map[string]reads.Place{}}
 	if err := c.decode(&f.in); err != nil {
 		return err
-	}
-	if f.in.Version == 0 {
-		return model.BadRequest.With("version is missing: say which to read at; /v1/catalog lists them")
 	}
 	for name, cursor := range f.in.Cursors {
 		mark, ok := reads.ParseMark(cursor)
@@ -66,7 +65,15 @@ func (s *Server) feed(c *call) error {
 			f.places[name] = reads.Place{Space: name, Mark: mark}
 		}
 	}
-	f.in.Cursors = nil
+	return f.follow()
+}
+
+func (f *bigFeed) follow() error {
+	if f.in.Version == 0 {
+		return model.BadRequest.With("version is missing: say which to read at; /v1/catalog lists them")
+	}
+	f.in.Cursors, f.began = nil, time.Now()
+	f.following, f.copying = make(chan struct{}, feedPages), make(chan struct{}, copyPages)
 	for {
 		if err := f.run(); err != errRegroup {
 			return err
@@ -75,7 +82,7 @@ func (s *Server) feed(c *call) error {
 }
 
 func (f *bigFeed) wants(name string) bool {
-	return len(f.in.Spaces) == 0 || (&auth.Grant{Read: f.in.Spaces}).CanRead(name)
+	return f.call.grant.CanRead(name) && (len(f.in.Spaces) == 0 || (&auth.Grant{Read: f.in.Spaces}).CanRead(name))
 }
 
 // run follows the shards as they are now, until one is split or the epoch changes.
@@ -86,7 +93,11 @@ func (f *bigFeed) run() error {
 	workers := map[uint32]*feedWorker{}
 	for _, r := range ranges {
 		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, behind: map[string]time.Time{}, question: reads.FeedQuestion{
-			Question: reads.Question{Version: f.in.Version, Fingerprint: f.in.Fingerprint, Epoch: epoch, End: r.End, Limit: reads.MaxPageItems, Wait: f.Wait},
+			Heads: f.heads,
+			Question: reads.Question{
+				Version: f.in.Version, Fingerprint: f.in.Fingerprint, EvenIfRetired: f.call.grant.Admin, Epoch: epoch, End: r.End,
+				Limit: reads.MaxPageItems, Wait: f.Wait, PaidFor: query.PaidFor{Payer: f.call.grant.Payer()},
+			},
 		}}
 	}
 	for name, place := range f.places { // a restore may have lost a space, and then no shard lists it
@@ -145,7 +156,11 @@ func (f *bigFeed) report(workers []*feedWorker) (done bool, _ error) {
 	}
 	done = f.in.Once && !slices.ContainsFunc(workers, func(w *feedWorker) bool { return !w.wentRound })
 	progress.AsOf = progress.AsOf.UTC()
-	line, _ := appendJSON(nil, model.FeedLine{Progress: &progress})
+	var item any = model.FeedLine{Progress: &progress}
+	if !f.copies {
+		item = model.FeedEvent[any]{Type: model.EventProgress, Timestamp: progress.AsOf}
+	}
+	line, _ := appendJSON(nil, item)
 	return done, f.call.stream(ndjson, line)
 }
 
@@ -217,7 +232,7 @@ func (w *feedWorker) list(ctx context.Context) error {
 	var first *reads.Stirring
 	for after := new(string); after != nil; {
 		q.AfterKey = *after
-		page, err := ask(ctx, w.Server, w.shard.Shard, reads.Stirred, q)
+		page, err := askInTurn(ctx, w, reads.Stirred, q)
 		if err != nil {
 			return err
 		} else if page.Problem != nil {
@@ -231,7 +246,7 @@ func (w *feedWorker) list(ctx context.Context) error {
 					continue
 				}
 				space, mark := w.stir(listed), w.places[listed.Name]
-				if space.uncopied == 0 && (mark.Outlook != page.Outlook || !mark.Checked && len(mark.Scans) > 0) {
+				if w.copies && space.uncopied == 0 && (mark.Outlook != page.Outlook || !mark.Checked && len(mark.Scans) > 0) {
 					space.uncopied, w.progress.ToCopy = listed.Records, w.progress.ToCopy+listed.Records
 				}
 			}
@@ -260,11 +275,11 @@ func (w *feedWorker) stir(listed model.Space) *waiting {
 		space = &waiting{name: listed.Name, since: w.listed, head: listed.Head}
 		w.waiting[listed.Name], w.queue = space, append(w.queue, space)
 	case space.since.Equal(w.listed): // it has not been read since the last list
-		space.head = listed.Head
+		space.head = max(space.head, listed.Head)
 	case space.next == nil:
 		space.next = &waiting{since: w.listed, head: listed.Head}
 	default:
-		space.next.head = listed.Head
+		space.next.head = max(space.next.head, listed.Head)
 	}
 	return space
 }
@@ -306,16 +321,21 @@ func (w *feedWorker) sendPage(ctx context.Context, pages chan struct{}) (moved b
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	page, err := ask(ctx, w.Server, w.shard.Shard, reads.Feed, q)
+	page, err := askInTurn(ctx, w, w.read, q)
 	if q.Patient = page.Long; q.Patient {
-		ctx, cancel := context.WithTimeout(ctx, w.waitFor(&q.Question))
-		defer cancel()
-		page, err = routing.Ask(ctx, w.Shards, w.shard.Shard, reads.Feed, q)
+		page, err = askInTurn(ctx, w, w.read, q)
+	}
+	tab := budget.Tab{Account: w.call.tab.Account}
+	defer tab.Settle()
+	if err == nil && q.Payer != "" {
+		err = tab.Add(page.Size)
 	}
 	if err != nil {
 		return false, err
 	} else if page.Problem != nil {
 		return false, page.Problem
+	} else if q.Epoch != w.Cluster.Identity().Epoch {
+		return false, errRegroup
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -324,6 +344,18 @@ func (w *feedWorker) sendPage(ctx context.Context, pages chan struct{}) (moved b
 	}
 	w.settle(page.Places)
 	return true, nil
+}
+
+// askInTurn runs a read on the worker's shard, at the caller's expense.
+func askInTurn[A any](ctx context.Context, w *feedWorker, read query.Read[reads.FeedQuestion, A], q reads.FeedQuestion) (answer A, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, w.waitFor(&q.Question))
+	defer cancel()
+	done, err := w.call.tab.Account.Turn(ctx, budget.Reads(w.shard.Shard), budget.Query)
+	if err != nil {
+		return answer, err
+	}
+	defer done()
+	return routing.Ask(ctx, w.Shards, w.shard.Shard, read, q)
 }
 
 // settle notes the marks that have been sent, and sends the spaces that have more to the back of the queue.
@@ -337,7 +369,7 @@ func (w *feedWorker) settle(places []reads.Place) {
 			copied = space.uncopied
 		}
 		space.uncopied, w.progress.Copied = space.uncopied-copied, w.progress.Copied+copied
-		done = done && (place.Problem != nil || place.Position >= space.head)
+		done = done && (place.Problem != nil || place.AtHead || place.Position >= space.head)
 		troubled := place.Problem != nil || len(place.Gaps) > 0
 		if _, known := w.behind[place.Space]; done && !troubled || place.Problem != nil && place.Problem.Code == model.Quarantined.Code {
 			delete(w.behind, place.Space)

@@ -809,6 +809,55 @@ paths:
           content: *revocation
         default: *problem
 
+  /v1/changes:
+    post:
+      operationId: followEdits
+      summary: Stream every applied edit of many spaces at one version, in order within each space
+      description: >
+        The stream may break at any time; resume it with the last cursor of each space. A space with no cursor is sent from its start.
+        The answer is 403 unless the token may read all that `spaces` can match, and each of those spaces that has a cursor.
+      parameters:
+        - $ref: "#/components/parameters/end"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: *version
+                fingerprint: { type: string }
+                spaces: { description: "Patterns, in which * stands for any text. The default is all that the token may read.", type: array, maxItems: 100, items: { type: string } }
+                cursors: { description: By space., type: object, additionalProperties: { $ref: "#/components/schemas/Cursor" } }
+                once: { description: End when all that was acknowledged before the request has been sent., type: boolean }
+                heads: { description: "Send only a cursor for the end of each space's log, and then end. It takes no `cursors`.", type: boolean }
+      responses:
+        "200":
+          description: One event on each line.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [type]
+                properties:
+                  type:
+                    description: >
+                      `edit` is an applied edit. `gap` says that the space does not go on from its last cursor, because its log was trimmed
+                      or the cluster was restored. `cursor` only moves the cursor. `problem` says that the space waits, and will be tried again.
+                      `progress` says that every edit which was acknowledged before its `timestamp`, if it has one, is in the lines above.
+                    type: string
+                    enum: [edit, gap, cursor, problem, progress]
+                  id: { description: The idempotency key of an edit or a gap., type: string }
+                  timestamp: { type: string, format: date-time }
+                  space: { type: string }
+                  cursor: { $ref: "#/components/schemas/Cursor" }
+                  data:
+                    anyOf:
+                      - $ref: "#/components/schemas/Change"
+                      - $ref: "#/components/schemas/Problem"
+        default: *problem
+
   /v1/admin/feed:
     post:
       operationId: followFeed

@@ -164,6 +164,7 @@ func (s *Server) routes() []route {
 		{get, "/debug/pprof/{profile}", operator, s.profile},
 
 		{get, "/v1/catalog", signedIn, s.formed(s.catalog)},
+		{post, "/v1/changes", signedIn, s.opened(s.events)},
 		// Access to the space is judged by the shard, which first looks for an earlier verdict.
 		{post, "/v1/spaces/{space}/edits", signedIn, s.opened(s.edits)},
 		{get, "/v1/spaces/{space}/records/{collection}", reader, s.opened(s.records)},

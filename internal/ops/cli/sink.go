@@ -42,7 +42,7 @@ func newSinkCommand() *cobra.Command {
 	flags.BoolVar(&s.Once, "once", false, "stop once the tables are up to date")
 	bindEnvironment(flags, "to")
 	r.bind(cmd)
-	return newGroup("sink", "Keep a copy of the records in another database", cmd)
+	return newGroup("sink", "Keep a copy of the records in another database, or send each edit to a webhook", cmd, newWebhookCommand())
 }
 
 // A sinkReport tells what a sink is doing, whenever that changes.

@@ -22,26 +22,35 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		problem.Oldest = s.cursor(s.Floor())
 		return stretch, problem
 	}
-	late, records := s.timer(changesShare), s.newPasts()
-	room, dependencies := s.budget(), s.t.Dependencies(s.Version)
-	for at := range s.entries(s.After) {
-		if room.spent() || room.took && late() {
-			break // a small edit can be a large change
-		}
-		if stretch.Through = at.position(); at.Code != "" {
-			continue
-		}
-		change := records.change(at, dependencies)
-		if !at.change.IsOwn() || len(change.Ops)+len(change.Stale) > 0 || change.MovedTo+change.MovedFrom != "" {
-			room.take(s.writeChange(change))
-			stretch.Cursors = append(stretch.Cursors, change.Cursor)
-		}
-	}
+	late, room := s.timer(changesShare), s.budget()
+	stretch.Through = s.eachChange(&room, late, s.t.Dependencies(s.Version), func(change *model.Change) int {
+		stretch.Cursors = append(stretch.Cursors, change.Cursor)
+		return s.writeChange(change)
+	})
 	if stretch.Through == s.Head() && !s.Following {
 		s.noteMove()
 	}
 	return stretch, nil
 })
+
+// eachChange passes the applied edits after After to write, which returns their sizes, until the page is full or late.
+// It returns the last position that it has read.
+func (s *scene) eachChange(room *pageRoom, late func() bool, dependencies *lens.Dependencies, write func(*model.Change) int) uint64 {
+	through, records := s.After, s.newPasts()
+	for at := range s.entries(s.After) {
+		if room.spent() || room.took && late() {
+			break // a small edit can be a large change
+		}
+		if through = at.position(); at.Code != "" {
+			continue
+		}
+		change := records.change(at, dependencies)
+		if !at.change.IsOwn() || len(change.Ops)+len(change.Stale) > 0 || change.MovedTo+change.MovedFrom != "" {
+			room.take(write(change))
+		}
+	}
+	return through
+}
 
 // change installs an entry, and returns what the reader sees of it.
 func (p *pasts) change(at entry, dependencies *lens.Dependencies) *model.Change {

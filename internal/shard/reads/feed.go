@@ -35,12 +35,18 @@ type FeedQuestion struct {
 	// Applied and Outlook are those of the last [Stirring], if there was one.
 	Applied, Outlook uint64
 	Places           []Place
+	// Heads asks [Events] only where each log ends.
+	Heads bool `json:",omitempty"`
 }
 
 // A Place is a space and a mark in it.
 type Place struct {
 	Space string
 	Mark
+	// Epoch is that of the cursor, for [Events], which uses no more of the mark than its position and time.
+	Epoch uint64 `json:",omitempty"`
+	// AtHead is set in an answer if the log has no more to send.
+	AtHead bool `json:",omitempty"`
 	// Checked says that the mark is known to be from the log's present history.
 	Checked bool
 	// Retry asks for the collections with gaps to be scanned again.
@@ -77,6 +83,8 @@ func (q *FeedQuestion) problem(r *space.Reader) *model.Problem {
 		return Unpublished(r.Translator().Catalog(), q.Version)
 	} else if q.Fingerprint != "" && q.Fingerprint != version.Fingerprint {
 		return Republished(q.Version)
+	} else if r.Translator().Catalog().Retired(q.Version) && !q.EvenIfRetired {
+		return Retired(r.Translator().Catalog(), q.Version)
 	}
 	return nil
 }
@@ -117,6 +125,7 @@ var Feed = query.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader
 			place.Mark, place.Sent = f.mark, f.sent
 			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: cursor, Changes: f.changes, Problem: f.mark.problem()})
 		}
+		place.AtHead = place.Position == s.Head()
 		a.Places = append(a.Places, place)
 		room.take(len(place.Space))
 	}

@@ -31,7 +31,7 @@ import (
 func All() []query.Runner {
 	return []query.Runner{
 		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan,
-		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
+		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events,
 	}
 }
 
@@ -167,8 +167,8 @@ func (s *scene) write(item any) int {
 	return len(s.lines) - before
 }
 
-// writeChange is write for a change, whose times may be unset. The quicker encoder would not leave those out.
-func (s *scene) writeChange(change *model.Change) int {
+// writeChange is write for an item with a change, whose times may be unset. The quicker encoder would not leave those out.
+func (s *scene) writeChange(change any) int {
 	before, lines := len(s.lines), bytes.NewBuffer(s.lines)
 	encoder := standard.NewEncoder(lines)
 	encoder.SetEscapeHTML(false)

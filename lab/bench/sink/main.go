@@ -2,6 +2,7 @@
 //
 // It applies the same load twice, without a sink and then with one, so that the difference in the nodes' CPU is the cost
 // of the feed. At the end it compares every row with the HTTP view. It reads /proc, and so needs Linux.
+// With -webhook, it measures the webhook sink under the same load.
 package main
 
 import (
@@ -51,7 +52,11 @@ const (
 
 func main() {
 	flag.Parse()
-	if err := measure(context.Background()); err != nil {
+	work := measure
+	if *webhookBatch > 0 {
+		work = measureWebhook
+	}
+	if err := work(context.Background()); err != nil {
 		log.Fatal(err)
 	}
 }
