@@ -93,7 +93,7 @@ func (f *bigFeed) run() error {
 	workers := map[uint32]*feedWorker{}
 	for _, r := range ranges {
 		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, behind: map[string]time.Time{}, question: reads.FeedQuestion{
-			Heads: f.heads,
+			Heads: f.heads, Uncounted: !f.copies,
 			Question: reads.Question{
 				Version: f.in.Version, Fingerprint: f.in.Fingerprint, EvenIfRetired: f.call.grant.Admin, Epoch: epoch, End: r.End,
 				Limit: reads.MaxPageItems, Wait: f.Wait, PaidFor: query.PaidFor{Payer: f.call.grant.Payer()},

@@ -2,13 +2,18 @@ package webhook_test
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -18,6 +23,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/webhook"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 func TestAnApprovalThatWasWithdrawnIsHeardAtEachVersion(t *testing.T) {
@@ -35,6 +41,32 @@ func TestAnApprovalThatWasWithdrawnIsHeardAtEachVersion(t *testing.T) {
 	o.write("north:a", 1, op("update", "j", fields{"status": "complete"}), op("update", "j", fields{"status": "wip"}), op("delete", "missing", nil))
 	must.Do(t, o.once())
 	o.heard("north:a", "update j map[status:done]", "update j map[status:in_progress]")
+}
+
+func TestEachEditOfATabletIsAsItsSpacesOwnFeedHasIt(t *testing.T) {
+	o := start(t)
+	want := o.create("north:a", 0, 1)
+	tablet := must.Get(client.Open(client.Config{
+		Network: session.Network{URLs: o.client.URLs, Token: func(context.Context) (string, error) { return o.client.Token, nil }},
+		Bundle:  must.Get(migration.Catalog(migrations)).Bundle(3), Storage: client.NewMemory(), Spaces: []string{"north:a"},
+	}))
+	defer tablet.Close()
+	must.Do(t, tablet.Sync(t.Context()))
+	for _, notes := range []string{"<approved>", "withdrawn"} {
+		must.Get(tablet.Space("north:a").Update("inspections", "0", fields{"notes": notes}))
+		want = append(want, "update 0 map[notes:"+notes+"]")
+	}
+	must.Do(t, tablet.Sync(t.Context()))
+	must.Do(t, o.once())
+	o.heard("north:a", want...)
+	for i, e := range o.accepted {
+		var got fields
+		must.Do(t, json.Unmarshal(e.Data, &got))
+		own := must.Get(admin.Get[fields](t.Context(), o.client, fmt.Sprint("/v1/spaces/north:a/changes?version=1&limit=1&after=", got["position"].(float64)-1)))
+		if !reflect.DeepEqual(got, own) || i == len(o.accepted)-1 && got["deviceTime"] == nil {
+			t.Errorf("got %v, want %v", got, own)
+		}
+	}
 }
 
 func TestFromNowLeavesOutOnlyWhatCameBeforeTheFirstStart(t *testing.T) {

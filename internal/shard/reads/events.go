@@ -51,6 +51,13 @@ type eventPage struct {
 	late         func() bool
 	dependencies *lens.Dependencies
 	heads        bool
+	edit         model.FeedEvent[quickChange] // the one being written
+}
+
+// A quickChange is a change for the quicker encoder, which leaves out an unset time only if that is a pointer.
+type quickChange struct {
+	model.Change
+	DeviceTime *time.Time `json:"deviceTime,omitempty"`
 }
 
 // advance writes the next events of the scene's space, and returns the cursor after them.
@@ -77,9 +84,16 @@ func (p *eventPage) advance(place Place) model.Cursor {
 	through := p.eachChange(&p.room, p.late, p.dependencies, func(change *model.Change) int {
 		from = change.Cursor
 		id := p.eventID(model.EventEdit, model.Cursor{Position: from.Position, Time: from.Time}.String())
-		return p.writeChange(&model.FeedEvent[*model.Change]{
-			Type: model.EventEdit, ID: id, Timestamp: change.Time, Space: p.Space, Cursor: from.String(), Data: change,
-		})
+		p.edit = model.FeedEvent[quickChange]{
+			Type: model.EventEdit, ID: id, Timestamp: change.Time, Space: p.Space, Cursor: from.String(), Data: quickChange{Change: *change},
+		}
+		if !change.DeviceTime.IsZero() {
+			p.edit.Data.DeviceTime = &change.DeviceTime
+		}
+		if len(p.lines) > cap(p.lines)*7/8 { // append would grow a large page by only a quarter
+			p.lines = slices.Grow(p.lines, 2*len(p.lines))
+		}
+		return p.write(&p.edit)
 	})
 	if through > from.Position {
 		return p.moveTo(through)

@@ -35,6 +35,8 @@ type FeedQuestion struct {
 	// Applied and Outlook are those of the last [Stirring], if there was one.
 	Applied, Outlook uint64
 	Places           []Place
+	// Uncounted spares [Stirred] counting the records of each space.
+	Uncounted bool `json:",omitempty"`
 	// Heads asks [Events] only where each log ends.
 	Heads bool `json:",omitempty"`
 }
@@ -74,7 +76,7 @@ var Stirred = query.Read[FeedQuestion, Stirring]{Name: "stirred", Run: func(r *s
 	if few, ok := r.SpacesSince(q.Applied); ok && a.Outlook == q.Outlook {
 		names = slices.Values(slices.DeleteFunc(few, func(name string) bool { return name <= q.AfterKey }))
 	}
-	a.Spaces = describeSpaces(r, names, q.budget())
+	a.Spaces = describeSpaces(r, names, q.budget(), !q.Uncounted)
 	return a, r.Covers(q.End)
 }}
 

@@ -13,10 +13,11 @@ import (
 var Spaces = query.Read[Question, model.Spaces]{Name: "spaces", Run: listSpaces}
 
 func listSpaces(r *space.Reader, q Question) (model.Spaces, error) {
-	return describeSpaces(r, r.Spaces(q.AfterKey), q.budget()), r.Covers(q.End)
+	return describeSpaces(r, r.Spaces(q.AfterKey), q.budget(), true), r.Covers(q.End)
 }
 
-func describeSpaces(r *space.Reader, names iter.Seq[string], room pageRoom) (page model.Spaces) {
+// describeSpaces counts records only if it is asked to, since that reads the tail of each log.
+func describeSpaces(r *space.Reader, names iter.Seq[string], room pageRoom, count bool) (page model.Spaces) {
 	for name := range names {
 		if room.spent() {
 			page.Next = &page.Spaces[len(page.Spaces)-1].Name
@@ -24,7 +25,11 @@ func describeSpaces(r *space.Reader, names iter.Seq[string], room pageRoom) (pag
 		}
 		room.take(len(name))
 		v := r.Space(name)
-		page.Spaces = append(page.Spaces, model.Space{Name: name, Head: v.Head(), Floor: v.Floor(), Records: v.Count(), Quarantined: v.Quarantined()})
+		listed := model.Space{Name: name, Head: v.Head(), Floor: v.Floor(), Quarantined: v.Quarantined()}
+		if count {
+			listed.Records = v.Count()
+		}
+		page.Spaces = append(page.Spaces, listed)
 	}
 	return page
 }
