@@ -31,6 +31,8 @@ type Read[Q, A any] struct {
 	Run  func(*space.Reader, Q) (A, error)
 	// Stale says that a replica which is behind may answer.
 	Stale bool
+	// AtLeader sends the read to the shard's leader, as a download. That spreads a heavy reader of all shards over all nodes.
+	AtLeader bool
 	// Only, if set, names the one space whose keys Run looks at. Such a read costs a busy shard less.
 	Only func(Q) string
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Events is [Changes] for many spaces of a shard, as far as one page goes. Each line of its bytes is a [model.FeedEvent].
-var Events = query.Read[FeedQuestion, Fed]{Name: "events", Run: func(r *space.Reader, q FeedQuestion) (a Fed, _ error) {
+var Events = query.Read[FeedQuestion, Fed]{Name: "events", AtLeader: true, Run: func(r *space.Reader, q FeedQuestion) (a Fed, _ error) {
 	if a.Problem = q.problem(r); a.Problem != nil {
 		return a, nil
 	}

@@ -91,6 +91,10 @@ func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read query.Read
 	ask := c.node.Query
 	if read.Stale {
 		ask = c.node.QueryStale
+	} else if read.AtLeader {
+		ask = func(ctx context.Context, shard uint32, asked []byte) ([]byte, error) {
+			return c.node.Download(ctx, shard, asked, true)
+		}
 	}
 	encoded, err := ask(ctx, shard, asked)
 	if err != nil {
