@@ -301,7 +301,7 @@ bench: build sdk $(PEER_MODULES)
 bench-contain: build
 	go run ./lab/bench/node $(FLAGS) contain
 
-# The lag of the PostgreSQL sink under load, and what each side spends.
+# The lag of the PostgreSQL sink under load, and what each side spends. FLAGS='-webhook 100' measures the webhook sink.
 bench-sink: build
 	go run ./lab/bench/sink $(FLAGS)
 
