@@ -44,10 +44,10 @@ func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 				continue
 			}
 			a, p := lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}, Place{s.name, lens.Cursor{Epoch: s.copy.Cursor.Epoch, Position: r.Arrived}}
-			if home := d.spaces[a.Home]; home != nil && home.isFormer() && !home.stored(key).Exists() {
-				d.changePlace(a, p) // see [Space.awaits]
-			}
 			for _, other := range d.spaces {
+				if other != s && other.isFormer() && (other.name == a.Home || other.isOutranked(key)) {
+					d.changePlace(a, p) // neither an outdated copy nor a create may stand in for it: see [Space.awaits]
+				}
 				if mayBeSentOlder := other.copy.Records != nil && other.copy.Cursor.Position < r.Arrived; mayBeSentOlder || other.isOutranked(key) {
 					d.notePlace(a, p)
 				}

@@ -73,3 +73,29 @@ func TestASecondCreateDoesNotShowOnARecordThatHasMoved(t *testing.T) {
 	w.expect(b.List(1, "jobs"), before)
 	w.expect(len(w.a.List(1, "jobs")), 0)
 }
+
+// The feed of "a" had not told of the job's leaving when the cluster was lost. The visit was added during an earlier stay in "c".
+func TestAnOutdatedCopyDoesNotComeBackWithoutItsChildAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	b, head := w.follow("b"), lens.Cursor{Epoch: epoch + 1, Position: 1}
+	w.follow("c")
+	key := lens.Key{Table: w.t.Catalog().Version(1).Table("jobs.visits").Slot, ID: "v"}
+	for i, s := range []*pending.Space{w.a, b} {
+		visit := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
+		visit.Home, visit.Arrived = "c", uint64(10+10*i)
+		s.Copy().Records.Put(key, visit)
+		s.Advance(at(visit.Arrived), key)
+	}
+	w.moveJob(w.a, b, 20)
+	w.expect([]int{len(w.a.List(1, "jobs")), len(b.List(1, "jobs"))}, []int{0, 1})
+	whole := b.List(1, "jobs")
+
+	w.SetEpoch(head.Epoch)
+	w.NotePlaces(func(_ lens.Key, in string) bool { return in == "b" })
+	b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: head})
+	if jobs := w.a.List(1, "jobs"); len(jobs) > 0 {
+		t.Errorf("the outdated copy shows: %v", jobs)
+	}
+	w.a.SetCopy(pending.Copy{Records: w.a.Copy().Records, Cursor: head})
+	w.expect(w.a.List(1, "jobs"), whole)
+}

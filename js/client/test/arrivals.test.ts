@@ -178,3 +178,33 @@ test("a second create does not stand in for a job whose move a restore has undon
   await next.say(step({ cursor: 1 })); // the restore has lost the first job, so the id is free
   expect(shown()).toEqual([1000, undefined]);
 });
+
+// The feed of the job's home had not told of its leaving when the cluster was lost. The reading was added during an earlier stay away.
+test("an outdated copy of a job does not come back without its child after a restore", async () => {
+  const { db, line, schema, server, shown, put } = await moving();
+  const { slot: table, fields } = schema.versions[0].tables.find(({ name }) => name === "readings");
+  const writes = [{ slot: fields[0].slot, value: "a" }];
+  const reading = recordOf({ ...job(schema, CREATE, "r", "hours", 0), table, writes });
+  const child = (home: string, arrived: number) => ({
+    kind: PUT,
+    record: { table, id: "r", home },
+    whole: { ...reading, home, arrived },
+    space: home || SPACE,
+  });
+  const all = () => [
+    ...shown(),
+    ...[SPACE, OTHER].map((space) => db.space(space).readings.count()),
+  ];
+  await line.say(effects(2, child(OTHER, 2)));
+  expect(all()).toEqual([10, undefined, 1, 0]);
+  await line.say({ ...effects(5, put, child("", 5)), space: OTHER, skipped: 4 });
+  expect(all()).toEqual([undefined, 10, 0, 1]);
+
+  await line.say(close("restored", { epoch: 2 }));
+  const next = await server.accept();
+  await next.welcome({ epoch: 2, schema });
+  await next.say(step({ space: OTHER, cursor: 1 }));
+  expect(all()).toEqual([undefined, undefined, 0, 0]);
+  await next.say(step({ cursor: 1 }), logged(schema, 2, [job(schema, CREATE, "a", "hours", 7)]));
+  expect(all()).toEqual([7, undefined, 0, 0]);
+});

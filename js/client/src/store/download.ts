@@ -131,7 +131,7 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   tx.delete(DAMAGED, space);
   const wasFormer = tx.get(FORMER, space);
   tx.delete(FORMER, space);
-  if (wasFormer) forgetFormerArrivals(tx, space, (each) => !!tx.records.peek(each.home, each));
+  if (wasFormer) forgetFormerArrivals(tx, space);
   tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time });
   return true;
 }

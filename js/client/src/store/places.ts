@@ -41,20 +41,14 @@ export function notePlace(tx: Writable, place: Arrival): void {
 }
 
 /**
- * Forgets the arrivals from before a restore that a space's new download has outdated. One stays while the old copy
- * of its home lacks the record, which may well be back there.
+ * Forgets the arrivals from before a restore that a space's new download has outdated. One stays while its space or its
+ * home has an old copy. The home's either lacks the record, which may well be back there, or has an outdated one.
  */
-export function forgetFormerArrivals(
-  tx: Writable,
-  space: string,
-  isAtHome: (arrival: Arrival) => boolean,
-): void {
+export function forgetFormerArrivals(tx: Writable, space: string): void {
   const { epoch } = device(tx);
   for (const [name, arrival] of tx.all(ARRIVALS)) {
     if (arrival.epoch === epoch || ![arrival.space, arrival.home].includes(space)) continue;
-    const stays =
-      tx.get(FORMER, arrival.space) || (tx.get(FORMER, arrival.home) && !isAtHome(arrival));
-    if (!stays) tx.delete(ARRIVALS, name);
+    if (!tx.get(FORMER, arrival.space) && !tx.get(FORMER, arrival.home)) tx.delete(ARRIVALS, name);
   }
 }
 
