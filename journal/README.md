@@ -255,6 +255,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Tests that asserted a speed by accident](changed-tests-of-speed.md) | Which tests could a slow commit or a new seed have failed? |
 | [A changed test of live queries](changed-query-pacer.md) | When do the queries of a busy device first run? |
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
+| [A changed test of lost children](changed-lost-children.md) | Why does it now repeat an erasure from the list? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 
 ## Words

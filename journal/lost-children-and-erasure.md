@@ -30,9 +30,16 @@ A returning op that names an erased parent gets the tie's parent instead. A devi
 
 Suppose that the first device to return never saw the change of parent. The server then has exactly the edits that it would have if there had been no such change, and must erase the child within the hour.
 That is also what becomes of a change of parent that was made offline. So it now ends in the same way: its author gets `record_erased`, where the op used to be skipped in silence.
-The creator gets that too, unless her edit also changes living records. To reject it would hold back that work, for a child that nearly always was rightly erased.
+So does everybody else whose returning edit wrote to the child. At first only the creator did, and not if her edit also changed living records, since a rejection holds back that work. But the others then lost work with no message, which is worse than a retry.
+So each erased record notes whether anybody named it, or it was only inferred to be a child.
 
-One such case could be decided, and is not: the erasure came before the restore, so its list of children was complete. The list does not say from which history it is.
+## What can be decided
+
+If the erasure came before the restore, its list of children was complete. So the list now has the epoch of each erasure, and a repeat keeps it. A record that existed in that epoch, and is not on the list, had left the parent, and is spared.
+It returns with a reference to the erased parent, until the edit that moved it returns too. To hold its create back until then would need a new kind of waiting, for an edit that may never come.
+
+A flag that says "this is a repeat" would not do. An erasure that is ordered between two restores does not know the children that the first has lost.
+A device that last saw the child in an earlier epoch than the erasure's proves nothing either, and neither does an erasure that is repeated with `erase record`. Those end as above, with everybody told.
 
 ## What the checks found
 

@@ -16,6 +16,21 @@ type Tie struct {
 	At Cursor
 }
 
+// EpochsSeen returns the epochs from before a restore in which an op's record is known to have existed.
+func (op *Op) EpochsSeen() (epochs []uint64) {
+	for _, tie := range op.Ties {
+		if tie.Child == op.Address {
+			epochs = append(epochs, tie.At.Epoch)
+		}
+	}
+	if op.Again != nil {
+		for _, at := range op.Again.Former {
+			epochs = append(epochs, at.Epoch)
+		}
+	}
+	return epochs
+}
+
 // CompareCursors orders cursors by the dates of their epochs, and then by position.
 func CompareCursors(a, b Cursor) int {
 	return cmp.Or(CompareEpochs(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position))

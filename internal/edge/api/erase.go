@@ -45,6 +45,7 @@ func (s *Server) erase(c *call) error {
 	defer cancel()
 	spaces, err := s.Eraser.Erase(ctx, erasure.Order{
 		Space: q.Space, Record: found.Body.Record, Home: in.Home, Subject: c.grant.Subject, Reserve: in.Reserve, Childless: in.Childless, Spared: in.Spared,
+		Repeats: erasure.Origin{Epoch: in.Epoch, IsInferred: in.Inferred},
 	})
 	refusal, isRefused := errors.AsType[*erasure.Refusal](err)
 	switch {

@@ -205,6 +205,8 @@ paths:
                 home: { type: string, description: From the list of erasures. The erasure then spares any other record that has the id in the space. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
                 spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
+                epoch: { type: integer, description: From the list of erasures. A lost child that had left the record in that history is then spared. }
+                inferred: { type: boolean, description: From the list of erasures. Edits to the record that return after a restore are then rejected. }
       responses:
         "200":
           description: The record is erased. These are the spaces in which this request found something to erase.
@@ -524,6 +526,8 @@ paths:
                         time: { type: string, format: date-time }
                         home: { type: string, description: The space to which the record's create was sent. }
                         spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. }
+                        epoch: { type: integer, description: Names the history in which the record was first erased. }
+                        inferred: { type: boolean, description: The record was missing and had last been seen below an erased parent. }
         default: *problem
 
   /v1/admin/rules:

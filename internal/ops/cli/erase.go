@@ -150,7 +150,7 @@ func eraseAgain(ctx context.Context, client *admin.Client, due []listedErasure) 
 			if e.Field != "" {
 				_, e.err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
 			} else {
-				how := model.Erase{Reserve: true, Home: e.Home, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}]}
+				how := model.Erase{Reserve: true, Home: e.Home, Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}]}
 				_, e.err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
 			}
 			if problem, ok := errors.AsType[*model.Problem](e.err); ok && problem.Code == model.Refused.Code && e.Field == "" {

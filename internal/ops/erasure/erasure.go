@@ -73,6 +73,9 @@ func New(config Config) *Eraser {
 	return e
 }
 
+// An Origin says how much an erasure knew.
+type Origin = erase.Origin
+
 // An Order asks for a record to be erased, with all below it.
 type Order struct {
 	Space  string
@@ -85,6 +88,8 @@ type Order struct {
 	// Childless refuses a record that has a child, or one of the items that an [erase.Erasure] has Spared.
 	Childless bool
 	Spared    []string
+	// Repeats is the origin of the erasure that the order repeats after a restore, if it does.
+	Repeats Origin `json:",omitzero"`
 	// OnlyUnborn spares an address that has a record.
 	OnlyUnborn bool
 	// CheckedGifts is how many items that the records have had from others have been looked into.

@@ -58,9 +58,10 @@ var readList = query.Read[Place, listPage]{Name: "erasures", Run: func(r *space.
 
 func listed(v *space.View, e *erase.Erasure) model.Erasure {
 	version := v.Translator().Catalog().Version(e.Table.Version()) // any backup that can hold the record has the version that began its table
+	origin := erase.OriginOf(v, e.Address)
 	return model.Erasure{
 		Version: version.Number, Space: v.Name(), Home: cmp.Or(e.Home, v.Name()), Collection: version.TableBySlot(e.Table).Name, ID: e.ID,
-		Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared,
+		Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared, Epoch: origin.Epoch, Inferred: origin.IsInferred,
 	}
 }
 

@@ -53,7 +53,8 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 		} else if answer.Gifts = giftsTo(tx.View, family); answer.Gifts != nil && len(answer.Gifts.Items) > order.CheckedGifts {
 			return
 		}
-		if answer.Gifts = nil; !mark(tx, order.Subject, family, nil) {
+		origin := cmp.Or(order.Repeats, erase.Origin{IsInferred: order.OnlyUnborn}, erase.Origin{Epoch: tx.Epoch()})
+		if answer.Gifts = nil; !mark(tx, order.Subject, origin, family, nil) {
 			answer.Pointer = s.name
 			return
 		}
@@ -130,7 +131,7 @@ func describe(v *space.View, key lens.Key) string {
 
 // mark erases some addresses in a space. It does nothing, and reports false, while any of them is moving out. items are the
 // hashes of the items that their records have had in another space.
-func mark(tx *lead.Tx, subject string, family []lens.Address, items []string) bool {
+func mark(tx *lead.Tx, subject string, origin erase.Origin, family []lens.Address, items []string) bool {
 	if slices.ContainsFunc(family, func(a lens.Address) bool { s := seatOf(tx.View, a); return s.IsHere() && s.Frozen != 0 }) {
 		return false
 	}
@@ -143,6 +144,7 @@ func mark(tx *lead.Tx, subject string, family []lens.Address, items []string) bo
 		} else if s.Erased = true; s.IsHere() {
 			s.Bound = s.Bound || move.MayHave(tx.View, a)
 			erase.Tell(tx, a)
+			origin.Put(tx, a)
 		}
 		seat.Put(tx, a.Key, s)
 		held := heldItems(a.Key, record)

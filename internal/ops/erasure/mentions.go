@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -24,6 +25,8 @@ type mention struct {
 	isBirth bool
 	// at is when the record had those parents, in a history that a restore may have lost. It is zero if the op does not say.
 	at lens.Cursor
+	// epochs are those from before a restore in which the record existed.
+	epochs []uint64
 	// isNews says that the op changes the record's parent, and is from no such history.
 	isNews bool
 }
@@ -39,11 +42,11 @@ func mentionsIn(op *lens.Op, binding map[schema.Slot][]schema.Link, via string) 
 		if !slices.ContainsFunc(binding[tie.Child.Table], func(link schema.Link) bool { return link.Slot == tie.Slot }) {
 			continue
 		} else if len(all) == 0 || all[len(all)-1].Address != tie.Child {
-			all = append(all, mention{Address: tie.Child, at: tie.At})
+			all = append(all, mention{Address: tie.Child, at: tie.At, epochs: []uint64{tie.At.Epoch}})
 		}
 		all[len(all)-1].parents = append(all[len(all)-1].parents, tie.Parent)
 	}
-	m := mention{Address: op.Address, isBirth: op.Create && op.Home == via}
+	m := mention{Address: op.Address, isBirth: op.Create && op.Home == via, epochs: op.EpochsSeen()}
 	for _, link := range binding[op.Table] {
 		isWritten := op.Find(link.Slot) != nil
 		if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); at >= 0 {
@@ -127,12 +130,19 @@ type relatives struct {
 // survey finds those after a position.
 func survey(v *space.View, position uint64, gone *targets) (found relatives) {
 	parents, isNamed, isUnborn := map[lens.Address][]lens.Address{}, map[lens.Address]bool{}, map[lens.Address]bool{}
-	known := map[lens.Address]lens.Cursor{}
+	type life struct {
+		lens.Address
+		epoch uint64
+	}
+	known, existed := map[lens.Address]lens.Cursor{}, map[life]bool{}
 	for m := range mentionsAfter(v, position) {
 		if gone.records[m.Address] || !m.isRejected && (len(m.parents) == 0 || len(gone.records) == 0) {
 			continue
 		}
 		a := clone(m.Address)
+		for _, epoch := range m.epochs {
+			existed[life{a, epoch}] = epoch != 0
+		}
 		for i := range m.parents {
 			m.parents[i] = clone(m.parents[i])
 		}
@@ -159,8 +169,11 @@ func survey(v *space.View, position uint64, gone *targets) (found relatives) {
 		}
 	}
 	for ; len(due) > 0; due = due[1:] {
+		erasedIn := erase.OriginOf(v, due[0]).Epoch
 		for _, child := range children[due[0]] {
-			if s := seatOf(v, child); !s.IsHere() && isUnborn[child] {
+			if existed[life{child, erasedIn}] {
+				continue // that erasure had it at hand, and spared it
+			} else if s := seatOf(v, child); !s.IsHere() && isUnborn[child] {
 				found.farOrphans, isUnborn[child] = append(found.farOrphans, child), false
 			} else if parents[child] != nil && isOrphanable(v, child) {
 				found.orphans, due, parents[child] = append(found.orphans, child), append(due, child), nil

@@ -128,15 +128,15 @@ func (e *Eraser) takeNotice(ctx context.Context, shard uint32, n notice) (isNew 
 	if n.OnlyWatch {
 		return s.watch(addresses)
 	}
-	return s.mark(n.Subject, n.Items, func(*space.View) []lens.Address { return addresses })
+	return s.mark(n.Subject, erase.Origin{}, n.Items, func(*space.View) []lens.Address { return addresses })
 }
 
 // mark marks the addresses that a function gives, once none of them is moving out. It reports whether any was not erased before.
-func (s *site) mark(subject string, items []string, addresses func(*space.View) []lens.Address) (isNew bool, err error) {
+func (s *site) mark(subject string, origin erase.Origin, items []string, addresses func(*space.View) []lens.Address) (isNew bool, err error) {
 	for isDone := false; !isDone && err == nil; {
 		err = s.do(func(tx *lead.Tx) {
 			family := familyOf(tx.View, addresses(tx.View))
-			isNew, isDone = len(family) > 0, mark(tx, subject, family, items)
+			isNew, isDone = len(family) > 0, mark(tx, subject, origin, family, items)
 		})
 		if err == nil && !isDone && !pause.For(s.ctx, rest) {
 			err = s.ctx.Err()
@@ -219,7 +219,7 @@ func (s *site) watch(strangers []lens.Address) (isNew bool, err error) {
 		if err != nil {
 			return false, err
 		} else if len(erased) > 0 {
-			return s.mark("", nil, func(*space.View) []lens.Address { return erased })
+			return s.mark("", erase.Origin{}, nil, func(*space.View) []lens.Address { return erased })
 		}
 	}
 	return false, nil

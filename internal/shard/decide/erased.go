@@ -13,24 +13,28 @@ import (
 // blankErased takes the values out of each op that names an erased record, and returns the edit's rejection for that, or nil.
 //
 // An op that was applied before a restore came before the erasure, so it is skipped, which spares the rest of its edit. But a record
-// may have been erased only because the server had lost its change of parent. So the author of such a change is told. So is that
-// of a create which the erasure did not know of, unless that would sink other work.
+// may have been erased only because the server had lost its change of parent. So the author of such a change is told. So is
+// everybody who wrote to a lost record that goes with its parent. The rest of such an edit is applied when it is retried.
 func (w *work) blankErased(e *edit) *lens.Error {
-	var erased, unknown *lens.Error
+	var erased *lens.Error
 	blanked := 0
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		named := w.named(op)
 		at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased })
-		if at < 0 || w.resolver.OnlyPlaces(op) {
+		if at < 0 || w.resolver.OnlyPlaces(op) || at > 0 && w.hadLeft(op, named[at]) {
 			continue
 		}
 		problem := rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key))
 		if !resolve.WasApplied(op) || w.givesLivingParent(op) {
 			erased = cmp.Or(erased, problem)
-		} else if at > 0 { // a restore may have lost the record, and only this op says that it goes with its parent
-			if erase.Search(w.tx, w.tx.Head()); op.Create && !w.openMarks().Exists(op.Key) {
-				unknown = problem
+		} else {
+			if at > 0 { // a restore may have lost the record, and only this op says that it goes with its parent
+				erase.Search(w.tx, w.tx.Head())
+			}
+			isInferred := at > 0 && !w.openMarks().Exists(op.Key) || erase.OriginOf(w.tx.View, op.Address).IsInferred
+			if isInferred && !w.isRetry(e, op) {
+				erased = cmp.Or(erased, problem)
 			}
 		}
 		if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
@@ -42,10 +46,21 @@ func (w *work) blankErased(e *edit) *lens.Error {
 		w.rewrite(e)
 		w.condemnFiles(before, e.body)
 	}
-	if blanked == len(w.edit.Ops) {
-		return cmp.Or(erased, unknown)
-	}
 	return erased
+}
+
+// isRetry reports whether an op that was applied before a restore comes in a new edit, and not in one that its device sends again unasked.
+func (w *work) isRetry(e *edit, op *lens.Op) bool {
+	return op.Again.First == lens.Cursor{} && (op.Again.Key.Writer != w.run.Writer || op.Again.Key.Seq != e.seq)
+}
+
+// hadLeft reports whether an erased record is a former parent of an op's. It is if the op is from the history in which that was erased,
+// and the erasure did not take the op's record. That then comes back with no parent, until the edit that gave it another returns.
+func (w *work) hadLeft(op *lens.Op, erased lens.Address) bool {
+	parent, _ := w.parentOf(op)
+	wasBelow := resolve.WasApplied(op) || slices.ContainsFunc(op.Ties, func(t lens.Tie) bool { return t.Child == op.Address && t.Parent == erased })
+	epoch := erase.OriginOf(w.tx.View, erased).Epoch
+	return parent.Address == erased && wasBelow && epoch != 0 && slices.Contains(op.EpochsSeen(), epoch)
 }
 
 // givesLivingParent reports whether an op moves its record below one that has not been erased.

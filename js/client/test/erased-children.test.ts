@@ -1,3 +1,5 @@
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { expect, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { erase } from "../src/store/erase.js";
@@ -7,7 +9,7 @@ import { reject } from "../src/store/queue.js";
 import { Rows, Transaction } from "../src/store/rows.js";
 import { shapeshift } from "./support/cluster.js";
 import { crew } from "./support/crew.js";
-import { launch, SPACE } from "./support/device.js";
+import { launch, scratchDir, SPACE } from "./support/device.js";
 
 const [JOBS, NOTES, JOB, TEXT] = [4096, 4101, 4103, 4105];
 
@@ -88,7 +90,7 @@ async function withVisit() {
   async function work(name: Name, edit?) {
     const { db } = await launch(2, { url, schema, storage: storages[name] });
     await db.synced();
-    await edit?.(db.space(SPACE));
+    await edit?.(db.space(SPACE), db);
     await db.synced();
     const has = { visit: db.space(SPACE).visits.get("v"), rejected: db.rejected };
     await db.close();
@@ -99,6 +101,12 @@ async function withVisit() {
     work,
     offline,
     restore: async () => void ({ url } = await restoreBackup()),
+    async restoreAndEraseAgain() {
+      const list = join(scratchDir(), "erasures.ndjson");
+      writeFileSync(list, await shapeshift("erase", "list", "--url", url));
+      ({ url } = await restoreBackup());
+      await shapeshift("erase", "again", list, "--url", url);
+    },
     eraseJob: (id: string) =>
       shapeshift("erase", "record", SPACE, "jobs", id, "--version", "2", "--url", url),
     kept: async () => (await fetch(`${url}/v1/spaces/${SPACE}/rejections?version=2`)).text(),
@@ -149,16 +157,54 @@ test("both authors are told if a lost child is erased before its change of paren
   expect(codes(await work("bo"))).toEqual(["record_erased"]);
 });
 
-// A known issue: the first erasure knew all of the job's children, but the restored cluster cannot tell that it did.
-test.fails("a lost child outlives the repeat of an erasure that had spared it", async () => {
-  const { work, restore, eraseJob } = await withVisit();
-  await work("bo", giveToK);
-  await eraseJob("j");
+test("so is everybody else who wrote to it, and a retry applies the rest of an edit", async () => {
+  const { work, restore, eraseJob, kept } = await withVisit();
+  await work("cy", (_, db) =>
+    db.transact(SPACE, (tx) => {
+      addSecret(tx);
+      tx.jobs.update("k", { status: "Cy's" });
+    }),
+  );
   await restore();
   await eraseJob("j");
   await work("ana");
-  await eraseJob("j"); // which waits for the search that her create has caused
-  expect(JSON.stringify(await work("bo"))).toContain("Bo's");
+  await eraseJob("j"); // which waits for the search that erases the visit
+  const cy = await work("cy");
+  expect(codes(cy)).toEqual(["record_erased"]);
+  expect((await kept()) + JSON.stringify(cy)).not.toContain("secret");
+  expect(codes(await work("cy", (_, db) => db.rejected[0].retry()))).toEqual([]);
+  await work("bo", ({ jobs }) => expect(jobs.get("k").status).toBe("Cy's"));
+});
+
+test.for(["ana", "cy"] as const)(
+  "a lost child outlives the repeat of an erasure that had spared it, if %s returns first",
+  async (first) => {
+    const { work, restoreAndEraseAgain, eraseJob } = await withVisit();
+    await work("cy", ({ visits }) => visits.update("v", { text: "Cy's" }));
+    await work("bo", giveToK);
+    await eraseJob("j");
+    await restoreAndEraseAgain();
+    await work(first);
+    await eraseJob("j"); // which waits for any search that is due
+    expect(codes(await work("ana"))).toEqual([]);
+    await work("cy", (_, db) => db.rejected[0]?.retry()); // if it came before the create
+    expect(await work("bo")).toEqual({
+      visit: { id: "v", job: "k", text: "Cy's", remark: "Bo's" },
+      rejected: [],
+    });
+  },
+);
+
+test("the repeat of an erasure still takes its own children, and those that were never sent", async () => {
+  const { work, offline, restoreAndEraseAgain, eraseJob, kept } = await withVisit();
+  await work("bo", addSecret);
+  await offline("bo", ({ visits }) => visits.create({ id: "w", job: "j", text: "secret" }));
+  await eraseJob("j");
+  await restoreAndEraseAgain();
+  expect(await work("ana")).toEqual({ visit: undefined, rejected: [] });
+  const bo = await work("bo", ({ visits }) => expect(visits.list()).toEqual([]));
+  expect(codes(bo)).toEqual(["record_erased"]);
+  expect((await kept()) + JSON.stringify(bo)).not.toContain("secret");
 });
 
 test.for(["work", "offline"] as const)(

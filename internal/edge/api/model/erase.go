@@ -14,6 +14,9 @@ type Erase struct {
 	Childless bool `json:"childless,omitempty"`
 	// Spared is that of an [Erasure]. Those items count as children.
 	Spared []string `json:"spared,omitempty"`
+	// Epoch and Inferred are those of an [Erasure]. A lost record of that epoch is not erased for having once been a child of this one.
+	Epoch    uint64 `json:"epoch,omitempty"`
+	Inferred bool   `json:"inferred,omitempty"`
 }
 
 // ErasedRecord answers a request to erase a record.
@@ -40,6 +43,10 @@ type Erasure struct {
 	Time       time.Time `json:"time"`
 	// Spared has a hash of the id of each item that the record had given to another. A restore may give one back.
 	Spared []string `json:"spared,omitempty"`
+	// Epoch names the history in which the record was first erased. The list has all the children that it had there.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Inferred says that the record was missing, and had last been seen below an erased parent.
+	Inferred bool `json:"inferred,omitempty"`
 }
 
 // Erasures is a page of a cluster's erasures.
