@@ -29,3 +29,15 @@ That reader also made the changes below, which nobody else has checked yet. An a
 
 If the item of a stray is added later after all, the array is counted as unjudged. The fleet never retries an edit, so it does not meet that.
 `TestAnItemWhoseAdditionWasRejectedIsNotLost` failed under the old rules, and plants three faults for the new ones.
+
+## Work that is undone twice
+
+This change is to the judge of ordinary use, which called Ana untold in season 61001.1. She removed an item from a plain list. Ed's stale list brought it back, and she got a conflict that offered her list.
+Cy's stale list took the item out again, Bo's brought it back, and Cy then kept his side. So the item was on none of Ana's screens, and her conflict was open all along. When she kept her side, the item stayed out. The product was right.
+
+| Old | New | Why |
+|---|---|---|
+| An open conflict stands for a loss if she was first shown it after the work was last on show, or if it is about a delete, or has her value | Also if its lost side is that plain list, without the item that she removed or with the one that she added, and she was not shown it before that work was sent | A removal has no value to look for. A second conflict would offer the same work again |
+
+Such a conflict is held to the same test as any other: to keep it must bring the work back. `removals.test.ts` has the story for a removal and for an addition, and both failed under the old rule.
+It plants four errors, which are all found: the conflict has closed, it offers a list without her work, its `keep` does nothing, or it lacks the item only because it is older than the item.

@@ -45,6 +45,63 @@ test("of two who removed an item in turn, each must be told when her own removal
   story(told(first), told()).finds("untold");
 });
 
+for (const [name, work, hers, undone] of [
+  ["a removal", [remove("k3")], ["k2"], ["k2", "k3"]],
+  ["an addition", add("k7"), ["k2", "k3", "k7"], ["k2", "k3"]],
+] as const) {
+  test(`${name} that is undone twice needs no second conflict while the first offers it`, () => {
+    const plain = { plain: ["checks" as const] };
+    const first = (markers: readonly string[]) => conflict("ana", "ed", "checks", { markers });
+    // Ed's stale list undoes Ana's work, Cy's brings it back, and Bo's undoes it again.
+    const story = (offered: readonly string[]) =>
+      new Story()
+        .sync("ed")
+        .save("ed", add("k4"), plain)
+        .save("ana", [...work], plain)
+        .sync("ana", list(...hers))
+        .sync("cy")
+        .save("cy", add("k5"), plain)
+        .sync("ed", list(...undone, "k4"), told(first(offered)))
+        .sync("bo")
+        .save("bo", add("k6"), plain)
+        .sync("cy", list(...hers, "k5"), told(conflict("ed", "cy", "checks")))
+        .sync("ana", {}, told(first(offered)))
+        .sync("bo", list(...undone, "k4", "k6"), told(conflict("cy", "bo", "checks")));
+    const stillOpen = (offered: readonly string[]) =>
+      story(offered).sync("ana", {}, told(first(offered)));
+    stillOpen(hers).finds();
+    stillOpen(undone).finds("untold");
+    story(hers).sync("ana").finds("untold");
+
+    const keeps = (...shown: string[]) =>
+      stillOpen(hers)
+        .add({ type: "keep", user: "ana", side: "lost", conflicts: [first(hers)] })
+        .sync("ana", list(...shown));
+    keeps(...hers).finds();
+    keeps(...undone).finds("keep");
+  });
+}
+
+test("a conflict from before an item was added does not tell of its removal being undone", () => {
+  const plain = { plain: ["checks" as const] };
+  const old = conflict("ana", "bo", "checks", { markers: ["k2", "k3", "k4"] });
+  const story = (...toAna: string[]) =>
+    new Story()
+      .save("ana", add("k4"), plain)
+      .save("bo", add("k5"), plain)
+      .sync("ana", list("k2", "k3", "k4"))
+      .sync("bo", list("k2", "k3", "k5"), told(old))
+      .sync("cy")
+      .sync("ana", {}, told(old))
+      .save("ana", [remove("k5")], plain)
+      .save("cy", add("k6"), plain)
+      .sync("ana", list("k2", "k3"), told(old))
+      .sync("cy", list("k2", "k3", "k5", "k6"), told(conflict("ana", "cy", "checks")))
+      .sync("ana", {}, told(old, ...toAna.map((won) => conflict("ana", won, "checks"))));
+  story("cy").finds();
+  story().finds("untold");
+});
+
 test("an old form that showed a tick may remove the item after a second tick has reached it", () => {
   const story = () =>
     new Story()

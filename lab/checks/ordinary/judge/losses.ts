@@ -192,7 +192,9 @@ export class Losses {
     const isAbout = (notice: Notice) =>
       notice.step > loss.since ||
       notice.kind === "delete" ||
-      notice.markers.includes(entry.value ?? "");
+      notice.markers.includes(entry.value ?? "") ||
+      // Stale lists can undo her work, bring it back and undo it again, while the first conflict still offers it.
+      (notice.step >= entry.delivery.step && holds(notice, entry));
     loss.keys = own.filter(isAbout).map((notice) => notice.key);
     loss.state = loss.keys.length > 0 && !loss.isReplayed ? "told" : "closed";
     if (loss.keys.length > 0 || !isApplied(entry)) return;
