@@ -1,6 +1,8 @@
 # Needs Go 1.26. All but `make build`, `make demo` and the fault suite also need Node 20.19.
 
 BIN := bin/shapeshift
+# Runs the lab's checks, whose harness is in TypeScript.
+TSX := $(abspath js/node_modules/.bin/tsx)
 
 # Files that stand for a step of the set-up.
 NODE_MODULES := js/node_modules/.package-lock.json
@@ -31,7 +33,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: ordinary lifecycle test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
-.PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage godevice
+.PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-upgrade bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -159,7 +161,7 @@ test-surroundings: build $(POSTGRES) $(SDK)
 # The promises, checked from outside by a driver that shares no code with the system.
 PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js probes/recovery.test.js
 test-audit: build $(SDK) $(SQLITE)
-	cd lab/audit && node --test --test-reporter=spec $(PROBES) && node main.js --short
+	cd lab/audit && $(TSX) --test --test-reporter=spec $(PROBES) && $(TSX) main.js --short
 
 # The open bugs that need real devices. Each test is expected to fail, so none fails the run.
 test-known: build $(SDK)
@@ -168,24 +170,24 @@ test-known: build $(SDK)
 SEED ?= 1
 audit: PROBES = $(filter-out probes/leaders.test.js,$(patsubst lab/audit/%,%,$(wildcard lab/audit/probes/*.test.js)))
 audit: test-audit
-	cd lab/audit && node --test --test-reporter=spec probes/leaders.test.js # alone: leaders stay put on a busy machine
-	cd lab/audit && node main.js --seed $(SEED) --nodes 3
-	cd lab/audit && node main.js --seed $(SEED) --nodes 5
-	cd lab/audit && node main.js --seed $(SEED) --nodes 5 --steer
+	cd lab/audit && $(TSX) --test --test-reporter=spec probes/leaders.test.js # alone: leaders stay put on a busy machine
+	cd lab/audit && $(TSX) main.js --seed $(SEED) --nodes 3
+	cd lab/audit && $(TSX) main.js --seed $(SEED) --nodes 5
+	cd lab/audit && $(TSX) main.js --seed $(SEED) --nodes 5 --steer
 
 # The check of ordinary use: crews on real nodes, judged by what each user meant. FLAGS=--help lists its options.
 SAVES ?= 10000
 NODES ?= 3
 ordinary: build lab-godevice $(SDK)
-	js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
+	$(TSX) lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
 
 # Moves, late edits, retries, restores and erasure at once, on sums, while nodes are killed. FLAGS='--restores 6' makes it longer.
 lifecycle: build lab-godevice $(SDK)
-	js/node_modules/.bin/tsx lab/checks/lifecycle/main.ts --seed $(SEED) --nodes $(NODES) $(FLAGS)
+	$(TSX) lab/checks/lifecycle/main.ts --seed $(SEED) --nodes $(NODES) $(FLAGS)
 
 # The tests of their judges, and one short run of each.
 test-checks: build lab-godevice $(SDK)
-	js/node_modules/.bin/tsx --test --test-reporter=spec lab/checks/*/*.test.ts
+	$(TSX) --test --test-reporter=spec lab/harness/*.test.ts lab/checks/*/*.test.ts
 
 # The harness's devices with the Go client.
 lab-godevice:
@@ -193,15 +195,15 @@ lab-godevice:
 
 # A second audit, of moves, files, merging, rules, erasure and the sink in combination. It needs PostgreSQL installed.
 audit-second: build $(SDK) $(SQLITE)
-	cd lab/audit/second && node --test --test-reporter=spec --test-concurrency=2 probes/*.test.js
-	cd lab/audit/second && node main.js --seed $(SEED) --erase
-	cd lab/audit/second && node main.js --seed $(SEED) --grow --trim --sink
-	cd lab/audit/second && node main.js --seed $(SEED) --nodes 5 --steer --sink --erase
+	cd lab/audit/second && $(TSX) --test --test-reporter=spec --test-concurrency=2 probes/*.test.js
+	cd lab/audit/second && $(TSX) main.js --seed $(SEED) --erase
+	cd lab/audit/second && $(TSX) main.js --seed $(SEED) --grow --trim --sink
+	cd lab/audit/second && $(TSX) main.js --seed $(SEED) --nodes 5 --steer --sink --erase
 
 # The third audit's probes alone, which take about six minutes.
 THIRD = chains chase churn erased-files merges new-rules one-copy queries races recomputed tickets
 audit-third: build $(SDK) $(SQLITE)
-	cd lab/audit/second && AUDIT_SEED=$(SEED) node --test --test-reporter=spec --test-concurrency=3 $(THIRD:%=probes/%.test.js)
+	cd lab/audit/second && AUDIT_SEED=$(SEED) $(TSX) --test --test-reporter=spec --test-concurrency=3 $(THIRD:%=probes/%.test.js)
 
 # Real nodes and devices under faults, held to lab/promises/PROMISES.md. Every part runs even if one fails.
 # It takes up to 45 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
@@ -210,31 +212,27 @@ promises:
 		promises-hardware promises-clashes-3 promises-clashes-5 promises-restores-3 promises-restores-5 \
 		promises-drills promises-events
 
-promises-stories: build godevice $(SDK) $(SQLITE)
-	node lab/promises/stories.mjs
+promises-stories: build lab-godevice $(SDK) $(SQLITE)
+	$(TSX) lab/promises/stories.mjs
 
 promises-3 promises-5: promises-%: build $(SDK) $(SQLITE)
-	node lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+	$(TSX) lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
 
 promises-hardware: build faultnode $(SDK) $(SQLITE)
-	node lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes 3 --hardware --skip load --tamper $(FLAGS)
+	$(TSX) lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes 3 --hardware --skip load --tamper $(FLAGS)
 
-promises-clashes-3 promises-clashes-5: promises-clashes-%: build faultnode godevice $(SDK) $(SQLITE)
-	node lab/promises/clashes/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+promises-clashes-3 promises-clashes-5: promises-clashes-%: build faultnode lab-godevice $(SDK) $(SQLITE)
+	$(TSX) lab/promises/clashes/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
 
-promises-restores-3 promises-restores-5: promises-restores-%: build godevice $(SDK) $(SQLITE)
-	node lab/promises/restores/run.mjs --seed $(SEED) --nodes $* $(FLAGS)
+promises-restores-3 promises-restores-5: promises-restores-%: build lab-godevice $(SDK) $(SQLITE)
+	$(TSX) lab/promises/restores/run.mjs --seed $(SEED) --nodes $* $(FLAGS)
 
 promises-drills promises-events: promises-%: build faultnode $(SDK)
-	node lab/promises/$*.mjs
+	$(TSX) lab/promises/$*.mjs
 
 # B10 with all of its 60,000 devices. It takes about five cores for four minutes, so `make promises` leaves it out.
 promises-outage: build
 	lab/promises/outage.sh
-
-# The promise check's device with the Go client.
-godevice:
-	go build -o bin/godevice ./lab/promises/godevice
 
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:

@@ -45,7 +45,7 @@ var layers = [][]string{
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet", "lab/released"},
 	{"internal/ops/cli", "lab/sim"},
-	{"cmd", "examples", "lab/bench", "lab/compat", "lab/faults/faultnode", "lab/harness", "lab/promises", "lab/surroundings"},
+	{"cmd", "examples", "lab/bench", "lab/compat", "lab/faults/faultnode", "lab/harness", "lab/surroundings"},
 }
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors

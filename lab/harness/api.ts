@@ -13,11 +13,16 @@ export interface Answer {
 const agent = new Agent({ keepAlive: true });
 
 /** Sends one request, as a POST if it has a body. Returns undefined if no whole answer came. */
-export function send(url: string, token = "", body?: unknown): Promise<Answer | undefined> {
+export function send(
+  url: string,
+  token = "",
+  body?: unknown,
+  timeout = 30_000,
+): Promise<Answer | undefined> {
   return new Promise((resolve) => {
     const method = body === undefined ? "GET" : "POST";
     const headers = { authorization: `Bearer ${token}` };
-    const outgoing = request(url, { agent, method, headers, timeout: 30_000 }, (incoming) => {
+    const outgoing = request(url, { agent, method, headers, timeout }, (incoming) => {
       const { statusCode, headers } = incoming;
       const isJson = headers["content-type"]?.includes("json");
       text(incoming).then(

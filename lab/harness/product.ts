@@ -14,7 +14,7 @@ export interface Product {
   goDevice: string;
 }
 
-const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 
 /** Takes each path from `given`, or else from the environment, or else from this checkout. */
 export function findProduct(given: Partial<Product> = {}): Product {

@@ -1,5 +1,5 @@
 // Judges a record against the promises. It needs no cluster:
-//   node lab/promises/check.mjs DIRECTORY/record [--tamper] [--all]
+//   tsx lab/promises/check.mjs DIRECTORY/record [--tamper] [--all]
 // `--tamper` also spoils the record in many ways, one at a time, and fails unless each is caught.
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";

@@ -40,11 +40,6 @@ for (const line of past.split("\n").slice(0, -1)) {
 }
 const { open, sqlite } = await sdk(),
   { schema } = await import(pathToFileURL(`${o.dir}/v${v}.mjs`));
-// A third of all launches are on a network that refuses WebSockets.
-class Refused {
-  addEventListener = (type, listener) => type === "error" && setTimeout(listener);
-  close() {}
-}
 const db = await open({
   url: o.urls,
   schema,
@@ -52,7 +47,8 @@ const db = await open({
   spaces,
   token: o.token,
   connect: false,
-  ...(rng(`${seed}/network/${a}/${o.launch}`)() < 1 / 3 && { WebSocket: Refused, fetch }),
+  // A third of all launches are on a network that refuses WebSockets.
+  blocksWebSockets: rng(`${seed}/network/${a}/${o.launch}`)() < 1 / 3,
   onError: (e) => log("crash", { error: String(e?.stack ?? e) }),
 });
 const await_ = (n, verdict) => verdict.then((x) => log("verdict", { n, ...x }));

@@ -1,21 +1,21 @@
 // Stories that each need a cluster of their own, with faulty nodes or with PostgreSQL. Each is named by its number in PROMISES.md.
-//   node lab/promises/drills.mjs [D66 D75 ...]
+//   tsx lab/promises/drills.mjs [D66 D75 ...]
 import assert from "node:assert/strict";
 import crypto from "node:crypto";
 import fs from "node:fs";
-import net from "node:net";
 import { createInterface } from "node:readline";
+import { freePorts } from "../harness/ports.ts";
+import { start } from "../harness/process.ts";
+import { Proxy } from "../harness/proxy.ts";
 import { DAY, filesOf, flipBit, impose, rig, setClock } from "./hardware.mjs";
 import {
   BIN,
   Cluster,
-  freePort,
   request,
   rng,
   sdk,
   sh,
   sleep,
-  start,
   tell,
   unsure,
   until,
@@ -376,7 +376,7 @@ const stories = {
     others.forEach((x) => c.start(x));
     await sleep(4000);
     renewToken();
-    await c.cli("cluster", "destroyed", lost.addr);
+    await c.cli("cluster", "destroyed", lost.address);
     await c.post(S, [create("after")]);
     same((await c.all(S, "records/jobs?version=1", "records")).length, 51);
   },
@@ -422,7 +422,7 @@ const stories = {
       );
     for (const x of c.nodes) impose(x, { DiskFull: false });
     await sleep(1000);
-    for (const x of c.nodes) if (x.p.gone) c.start(x);
+    for (const x of c.nodes) if (x.process.gone) c.start(x);
     same((await c.must(`/v1/spaces/${S}/edits`, body)).verdicts[0].status, "applied");
     same((await c.get(S, "j0")).count, 1);
   },
@@ -449,7 +449,7 @@ const stories = {
       c.nodes.forEach((x) => c.start(x));
       await sleep(5000);
       renewToken();
-      await c.cli("cluster", "abandon", ...lost.map((x) => x.addr), "--accept-data-loss");
+      await c.cli("cluster", "abandon", ...lost.map((x) => x.address), "--accept-data-loss");
       await c.post(S, [create(`after${round}`)]);
       await soon("the device gets the new edit", () => jobs.get(`after${round}`), 60000);
       assert.ok(restoresAt[`after${round}`] > before, "the device was told first");
@@ -528,7 +528,7 @@ const stories = {
   },
   async D82(S) {
     const dir = fs.mkdtempSync(`${w.dir}/dev-`),
-      port = await freePort(),
+      port = await freePorts(),
       url = `http://127.0.0.1:${port}`,
       r = rng("D82"),
       draft = (n) =>
@@ -546,9 +546,7 @@ const stories = {
       dev = start(
         BIN,
         ["dev", "--dir", `${dir}/c`, "--port", `${port}`, "--migrations", `${dir}/m`, "--json"],
-        `${dir}/log`,
-        false,
-        { piped: true, detached: true },
+        { log: `${dir}/log`, channel: "pipes", detached: true },
       );
       await createInterface(dev.stdout)[Symbol.asyncIterator]().next();
     }
@@ -625,39 +623,17 @@ const stories = {
     const RATE = 32,
       TRIP = 150,
       c = await found(1),
-      port = await freePort(),
-      link = net
-        .createServer({ noDelay: true }, (a) => {
-          const b = net.connect({ port: c.nodes[0].http, host: "127.0.0.1", noDelay: true }),
-            stop = () => (a.destroy(), b.destroy());
-          for (const [from, to] of [
-            [a, b],
-            [b, a],
-          ]) {
-            let free = Date.now() + TRIP; // The first round trip is TCP's.
-            from.on("error", stop).on("data", (bytes) => {
-              for (let at = 0; at < bytes.length; at += 200) {
-                const part = bytes.subarray(at, at + 200);
-                free = Math.max(free, Date.now()) + part.length / RATE;
-                queue.push([free + TRIP / 2, part]);
-              }
-            });
-            const queue = [],
-              pump = setInterval(() => {
-                while (queue[0]?.[0] <= Date.now()) to.write(queue.shift()[1]);
-              }, 1);
-            from.on("close", () => clearInterval(pump));
-          }
-          setTimeout(stop, 1.1 * (3 * TRIP + 800 / RATE));
-        })
-        .listen(port, "127.0.0.1");
+      link = await Proxy.start(c.nodes[0].port, {
+        pace: { bytesPerMs: RATE, roundTripMs: TRIP },
+        lifeMs: () => 1.1 * (3 * TRIP + 800 / RATE),
+      });
     endings.push(() => void link.close());
     const noise = (n) => crypto.randomBytes(n).toString("base64");
     await c.post(
       S,
       times(20, (i) => create(`down${i}`, { note: noise(1000) })),
     );
-    const db = await c.app("ana", S, { url: `http://127.0.0.1:${port}`, connect: false }),
+    const db = await c.app("ana", S, { url: link.url, connect: false }),
       { jobs } = db.space(S);
     await jobs.create({ id: "large", note: noise(20000) });
     await Promise.all(times(100, (i) => jobs.create({ id: `up${i}`, note: noise(30) })));

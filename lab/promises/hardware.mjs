@@ -1,5 +1,6 @@
 // Faults of power, disks and clocks. They need bin/faultnode, which is the server on a disk and a clock that obey a file.
 import fs from "node:fs";
+import { ROOT } from "../harness/product.ts";
 import { sleep, until } from "./lib.mjs";
 
 export const DAY = 86400;
@@ -8,7 +9,7 @@ const YEAR = 365 * DAY;
 // Makes a workspace start faulty nodes, and sign tokens that are valid whatever their clocks say.
 export function rig(w) {
   const today = Math.floor(Date.now() / 1000);
-  w.server = `${process.cwd()}/bin/faultnode`;
+  w.server = `${ROOT}bin/faultnode`;
   w.flags = ["--auth-max-lifetime", "0"];
   w.claims = { iat: today - 20 * YEAR, exp: today + 20 * YEAR };
   w.admin = w.token("ops", [], { scope: "shapeshift:admin" });
@@ -36,16 +37,16 @@ export function hardwareFaults(c, r, served) {
     hold = () => sleep(r.int(500, 3500));
   async function losePower(xs) {
     for (const x of xs) {
-      x.p.meant = true;
+      x.process.meant = true;
       impose(x, { PowerLost: true });
     }
-    await Promise.all(xs.map((x) => x.p.done));
+    await Promise.all(xs.map((x) => x.process.done));
     for (const x of xs) impose(x, { PowerLost: false });
   }
   // A node may stop while its disk is bad. It is started again once the disk is mended.
   async function badDisk(xs, conditions, meanwhile) {
     for (const x of xs) {
-      x.p.meant = true;
+      x.process.meant = true;
       impose(x, conditions);
     }
     await meanwhile();
@@ -53,7 +54,8 @@ export function hardwareFaults(c, r, served) {
       impose(x, Object.fromEntries(Object.keys(conditions).map((k) => [k, null])));
     await sleep(500);
     for (const x of xs) {
-      if (!x.p.gone && !conditions.FailSync && !conditions.HangTables) x.p.meant = false;
+      if (!x.process.gone && !conditions.FailSync && !conditions.HangTables)
+        x.process.meant = false;
       else {
         await c.stop(x);
         c.start(x);
@@ -99,9 +101,9 @@ export function hardwareFaults(c, r, served) {
       for (const f of filesOf(x.data)) if (!f.endsWith("/NODE") && r() < 0.4) flipBit(f, r);
       c.start(x);
       // A running node that finds its log damaged stops, and mends itself at its next start.
-      x.p.meant = true;
-      if (await until(5000, () => x.p.gone)) c.start(x);
-      else x.p.meant = false;
+      x.process.meant = true;
+      if (await until(5000, () => x.process.gone)) c.start(x);
+      else x.process.meant = false;
     },
     // The clocks stay wrong through the faults that follow.
     async "wrong-clocks"(name) {

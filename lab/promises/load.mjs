@@ -4,9 +4,10 @@
 // The stress comes from a process of its own, which is this file again, so that it does not delay the writers that measure.
 import crypto from "node:crypto";
 import fs from "node:fs";
-import { createRequire } from "node:module";
 import { fileURLToPath } from "node:url";
-import { now, request, sleep, start, unsure } from "./lib.mjs";
+import { start } from "../harness/process.ts";
+import { requireDependency } from "../harness/devices/load-sdk.ts";
+import { now, request, sleep, unsure } from "./lib.mjs";
 
 const PROTOCOL = 8; // As in spec/protocol.md.
 
@@ -25,7 +26,9 @@ export async function stress({ c, w, log, say }) {
     fs.writeFileSync(file, JSON.stringify({ name, urls, tokens, fingerprint, ms }));
     const p =
       tokens &&
-      start(process.execPath, [fileURLToPath(import.meta.url), file], `${w.dir}/${name}.log`);
+      start(process.execPath, [fileURLToPath(import.meta.url), file], {
+        log: `${w.dir}/${name}.log`,
+      });
     const writers = seqs.map(async (_, g) => {
       const token = w.token(`calm${g}`);
       for (let i = g; on; await sleep(100)) {
@@ -132,7 +135,7 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
         ]),
       );
     // These devices speak just enough of spec/protocol.md to download a space, and throw the bytes away.
-    const WebSocket = createRequire(`${process.cwd()}/js/`)("ws");
+    const WebSocket = requireDependency("ws");
     const num = (n) => {
       const b = [];
       for (; n > 127; n = Math.floor(n / 128)) b.push((n % 128) | 128);

@@ -1,7 +1,9 @@
 // A PostgreSQL server of the machine's own installation, and sinks that fill it.
 import fs from "node:fs";
 import { isDeepStrictEqual } from "node:util";
-import { BIN, freePort, sh, start, until } from "./lib.mjs";
+import { freePorts } from "../harness/ports.ts";
+import { start } from "../harness/process.ts";
+import { BIN, sh, until } from "./lib.mjs";
 
 const NOBODY = 65534; // PostgreSQL refuses to run as root.
 
@@ -13,9 +15,9 @@ export async function postgres(w) {
   );
   if (!bin || !fs.existsSync(`${bin}/initdb`)) return;
   const data = fs.mkdtempSync(`${w.dir}/postgres-`),
-    port = await freePort(),
+    port = await freePorts(),
     user = process.getuid() === 0 ? { uid: NOBODY, gid: NOBODY, cwd: "/" } : {},
-    run = (cmd, ...args) => start(`${bin}/${cmd}`, args, `${data}.log`, false, user),
+    run = (cmd, ...args) => start(`${bin}/${cmd}`, args, { log: `${data}.log`, ...user }),
     pg = { url: `postgres://office@127.0.0.1:${port}/postgres?sslmode=disable` };
   if (user.uid) {
     fs.chmodSync(w.dir, 0o711);
@@ -41,7 +43,7 @@ export async function postgres(w) {
       ["sink", "postgres", "--version", `${v}`, "--schema", schema, "--to", pg.url, ...more].concat(
         ["--url", c.urls.join(), "--token", w.admin],
       ),
-      `${w.dir}/sink-${schema}.log`,
+      { log: `${w.dir}/sink-${schema}.log` },
     );
   // Describes each way in which a table differs from what the HTTP API shows of some spaces.
   pg.differences = async (c, v, collection, spaces, schema = `v${v}`) => {

@@ -1,16 +1,16 @@
 // Records what clients send and get back while nodes fail under load, and then has check.mjs judge the record.
-//   node lab/promises/run.mjs --seed N --seconds N --nodes 3|5 [--faults a,b] [--skip load,backup,disks] [--hardware] [--keep] [--tamper]
+//   tsx lab/promises/run.mjs --seed N --seconds N --nodes 3|5 [--faults a,b] [--skip load,backup,disks] [--hardware] [--keep] [--tamper]
 // Run it from the root of a built checkout. It exits 1 on any violation, and 2 if it could not finish.
 import crypto from "node:crypto";
 import fs from "node:fs";
-import net from "node:net";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
+import { start } from "../harness/process.ts";
+import { Proxy } from "../harness/proxy.ts";
 import { check, load, report, tamper } from "./check.mjs";
 import { hardwareFaults, rig, setClock } from "./hardware.mjs";
 import {
   Cluster,
-  freePort,
   internalErrors,
   now,
   request,
@@ -18,7 +18,6 @@ import {
   search,
   sh,
   sleep,
-  start,
   stream,
   unsure,
   until,
@@ -92,7 +91,7 @@ c.onDeath = (x, code) => (
     "a node stopped by itself",
     `node ${x.i} exited with ${code}: ${fs.readFileSync(x.log, "utf8").slice(-1500)}`,
   ),
-  setTimeout(() => x.p.gone && c.start(x), 500)
+  setTimeout(() => x.process.gone && c.start(x), 500)
 );
 await c.publish(1, 2);
 await c.must("/v1/admin/rules/publish", { file: { name: "rules.yaml", source: RULES } });
@@ -121,17 +120,8 @@ const nap = (ms) => until(ms, () => !running, 50),
 // Devices. One of them reaches the nodes only through links that break several times a second.
 const brief = await Promise.all(
   c.nodes.map(async (x) => {
-    const port = await freePort();
-    net
-      .createServer({ noDelay: true }, (a) => {
-        const b = net.connect(x.httpProxy, "127.0.0.1"),
-          stop = () => (a.destroy(), b.destroy());
-        a.pipe(b).pipe(a);
-        for (const s of [a, b]) s.on("error", stop).on("close", stop);
-        setTimeout(stop, crypto.randomInt(250, 900));
-      })
-      .listen(port, "127.0.0.1");
-    return `http://127.0.0.1:${port}`;
+    const lifeMs = () => crypto.randomInt(250, 900);
+    return (await Proxy.start(x.proxy.port, { lifeMs })).url;
   }),
 );
 function device(a, v, state) {
@@ -159,8 +149,7 @@ function device(a, v, state) {
           urls: d.r.shuffle(a === "d5" ? brief : c.urls),
         }),
       ],
-      `${w.dir}/${a}.log`,
-      true,
+      { log: `${w.dir}/${a}.log`, channel: "ipc" },
     ));
     const heard = (d.heard = {});
     p.on("message", (m) => (m.child ? eraseChild(m) : Object.assign(heard, m)));
@@ -720,10 +709,10 @@ async function faults() {
     others = (x) => r.shuffle(c.nodes.filter((o) => o !== x)),
     hold = () => sleep(r.int(500, 3500));
   const copyDisk = async (x) => {
-    x.p.kill("SIGSTOP");
+    x.process.kill("SIGSTOP");
     await sleep(200);
     await sh("cp", "-a", x.data, `${x.data}.old`);
-    x.p.kill("SIGCONT");
+    x.process.kill("SIGCONT");
     await sleep(r.int(1500, 4000));
   };
   const oldDisk = (x) => {
@@ -748,17 +737,17 @@ async function faults() {
     },
     async "pause-one"(name) {
       const x = one();
-      x.p.kill("SIGSTOP");
+      x.process.kill("SIGSTOP");
       await served(name);
       await hold();
-      x.p.kill("SIGCONT");
+      x.process.kill("SIGCONT");
     },
     async "pause-most"() {
       const xs = others(one());
-      xs.forEach((x) => x.p.kill("SIGSTOP"));
+      xs.forEach((x) => x.process.kill("SIGSTOP"));
       await hold();
       for (const x of xs) {
-        x.p.kill("SIGCONT");
+        x.process.kill("SIGCONT");
         await sleep(r.int(0, 500));
       }
     },
@@ -812,7 +801,7 @@ async function faults() {
         await c.stop(o, r.pick(["SIGTERM", "SIGKILL"]));
         c.start(o);
         await served(name);
-        await until(20000, () => c.ready(o));
+        await until(20000, () => o.isReady());
         await sleep(1000);
       }
       c.start(x);

@@ -1,19 +1,16 @@
 // Short stories for guarantees that the random run does not reach. Each is named by its number in PROMISES.md.
-//   node lab/promises/stories.mjs [D84 D32 ...]
+//   tsx lab/promises/stories.mjs [D84 D32 ...]
 import assert from "node:assert/strict";
 import crypto from "node:crypto";
 import fs from "node:fs";
-import { createInterface } from "node:readline";
-import { pathToFileURL } from "node:url";
 import {
   Cluster,
-  freePort,
+  startGoDevice,
   now,
   request,
   sdk,
   search,
   sleep,
-  start,
   stream,
   tell,
   until,
@@ -26,10 +23,7 @@ const w = await workspace([
   `version: 1\nsteps:\n- create: jobs\n  fields: {note: string, fax: string, risk: int, scan: file, text: {type: string, merge: text}, tags: {type: array, of: string, merge: set}, count: {type: int, merge: sum}, photos: {type: list, of: {url: string}}}\n`,
   `version: 2\nsteps:\n- remove: jobs.fax\n- {rename: jobs.note, to: remark}\n`,
 ]);
-const { open, memory, sqlite } = await sdk(),
-  { encrypted } = await import(
-    pathToFileURL(`${process.cwd()}/js/client/dist/storage/encrypted.js`)
-  ),
+const { open, memory, sqlite, encrypted } = await sdk("storage/encrypted"),
   same = assert.deepEqual;
 const found = async (n, flags) => {
   const c = await Cluster.found(w, n, flags);
@@ -103,14 +97,8 @@ const read = async (c, S, v) => {
 // A device with the Go client. Its file has the user's name, and outlasts `open`.
 const goApp = async (c, user, S, version) => {
   const { dir } = c.w,
-    p = start(`${process.cwd()}/bin/godevice`, [], `${dir}/${user}.log`, false, { piped: true }),
-    answers = createInterface(p.stdout)[Symbol.asyncIterator]();
-  const ask = async (what, more) => {
-    p.stdin.write(`${JSON.stringify({ do: what, space: S, ...more })}\n`);
-    const { answer, error } = JSON.parse((await answers.next()).value);
-    assert.ifError(error);
-    return answer;
-  };
+    host = startGoDevice(`${dir}/${user}.log`),
+    ask = (what, more) => host.call({ do: what, space: S, ...more });
   const device = {
     open: (version) =>
       ask("open", {
@@ -121,11 +109,11 @@ const goApp = async (c, user, S, version) => {
         urls: c.urls,
         spaces: [S],
       }),
-    sync: async () => assert.ok(await within(30000, ask("sync")), `${user} syncs`),
+    sync: async () => assert.ok(await within(30000, ask("catch-up")), `${user} syncs`),
     disconnect: () => ask("disconnect"),
-    edit: (...ops) => ask("edit", { ops }),
-    jobs: async () => (await ask("list", { collections: ["jobs"] })).jobs,
-    close: () => p.end(),
+    edit: (...ops) => ask("save", { ops }),
+    jobs: async () => (await ask("read", { spaces: [S], collections: ["jobs"] }))[S].jobs,
+    close: () => host.process.end(),
   };
   await device.open(version);
   return device;
@@ -455,7 +443,7 @@ const stories = {
     await post(c, S, { op: "create", set: { note: "old" } });
     const [x, y] = c.nodes;
     c.isolate(x);
-    await soon("a node that is cut off fails /readyz", async () => !(await c.ready(x)), 4000);
+    await soon("a node that is cut off fails /readyz", async () => !(await x.isReady()), 4000);
     same(
       (
         await request(`${y.url}/v1/spaces/${S}/edits`, {
@@ -490,22 +478,9 @@ const stories = {
     await post(g, S, { op: "create", set: { note: "alone" } });
     await g.stop(x, "SIGTERM");
     fs.cpSync(x.data, `${x.data}.old`, { recursive: true });
-    const add = async () => {
-      const i = g.nodes.length,
-        n = { i, data: `${g.dir}/n${i}`, log: `${g.dir}/n${i}.log` };
-      for (const k of ["http", "peer", "httpProxy", "peerProxy"]) n[k] = await freePort();
-      g.nodes.push(
-        Object.assign(n, {
-          addr: `127.0.0.1:${n.peerProxy}`,
-          url: `http://127.0.0.1:${n.httpProxy}`,
-          direct: `http://127.0.0.1:${n.http}`,
-        }),
-      );
-      return n;
-    };
-    await add();
-    await add();
-    g.seeds = g.nodes.map((n) => n.addr).join();
+    await g.add();
+    await g.add();
+    g.seeds = [...g.nodes];
     g.nodes.forEach((n) => g.start(n));
     assert.ok(await g.settled(60000));
     same((await get(g, S)).note, "alone");
@@ -525,9 +500,9 @@ const stories = {
       60000,
     );
     assert.ok(await g.settled(60000));
-    g.start(await add());
+    g.start(await g.add());
     assert.ok(await g.settled(60000));
-    await g.cli("cluster", "remove", x.addr, "--wait");
+    await g.cli("cluster", "remove", x.address, "--wait");
     await g.stop(x);
     same((await get(g, S)).note, "three");
     await g.destroy();

@@ -1,12 +1,12 @@
 // The command line and the HTTP API, as any user reaches them.
 import { execFile } from "node:child_process";
-import { sign } from "node:crypto";
-import { fileURLToPath } from "node:url";
+import { findProduct, ROOT } from "../../harness/product.ts";
+import { signToken } from "../../harness/token.ts";
 
 const REQUEST_MS = 15_000;
 
-export const inRepository = (path) => fileURLToPath(new URL(`../../../${path}`, import.meta.url));
-export const binary = process.env.SHAPESHIFT_BIN ?? inRepository("bin/shapeshift");
+export const inRepository = (path) => ROOT + path;
+export const binary = findProduct().server;
 
 /** Runs a command. Failure is an answer like any other. */
 export function cli(args, env = {}) {
@@ -45,10 +45,6 @@ export async function call(url, { body, token, timeout = REQUEST_MS, method, hea
   }
 }
 
-/** Signs a token as an identity service would, from docs/http.md alone. */
-export function mint(key, claims, seconds = 3600) {
-  const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
-  const exp = Math.ceil(Date.now() / 1000) + seconds;
-  const text = `${part({ alg: "EdDSA", typ: "JWT" })}.${part({ exp, ...claims })}`;
-  return `${text}.${sign(null, Buffer.from(text), key).toString("base64url")}`;
-}
+/** Signs a token that lasts so many seconds. */
+export const mint = (key, claims, seconds = 3600) =>
+  signToken(key, { exp: Math.ceil(Date.now() / 1000) + seconds, ...claims });

@@ -92,7 +92,7 @@ export const FAULTS = {
   },
 
   async "lose answers"({ cluster, hold }) {
-    for (const node of cluster.nodes) node.front.loses = (_, isAnswer) => isAnswer;
+    for (const node of cluster.nodes) node.proxy.faults.loses = (_, isAnswer) => isAnswer;
     await hold();
     cluster.mend();
   },

@@ -1,11 +1,10 @@
 // A `shapeshift dev` cluster of one test's own, and short ways to talk to it.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
+import { freePorts } from "../../harness/ports.ts";
+import { start } from "../../harness/process.ts";
 import { until } from "../harness/basics.js";
-import { freePorts } from "../harness/ports.js";
 import { open, sqlite } from "../harness/sdk.js";
 import { binary, call, cli, inRepository, mustRun } from "../harness/surface.js";
 
@@ -44,7 +43,7 @@ export class Bench {
   /** Starts the nodes that are not running, and does not wait for them. */
   launch(...flags) {
     const args = ["dev", "--dir", `${this.dir}/cluster`, ...flags, ...this.flags].map(String);
-    this.process = spawn(binary, args, { stdio: ["ignore", "ignore", "inherit"] });
+    this.process = start(binary, args, { stdio: ["ignore", "ignore", "inherit"] });
     this.#processes.push(this.process);
   }
 
@@ -56,7 +55,7 @@ export class Bench {
   }
 
   async stop() {
-    for (const child of this.#processes.splice(0)) if (child.kill()) await once(child, "exit");
+    for (const child of this.#processes.splice(0)) await child.end("SIGTERM");
   }
 
   async #close() {

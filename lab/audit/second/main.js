@@ -1,13 +1,13 @@
 // One run: load, faults and migrations on a real cluster, and then the check of what was recorded.
 
-import { fork } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import { parseArgs } from "node:util";
+import { start } from "../../harness/process.ts";
+import { Proxy } from "../../harness/proxy.ts";
 import { report } from "./lib/check.js";
-import { Cluster, MIGRATIONS, owned } from "./lib/cluster.js";
+import { Cluster, MIGRATIONS } from "./lib/cluster.js";
 import { deviceFaults, nodeFaults } from "./lib/faults.js";
-import { relay } from "./lib/relay.js";
 import { holds } from "./lib/search.js";
 import { Office } from "./lib/sink.js";
 import { dice, HERE, now, range, recorder, sha256, sleep, within } from "./lib/util.js";
@@ -55,10 +55,11 @@ const fleet = {
 
   spawn(script, settings) {
     const all = { dir, seed, urls: cluster.urls, ...this.told, ...settings };
-    const child = owned(fork(`${HERE}lib/${script}.js`, [JSON.stringify(all)]));
-    child.drained = Promise.race([once(child, "message"), child.gone]);
+    const child = start(process.execPath, [`${HERE}lib/${script}.js`, JSON.stringify(all)], {
+      channel: "ipc",
+    });
+    child.drained = Promise.race([once(child, "message"), child.done]);
     this.workers.add(child);
-    child.on("error", () => {});
     child.on("exit", (code) => {
       this.workers.delete(child);
       if (code) record("error", { error: `${script} ${settings?.w} exited with ${code}` });
@@ -73,7 +74,7 @@ const fleet = {
 
   async relaunch(device, meanwhile) {
     device.child?.kill("SIGKILL");
-    await device.child?.gone;
+    await device.child?.done;
     meanwhile?.();
     const { w, version, urls = cluster.urls, spaces } = device;
     fs.mkdirSync(`${dir}/device-${w}`, { recursive: true });
@@ -93,7 +94,9 @@ async function prepare() {
   // P13: every connection of these devices is cut after a few tens of kilobytes.
   const random = dice(`${seed}/links`);
   const allowance = () => 20_000 + random.below(60_000);
-  const links = await Promise.all(cluster.nodes.map(({ port }) => relay(port, { allowance })));
+  const links = await Promise.all(
+    cluster.nodes.map(({ port }) => Proxy.start(port, { allowance })),
+  );
   for (const w of [3, 7]) fleet.devices[w].urls = links.map((l) => `http://127.0.0.1:${l.port}`);
 }
 
@@ -121,7 +124,7 @@ async function ship(began) {
 async function grow() {
   await sleep(duration / 8);
   const began = now();
-  await cluster.stop(cluster.nodes[0]);
+  await cluster.nodes[0].stop();
   cluster.alone = false;
   cluster.nodes.forEach((node) => cluster.start(node));
   await cluster.settled();
@@ -202,7 +205,7 @@ async function drain() {
   }
   fleet.tell({ finish: true });
   await fleet.relaunch({ w: WRITERS, version: 4, launch: 0, spaces: SPACES });
-  const gone = [...fleet.workers].map((child) => child.gone);
+  const gone = [...fleet.workers].map((child) => child.done);
   await within(180_000, "the devices' last sync", Promise.all(gone));
 }
 

@@ -5,8 +5,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { Cluster, type ClusterOptions } from "../../harness/cluster.ts";
 import type { App } from "../../harness/devices/device.ts";
-import { GoDevice, GoProcess } from "../../harness/devices/go.ts";
-import { loadSdk, SdkDevice } from "../../harness/devices/sdk.ts";
+import { GoDevice } from "../../harness/devices/go.ts";
+import { DeviceHost } from "../../harness/devices/host.ts";
+import { loadSdk } from "../../harness/devices/load-sdk.ts";
+import { SdkDevice } from "../../harness/devices/sdk.ts";
 import { generateSchema } from "../../harness/product.ts";
 import { Random } from "../../harness/random.ts";
 import { until } from "../../harness/wait.ts";
@@ -34,7 +36,7 @@ export interface Setting extends ClusterOptions {
 
 export async function play(setting: Setting): Promise<{ ledger: Ledger; ending: Ending }> {
   const cluster = await Cluster.start(setting);
-  const go = new GoProcess(setting.product);
+  const go = new DeviceHost(setting.product.goDevice);
   const game = new Game(setting, cluster);
   try {
     await game.begin(go);
@@ -69,7 +71,7 @@ class Game {
     this.office = new Office(cluster, new Random(`${setting.seed}/office`), this.ledger);
   }
 
-  async begin(go: GoProcess): Promise<void> {
+  async begin(go: DeviceHost): Promise<void> {
     const [{ cluster, ledger, office }, { product, dir, seed }] = [this, this.setting];
     const app = await publishApp(this.setting, cluster);
     const sdk = await loadSdk(product);
@@ -84,7 +86,7 @@ class Game {
       this.technicians.push(new Technician(device, options, random, ledger, office));
     }
     const noise = new Random(`${seed}/links`);
-    for (const { proxy } of cluster.nodes) proxy.breaks = () => noise.chance(0.005);
+    for (const { proxy } of cluster.nodes) proxy.faults.breaks = () => noise.chance(0.005);
     fs.mkdirSync(`${dir}/backups`);
   }
 
@@ -128,7 +130,7 @@ class Game {
   private async killANode(): Promise<void> {
     const node = this.random.pick(this.cluster.nodes);
     await this.moment();
-    await this.cluster.stopNode(node, "SIGKILL");
+    await node.stop("SIGKILL");
     await this.moment();
     await this.cluster.startNode(node);
     this.ledger.note("kills");

@@ -7,7 +7,8 @@ import { test } from "node:test";
 import { Api } from "../../harness/api.ts";
 import { Cluster } from "../../harness/cluster.ts";
 import type { Row } from "../../harness/devices/device.ts";
-import { loadSdk, SdkDevice } from "../../harness/devices/sdk.ts";
+import { loadSdk } from "../../harness/devices/load-sdk.ts";
+import { SdkDevice } from "../../harness/devices/sdk.ts";
 import { findProduct } from "../../harness/product.ts";
 import { publishApp } from "./game.ts";
 

@@ -99,7 +99,7 @@ export class Faults {
     const { cluster, random, isOn } = this;
     const isBad = isOn("bad-links") && random.chance(0.5);
     const noise = new Random(`${random.fraction()}`);
-    for (const { proxy } of cluster.nodes) proxy.breaks = () => isBad && noise.chance(0.02);
+    for (const { proxy } of cluster.nodes) proxy.faults.breaks = () => isBad && noise.chance(0.02);
 
     const release = this.plan.find((release) => release.stretch === stretch);
     if (release) {
@@ -113,7 +113,7 @@ export class Faults {
     const signal = random.pick(["SIGKILL", "SIGTERM", "SIGSTOP"] as const);
     const outage = () => sleep(200 + random.below(1500));
     if (signal === "SIGSTOP") return cluster.pauseNode(node, outage);
-    await cluster.stopNode(node, signal);
+    await node.stop(signal);
     await outage();
     await cluster.startNode(node);
   }

@@ -3,9 +3,11 @@
 import fs from "node:fs";
 import { Cluster } from "../../harness/cluster.ts";
 import type { App } from "../../harness/devices/device.ts";
-import { GoDevice, GoProcess } from "../../harness/devices/go.ts";
+import { GoDevice } from "../../harness/devices/go.ts";
+import { DeviceHost } from "../../harness/devices/host.ts";
 import { HttpDevice } from "../../harness/devices/http.ts";
-import { loadSdk, SdkDevice } from "../../harness/devices/sdk.ts";
+import { loadSdk } from "../../harness/devices/load-sdk.ts";
+import { SdkDevice } from "../../harness/devices/sdk.ts";
 import { generateSchema, type Product } from "../../harness/product.ts";
 import { Random } from "../../harness/random.ts";
 import { Faults, STRETCHES } from "./faults.ts";
@@ -33,7 +35,7 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
   const isOn = switches(season.without);
   fs.mkdirSync(dir, { recursive: true });
   const cluster = await Cluster.start(season);
-  const go = isOn("go") ? new GoProcess(product) : undefined;
+  const go = isOn("go") ? new DeviceHost(product.goDevice) : undefined;
   try {
     const faults = new Faults(cluster, dir, new Random(`${seed}/faults`), isOn);
     await faults.publishFirstVersions();

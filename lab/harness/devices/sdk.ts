@@ -1,7 +1,5 @@
 // A device that runs the TypeScript SDK, in this process and on storage in memory.
 
-import { pathToFileURL } from "node:url";
-import type { Product } from "../product.ts";
 import { nudging } from "../wait.ts";
 import { changedCopy, changedFields, jsonCopy, Refusal } from "./device.ts";
 import type { App, Conflict, Device, DeviceOptions, Edit, Op, Row, Style } from "./device.ts";
@@ -52,20 +50,6 @@ interface Database {
   close(): Promise<void>;
 }
 
-export async function loadSdk(product: Product): Promise<Sdk> {
-  const load = (file: string) => import(pathToFileURL(`${product.sdk}/${file}`).href);
-  return { ...(await load("index.js")), ...(await load("storage/memory.js")) };
-}
-
-/** A WebSocket on a network that refuses every upgrade. */
-class RefusedSocket {
-  addEventListener(type: string, listener: () => void) {
-    if (type === "error") setTimeout(listener);
-  }
-
-  close() {}
-}
-
 export class SdkDevice implements Device {
   readonly client = "sdk";
   private readonly storage: unknown;
@@ -87,11 +71,10 @@ export class SdkDevice implements Device {
 
   async install(app: App) {
     await this.db?.close();
-    const { urls: url, spaces, token, user } = this.options;
+    const { urls: url, spaces, token, user, blocksWebSockets } = this.options;
     const [schema, storage] = [app.schema, this.storage];
-    const network = this.options.blocksWebSockets && { WebSocket: RefusedSocket, fetch };
     const options = { schema, storage, url, spaces, token, user, connect: false };
-    this.db = await this.sdk.open({ ...options, ...network });
+    this.db = await this.sdk.open({ ...options, blocksWebSockets });
     this.app = app;
   }
 

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 )
 
 type device struct {
 	config config
 	client *goClient
+	file   io.Closer
 }
 
 // An editReport is the Edit or the Rejection of ../devices/device.ts.
@@ -28,6 +30,17 @@ func (d *device) obey(c command) (any, error) {
 		return nil, d.open(c)
 	case "read":
 		return d.read(c), nil
+	case "view":
+		return d.view(c)
+	case "connect":
+		d.client.Connect()
+		return nil, nil
+	case "disconnect":
+		d.client.Disconnect()
+		return nil, nil
+	case "catch-up": // Unlike sync, it leaves reconnecting to the client, and stays connected.
+		d.client.Connect()
+		return nil, d.client.Sync(context.Background())
 	case "save":
 		return queued(d.client.Space(c.Space).Edit(c.Ops...))
 	case "sync":
@@ -63,6 +76,9 @@ func (d *device) open(c command) error {
 			return err
 		}
 	}
+	if err := d.useFile(c.File); err != nil {
+		return err
+	}
 	catalog, err := loadCatalog(c.Migrations)
 	if err != nil {
 		return err
@@ -73,8 +89,57 @@ func (d *device) open(c command) error {
 	return err
 }
 
-func (d *device) read(c command) map[string]map[string][]map[string]any {
-	spaces := map[string]map[string][]map[string]any{}
+// useFile opens the storage afresh, if it is in a file.
+func (d *device) useFile(path string) error {
+	if path == "" {
+		return nil
+	}
+	if d.file != nil {
+		if err := d.file.Close(); err != nil {
+			return err
+		}
+	}
+	file, err := openFile(path)
+	if err == nil {
+		d.file, d.config.Storage = file, file
+	}
+	return err
+}
+
+// records are listed by space and collection.
+type records map[string]map[string][]map[string]any
+
+// A view is all that a device shows at one moment.
+type view struct {
+	Records  records      `json:"records"`
+	Pending  []editReport `json:"pending"`
+	Rejected []editReport `json:"rejected"`
+}
+
+// view reads the spaces and the queues. It returns nil if they keep changing meanwhile.
+func (d *device) view(c command) (*view, error) {
+	for range 5 {
+		changed := d.client.Changed()
+		rejected, err := d.rejected()
+		if err != nil {
+			return nil, err
+		}
+		v := &view{Pending: []editReport{}, Rejected: rejected}
+		for _, e := range d.client.Pending() {
+			v.Pending = append(v.Pending, report(e))
+		}
+		v.Records = d.read(c)
+		select {
+		case <-changed:
+		default:
+			return v, nil
+		}
+	}
+	return nil, nil
+}
+
+func (d *device) read(c command) records {
+	spaces := records{}
 	for _, space := range c.Spaces {
 		spaces[space] = map[string][]map[string]any{}
 		for _, name := range c.Collections {

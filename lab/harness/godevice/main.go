@@ -1,5 +1,5 @@
-// Godevice holds devices that run the Go client, on storage in memory, for ../devices/go.ts. It reads one
-// command from each line of its input and writes one reply, in any order. A device takes one command at a time.
+// Godevice holds devices that run the Go client, for ../devices/host.ts. It reads one command from each line
+// of its input and writes one reply, in any order. A device takes one command at a time.
 package main
 
 import (
@@ -16,6 +16,7 @@ type command struct {
 	Do, User string
 
 	Migrations, Token string
+	File              string // of its storage, which is otherwise in memory
 	Version           uint32
 	URLs, Spaces      []string
 	Collections       []string

@@ -16,6 +16,7 @@ type (
 
 var (
 	openClient  = client.Open
+	openFile    = client.OpenFile
 	newStorage  = client.NewMemory
 	loadCatalog = migration.Catalog
 )

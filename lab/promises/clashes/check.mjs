@@ -1,5 +1,5 @@
 // Judges the record of a run of clashes. It needs no cluster, and knows only what each person saw and meant.
-//   node lab/promises/clashes/check.mjs KEPT/record.ndjson [EPISODE]    prints every violation, or all that happened in one episode
+//   tsx lab/promises/clashes/check.mjs KEPT/record.ndjson [EPISODE]    prints every violation, or all that happened in one episode
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
 import { isDeepStrictEqual as same } from "node:util";

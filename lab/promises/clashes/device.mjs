@@ -1,4 +1,4 @@
-// One device, with the TypeScript SDK on SQLite. It reads one command from each line of its input, and writes one answer.
+// One device, with the TypeScript SDK on SQLite. It takes the commands of the harness's Go device, and some for forms and retries.
 import { createInterface } from "node:readline";
 import { pathToFileURL } from "node:url";
 import { sdk } from "../lib.mjs";
@@ -27,30 +27,24 @@ const commands = {
   },
   connect: () => void db.connect(),
   disconnect: () => void db.disconnect(),
-  async sync() {
+  async "catch-up"() {
     db.connect();
     const eager = setInterval(() => db.status === "offline" && db.connect(), 700);
     await db.synced().finally(() => clearInterval(eager));
   },
-  list: ({ space, collections, prefix }) =>
-    Object.fromEntries(
-      collections.map((name) => [
-        name,
-        db
-          .space(space)
-          [name].list()
-          .filter((x) => (x.job ?? x.id).startsWith(prefix)),
-      ]),
-    ),
-  edit: async ({ space, ops }) =>
+  read: ({ spaces: [space], collections }) => ({
+    [space]: Object.fromEntries(collections.map((name) => [name, db.space(space)[name].list()])),
+  }),
+  save: async ({ space, ops }) =>
     void (await db.transact(space, (tx) => ops.forEach((op) => apply(tx, op)))),
-  openForm: ({ space, id }) => void forms.set(id, db.space(space).jobs.get(id)),
+  openForm: ({ space, job }) => void forms.set(job, db.space(space).jobs.get(job)),
   async saveForm({ space, ops: [{ id, set }] }) {
     await db.space(space).jobs.update(forms.get(id), { ...forms.get(id), ...set });
   },
   retry: async ({ mark }) =>
     void (await db.rejected.find((x) => JSON.stringify(x.ops).includes(`"${mark}"`))?.retry()),
-  rejected: () => db.rejected.map(({ code, reason, ops }) => ({ code, reason, ops })),
+  rejected: () =>
+    db.rejected.map(({ code, reason, ops }) => ({ code, reason, ops: JSON.stringify(ops) })),
   conflicts: () =>
     db.conflicts.map(({ kind, collection, id, record, lost, won }) => ({
       kind,
@@ -64,9 +58,9 @@ const commands = {
 for await (const line of createInterface(process.stdin)) {
   const command = JSON.parse(line);
   try {
-    console.log(JSON.stringify({ answer: await commands[command.do](command) }));
+    console.log(JSON.stringify({ id: command.id, answer: await commands[command.do](command) }));
   } catch (e) {
-    console.log(JSON.stringify({ error: `${e.code}: ${e.stack}` }));
+    console.log(JSON.stringify({ id: command.id, error: `${e.code}: ${e.stack}` }));
   }
 }
 process.exit(0);

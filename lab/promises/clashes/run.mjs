@@ -1,22 +1,23 @@
 // Records people who fight over the same fields while power, disks and clocks fail, and then has check.mjs judge the record.
-//   node lab/promises/clashes/run.mjs --seed N --seconds N --nodes 1|3|5 [--faults a,b|none] [--kinds a,b] [--steps N] [--episode N]
+//   tsx lab/promises/clashes/run.mjs --seed N --seconds N --nodes 1|3|5 [--faults a,b|none] [--kinds a,b] [--steps N] [--episode N]
 //     [--skip hostile,sink,moves,rejections,holds] [--keep] [--tamper]
 // Run it from the root of a built checkout. It exits 1 on any violation, and 2 if it could not finish.
 import fs from "node:fs";
-import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
+import { DeviceHost, HostEnded } from "../../harness/devices/host.ts";
 import { report } from "../check.mjs";
 import { DAY, hardwareFaults, rig, setClock } from "../hardware.mjs";
 import {
   Cluster,
+  startGoDevice,
   internalErrors,
   now,
   rng,
   sleep,
-  start,
   until,
   within,
+  withOps,
   workspace,
 } from "../lib.mjs";
 import { postgres } from "../postgres.mjs";
@@ -76,7 +77,7 @@ c.onDeath = (x, code) => {
     "a node stopped by itself",
     `node ${x.i} exited with ${code}: ${fs.readFileSync(x.log, "utf8").slice(-1500)}`,
   );
-  setTimeout(() => x.p.gone && c.start(x), 500);
+  setTimeout(() => x.process.gone && c.start(x), 500);
 };
 const publishRules = (mended) =>
   c.must("/v1/admin/rules/publish", { file: { name: "rules.yaml", source: rules(mended) } });
@@ -121,31 +122,21 @@ function device(a, lane) {
   const name = `${a}-${lane.i}`,
     r = rng(`${seed}/${name}`),
     d = { a, form: a[0] === "t" };
-  let p, answers;
+  let host;
   d.ask = async (what, more) => {
-    p.stdin.write(JSON.stringify({ do: what, ...more }) + "\n");
-    const next = answers.next();
-    if (!(await within(240000, next))) throw new Error(`P13: ${name} did not finish ${what}`);
-    const { value } = await next;
-    if (!value)
-      throw new Error(
-        `${name} ended in ${what}: ${fs.readFileSync(`${w.dir}/${name}.log`, "utf8").slice(-1500)}`,
-      );
-    const { answer, error } = JSON.parse(value);
-    if (error)
-      throw Object.assign(new Error(`${name} failed in ${what}: ${error}`), { refused: true });
-    return answer ?? [];
+    const answer = host.call({ do: what, ...more }).catch((e) => {
+      if (e instanceof HostEnded) throw e;
+      throw Object.assign(new Error(`${name} failed in ${what}: ${e.message}`), { refused: true });
+    });
+    if (!(await within(240000, answer))) throw new Error(`P13: ${name} did not finish ${what}`);
+    return (await answer) ?? [];
   };
   d.open = async (v, kill) => {
-    if (!p || kill) {
-      await p?.end();
-      const [cmd, ...args] =
-        a[0] === "g"
-          ? [`${process.cwd()}/bin/godevice`]
-          : [process.execPath, fileURLToPath(new URL("device.mjs", import.meta.url))];
-      p = start(cmd, args, `${w.dir}/${name}.log`, false, { piped: true });
-      p.stdin.on("error", () => {});
-      answers = createInterface(p.stdout)[Symbol.asyncIterator]();
+    if (!host || kill) {
+      await host?.process.end();
+      const log = `${w.dir}/${name}.log`,
+        script = fileURLToPath(new URL("device.mjs", import.meta.url));
+      host = a[0] === "g" ? startGoDevice(log) : new DeviceHost(process.execPath, [script], log);
     }
     await d.ask("open", {
       version: (d.v = v),
@@ -158,7 +149,14 @@ function device(a, lane) {
       skew: r.pick([0, 0, -400, 400]) * DAY * 1000,
     });
   };
-  d.list = (space, prefix) => d.ask("list", { space, prefix, collections: collections(d.v) });
+  // Returns the jobs whose ids have the prefix, and their children.
+  d.list = async (space, prefix) => {
+    const shown = await d.ask("read", { spaces: [space], collections: collections(d.v) }),
+      matches = (x) => (x.job ?? x.id).startsWith(prefix);
+    return Object.fromEntries(
+      Object.entries(shown[space]).map(([name, all]) => [name, all.filter(matches)]),
+    );
+  };
   d.look = async (episode) => {
     for (const space of lane.spaces) {
       const view = viewOf(d.v, episode, await d.list(space, episode.id));
@@ -166,11 +164,11 @@ function device(a, lane) {
     }
   };
   d.sync = async () => {
-    await d.ask("sync");
+    await d.ask("catch-up");
     await d.ask("disconnect");
   };
-  d.edit = ({ space, form }, ops) => d.ask(form ? "saveForm" : "edit", { space, ops });
-  d.rejected = () => d.ask("rejected");
+  d.edit = ({ space, form }, ops) => d.ask(form ? "saveForm" : "save", { space, ops });
+  d.rejected = async () => (await d.ask("rejected")).map(withOps);
   return d;
 }
 // The HTTP client writes from its last read, which may be long out of date.
@@ -333,7 +331,7 @@ async function play(lane, number) {
     async form(d) {
       const seen = d.form && (await d.look(episode));
       if (!seen) return;
-      await d.ask("openForm", { space: seen.space, id: job });
+      await d.ask("openForm", { space: seen.space, job });
       forms.set(d, { ...seen, form: true });
       note("step", { what: `${d.a} opens a form` });
     },

@@ -1,6 +1,6 @@
 // Judges the record of a run of restores. It needs no cluster.
 //
-//     node lab/promises/restores/check.mjs KEPT/record [--all]
+//     tsx lab/promises/restores/check.mjs KEPT/record [--all]
 import fs from "node:fs";
 import { isDeepStrictEqual } from "node:util";
 import {

@@ -1,8 +1,8 @@
 // One launch of one device, with the real SDK on SQLite. It records each step before it takes the next.
 // With `dieAt`, it sends itself SIGKILL after that many SQL statements, which is mostly inside a transaction.
 import fs from "node:fs";
-import { createRequire } from "node:module";
 import { pathToFileURL } from "node:url";
+import { requireDependency } from "../../harness/devices/load-sdk.ts";
 import { now, rng, sdk, sleep } from "../lib.mjs";
 import { choose, collections, judge, newJob, SECOND_INITIAL, SPACES } from "./model.mjs";
 
@@ -16,7 +16,7 @@ for (const e of ["uncaughtException", "unhandledRejection"])
   process.on(e, (x) => (crash(x), process.exit(3)));
 process.on("disconnect", () => process.exit(0));
 
-const Database = createRequire(`${process.cwd()}/js/client/`)("better-sqlite3"),
+const Database = requireDependency("better-sqlite3"),
   statement = Object.getPrototypeOf(new Database(":memory:").prepare("select 1")),
   { run } = statement;
 let statements = 0;

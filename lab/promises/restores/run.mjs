@@ -1,7 +1,8 @@
 // Devices with pending edits live through backups and restores, while nodes fail and the devices are killed as they write.
 import fs from "node:fs";
 import { parseArgs } from "node:util";
-import { Cluster, internalErrors, now, rng, sleep, start, within, workspace } from "../lib.mjs";
+import { start } from "../../harness/process.ts";
+import { Cluster, internalErrors, now, rng, sleep, within, workspace } from "../lib.mjs";
 import { check, load, report } from "./check.mjs";
 import {
   collections,
@@ -72,12 +73,10 @@ function device(a, state) {
     const o = { a, state, began, seed: opt.seed, dir: w.dir, urls: c.urls, token: w.token(a) };
     Object.assign(o, { launch: ++d.launch, v: d.r.pick(VERSIONS), dieAt: d.r.int(1, 1500) });
     o.ownJobs = has("moves") && has("own");
-    d.p = start(
-      process.execPath,
-      [`${import.meta.dirname}/device.mjs`, JSON.stringify(o)],
-      `${w.dir}/${a}.log`,
-      true,
-    );
+    d.p = start(process.execPath, [`${import.meta.dirname}/device.mjs`, JSON.stringify(o)], {
+      log: `${w.dir}/${a}.log`,
+      channel: "ipc",
+    });
     d.up = new Promise((done) => d.p.once("message", done));
     d.p.done.then(d.start);
   };
@@ -171,9 +170,9 @@ const faults = {
   "kill-all": () => restart(c.nodes, hold),
   async "pause-one"() {
     const x = one();
-    x.p.kill("SIGSTOP");
+    x.process.kill("SIGSTOP");
     await hold();
-    x.p.kill("SIGCONT");
+    x.process.kill("SIGCONT");
   },
   async "cut-off"() {
     c.isolate(one(), r.pick(["i", "o", "io"]));

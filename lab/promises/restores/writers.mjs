@@ -1,8 +1,8 @@
 // The authors who do not use the TypeScript SDK: devices with the Go client, and HTTP writers. They make the same edits as
 // device.mjs and record them alike, but never retry. An HTTP writer does not send again what a restore has lost.
 import fs from "node:fs";
-import { createInterface } from "node:readline";
-import { now, rng, sleep, start, within } from "../lib.mjs";
+import { HostEnded } from "../../harness/devices/host.ts";
+import { startGoDevice, now, rng, sleep, within, withOps } from "../lib.mjs";
 import { choose, collections, judge, SPACES, VERSIONS } from "./model.mjs";
 
 // Turns a chosen edit into ops. An update may not hold a whole list, so it writes the one item.
@@ -60,22 +60,23 @@ export function goDevice(a, setting) {
     { r, log } = me,
     keyOf = (ops) => ops.find((op) => op.collection === "marks").id,
     refused = new Set();
-  let p,
-    answers,
+  let host,
     online = true;
   async function ask(what, more) {
-    p.stdin.write(`${JSON.stringify({ do: what, ...more })}\n`);
-    const next = answers.next();
-    if (!(await within(120000, next))) throw new Error(`${a} did not finish "${what}"`);
-    const { value } = await next;
-    if (!value && !p.meant) throw new Error(`${a} ended in "${what}"`);
-    return value ? JSON.parse(value) : { killed: true };
+    const reply = host.call({ do: what, ...more }).then(
+      (answer) => ({ answer }),
+      (e) => {
+        if (!(e instanceof HostEnded)) return { error: e.message, code: e.code };
+        if (!host.process.meant) throw e;
+        return { killed: true };
+      },
+    );
+    if (!(await within(120000, reply))) throw new Error(`${a} did not finish "${what}"`);
+    return reply;
   }
   async function launch() {
-    await p?.end();
-    p = start(`${process.cwd()}/bin/godevice`, [], `${w.dir}/${a}.log`, false, { piped: true });
-    p.stdin.on("error", () => {});
-    answers = createInterface(p.stdout)[Symbol.asyncIterator]();
+    await host?.process.end();
+    host = startGoDevice(`${w.dir}/${a}.log`);
     const { error } = await ask("open", {
       version: (me.v = r.pick(VERSIONS)),
       migrations: `${w.dir}/m`,
@@ -92,15 +93,16 @@ export function goDevice(a, setting) {
     const since = now(),
       { answer } = await ask("view", { spaces: SPACES, collections: collections(me.v) });
     if (!answer) return;
-    for (const { ops, code, reason } of answer.rejected ?? [])
+    const rejected = answer.rejected.map(withOps);
+    for (const { ops, code, reason } of rejected)
       if (refused.size < refused.add(keyOf(ops)).size)
         log("verdict", { key: keyOf(ops), status: "rejected", code, reason });
     return {
       since,
-      views: answer.views,
-      pending: (answer.pending ?? []).map(keyOf),
+      views: answer.records,
+      pending: answer.pending.map((x) => keyOf(withOps(x).ops)),
       setAside: [],
-      rejected: (answer.rejected ?? []).map((x) => [keyOf(x.ops), x.code]),
+      rejected: rejected.map((x) => [keyOf(x.ops), x.code]),
     };
   }
   async function read(more) {
@@ -117,18 +119,18 @@ export function goDevice(a, setting) {
     for (const space of views ? r.shuffle(SPACES).slice(0, r.int(1, 3)) : []) {
       const { key, ops } = me.choose(space, views[space]);
       if (!key) continue;
-      const asked = ask("edit", { space, ops });
-      if (kills && r() < 0.02) await sleep(r.int(0, 3)).then(() => p.end());
+      const asked = ask("save", { space, ops });
+      if (kills && r() < 0.02) await sleep(r.int(0, 3)).then(() => host.process.end());
       const { error, code, killed } = await asked;
       if (error) log("failed", { key, code, error });
       else if (!killed) log("saved", { key });
-      if (p.gone) return launch();
+      if (host.process.gone) return launch();
     }
     if (online) await ask("connect");
   }
   const sync = async () => {
     const since = now(),
-      { error } = await ask("sync");
+      { error } = await ask("catch-up");
     if (error) throw new Error(`${a} did not sync: ${error}`);
     log("synced", { since });
   };

@@ -2,7 +2,7 @@
 // changes, and a bulk writer whose load makes the nodes fold their logs into pages.
 
 import { randomBytes } from "node:crypto";
-import { signToken } from "./cluster.js";
+import { tokenFor } from "./cluster.js";
 import { Caller } from "./http.js";
 import { dice, jsonLines, now, range, recorder, sha256, sleep } from "./util.js";
 import * as workload from "./workload.js";
@@ -13,7 +13,7 @@ const { dir, urls, seed, ...told } = JSON.parse(process.argv[2]);
 process.on("message", (message) => Object.assign(told, message));
 process.on("disconnect", () => process.exit());
 const record = recorder(`${dir}/events/callers.ndjson`);
-const caller = (sub) => new Caller(urls, signToken(dir, sub, { spaces: { write: ["*"] } }), sub);
+const caller = (sub) => new Caller(urls, tokenFor(dir, sub, { spaces: { write: ["*"] } }), sub);
 const lastSeenIn = new Map(TICKETS.map((id) => [id, firstSpace(id)]));
 
 /** Reads a ticket wherever it is now. Returns nothing if it is deleted. */
@@ -132,7 +132,7 @@ async function bulk(space) {
 
 /** Creates tickets, lets devices find them, moves them, and erases them by way of any of their spaces. */
 async function eraser() {
-  const http = new Caller(urls, signToken(dir, "eraser", { scope: "shapeshift:admin" }), "eraser");
+  const http = new Caller(urls, tokenFor(dir, "eraser", { scope: "shapeshift:admin" }), "eraser");
   const random = dice(`${seed}/eraser`);
   const photos = [];
   for (let i = 0; told.erase && !told.stop; i++) {

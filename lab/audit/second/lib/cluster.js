@@ -1,45 +1,29 @@
-import { execFile, spawn } from "node:child_process";
-import { createPrivateKey, generateKeyPairSync, sign } from "node:crypto";
-import { once } from "node:events";
+import { execFile } from "node:child_process";
+import { createPrivateKey, generateKeyPairSync } from "node:crypto";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { promisify } from "node:util";
-import { freePorts } from "../../harness/ports.js";
+import { Node } from "../../../harness/node.ts";
+import { findProduct } from "../../../harness/product.ts";
+import { signToken } from "../../../harness/token.ts";
 import { Caller } from "./http.js";
-import { relay } from "./relay.js";
-import { HERE, now, ROOT, sleep } from "./util.js";
+import { HERE, now, sleep } from "./util.js";
 
-export const BIN = `${ROOT}/bin/shapeshift`;
+export const BIN = findProduct().server;
 export const MIGRATIONS = `${HERE}migrations`;
 
-const children = new Set();
-process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
+// Child processes are killed at an exit, which a signal would skip.
 process.on("SIGTERM", () => process.exit(1));
 process.on("SIGINT", () => process.exit(1));
 
-/** Makes sure that a child process does not outlive this one. */
-export function owned(child) {
-  children.add(child);
-  child.gone = once(child, "exit").then(() => children.delete(child));
-  return child;
-}
-
 /** Signs a token with the key in a run's directory. */
-export function signToken(dir, sub, claims) {
+export function tokenFor(dir, sub, claims) {
   const iat = Math.floor(Date.now() / 1000);
-  const body = [
-    { alg: "EdDSA", typ: "JWT" },
-    { sub, iat, exp: iat + 3600, ...claims },
-  ]
-    .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
-    .join(".");
   const key = createPrivateKey(fs.readFileSync(`${dir}/key`));
-  return `${body}.${sign(null, Buffer.from(body), key).toString("base64url")}`;
+  return signToken(key, { sub, iat, exp: iat + 3600, ...claims });
 }
 
-export const freePort = () => freePorts(1);
-
-/** Real nodes, each a process, whose traffic with each other passes through relays. */
+/** Real nodes, each a process, whose traffic with each other passes through proxies. */
 export class Cluster {
   nodes = [];
   /** Nodes that stopped without being told to. */
@@ -61,19 +45,19 @@ export class Cluster {
   }
 
   async #addNode(index) {
-    const node = { index, port: await freePort(), peerPort: await freePort() };
+    const node = await Node.create({
+      data: `${this.dir}/node-${index}`,
+      proxiesPeers: true,
+      onCrash: (status) => this.crashes.push({ node: index, status, at: now() }),
+    });
     // A node names itself in its first bytes, so its own calls can be cut off too.
-    const blocked = (opening) =>
-      node.cutOff || this.nodes.some((other) => other.cutOff && opening.includes(other.address));
-    node.relay = await relay(node.peerPort, { blocked });
-    node.address = `127.0.0.1:${node.relay.port}`;
-    node.url = `http://127.0.0.1:${node.port}`;
-    node.data = `${this.dir}/node-${index}`;
-    this.nodes.push(node);
+    node.peerProxy.faults.loses = (greeting) =>
+      node.cutOff || this.nodes.some((other) => other.cutOff && greeting.includes(other.address));
+    this.nodes.push(Object.assign(node, { index }));
   }
 
   token(sub, claims) {
-    return signToken(this.dir, sub, claims);
+    return tokenFor(this.dir, sub, claims);
   }
 
   caller(sub, write, claims) {
@@ -81,36 +65,17 @@ export class Cluster {
   }
 
   start(node) {
-    const args = ["serve", "--data", node.data, "--listen", `127.0.0.1:${node.port}`];
-    args.push("--auth-key", `${this.dir}/key.pub`, "--files", `${this.dir}/files`, ...this.flags);
-    if (!this.alone) {
-      args.push("--peer-listen", `127.0.0.1:${node.peerPort}`, "--advertise", node.address);
-      args.push("--seeds", this.nodes.map((each) => each.address).join(","));
-    }
-    const log = fs.openSync(`${node.data}.log`, "a");
-    const env = { GOMAXPROCS: "2", ...process.env };
-    const child = owned(spawn(BIN, args, { stdio: ["ignore", log, log], env }));
-    fs.closeSync(log);
-    node.process = child;
-    child.on("exit", (code, signal) => {
-      if (node.process !== child) return;
-      node.process = undefined;
-      this.crashes.push({ node: node.index, code, signal, at: now() });
+    node.launch({
+      server: BIN,
+      authKey: `${this.dir}/key.pub`,
+      seeds: this.alone ? undefined : this.nodes,
+      flags: ["--files", `${this.dir}/files`, ...this.flags],
+      env: { GOMAXPROCS: "2", ...process.env },
     });
   }
 
-  async stop(node, signal = "SIGKILL") {
-    const child = node.process;
-    node.process = undefined;
-    child?.kill(signal);
-    await child?.gone;
-  }
-
-  /** The nodes that have lived through a bug of their own, which is as bad as a crash. */
   get faulted() {
-    const bug = /a panic was contained|the server has met an internal error/;
-    const hasFaulted = (log) => fs.existsSync(log) && bug.test(fs.readFileSync(log, "utf8"));
-    return this.nodes.filter((node) => hasFaulted(`${node.data}.log`)).map((node) => node.index);
+    return this.nodes.filter((node) => node.internalError).map((node) => node.index);
   }
 
   async #until(what, test) {
@@ -122,9 +87,7 @@ export class Cluster {
   /** Waits until every running node is ready. */
   async ready() {
     for (const node of this.nodes) {
-      const isReady = async () =>
-        !node.process || (await this.admin.once("/readyz", undefined, node)).status === 200;
-      await this.#until("ready", isReady);
+      await this.#until("ready", () => !node.isRunning || node.isReady());
     }
   }
 
@@ -139,7 +102,7 @@ export class Cluster {
 
   /** The environment in which a command acts as an admin of this cluster. */
   get env() {
-    const urls = this.nodes.filter((node) => node.process).map((node) => node.url);
+    const urls = this.nodes.filter((node) => node.isRunning).map((node) => node.url);
     return { ...process.env, SHAPESHIFT_URL: urls.join(","), SHAPESHIFT_TOKEN: this.admin.token };
   }
 
@@ -167,14 +130,13 @@ export class Cluster {
 
   /** The most memory that any running node has held, in MiB. */
   peakMemory() {
-    const peak = ({ process: child }) =>
-      child ? /VmHWM:\s*(\d+)/.exec(fs.readFileSync(`/proc/${child.pid}/status`))[1] >> 10 : 0;
+    const peak = ({ process: child, isRunning }) =>
+      isRunning ? /VmHWM:\s*(\d+)/.exec(fs.readFileSync(`/proc/${child.pid}/status`))[1] >> 10 : 0;
     return Math.max(...this.nodes.map(peak));
   }
 
   async close({ keep = false } = {}) {
-    await Promise.all(this.nodes.map((node) => this.stop(node)));
-    this.nodes.forEach((node) => node.relay.close());
+    await Promise.all(this.nodes.map((node) => node.close()));
     if (!keep) fs.rmSync(this.dir, { recursive: true, force: true });
   }
 }

@@ -1,8 +1,9 @@
 // One tablet, as a process of its own so that it can be killed at any instruction.
 
 import { randomBytes } from "node:crypto";
-import { signToken } from "./cluster.js";
-import { dice, now, readEvents, recorder, sdk, sha256, sleep } from "./util.js";
+import { open, sqlite } from "../../harness/sdk.js";
+import { tokenFor } from "./cluster.js";
+import { dice, now, readEvents, recorder, sha256, sleep } from "./util.js";
 import {
   choose,
   isDoomed,
@@ -26,13 +27,12 @@ const record = (type, event) => write(type, { w, version, launch, ...event });
 const random = dice(`${seed}/${w}/${launch}`);
 const spaces = told.spaces ?? spacesOf(w);
 
-const [{ open }, { sqlite }] = await Promise.all([sdk("index"), sdk("storage/sqlite")]);
 const db = await open({
   url: urls,
   schema: (await import(`${dir}/schema-${version}.mjs`)).schema,
   storage: sqlite(`${dir}/device-${w}/db`),
   spaces,
-  token: () => signToken(dir, `user${w}`, { spaces: { write: spaces } }),
+  token: () => tokenFor(dir, `user${w}`, { spaces: { write: spaces } }),
   onError: (error) => record("error", { error: error.stack }),
 });
 

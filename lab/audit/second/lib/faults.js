@@ -16,7 +16,7 @@ export function nodeFaults(cluster, random) {
   const linger = () => sleep(500 + random.below(5000));
 
   async function restart(nodes, signal, meanwhile = linger) {
-    await Promise.all(nodes.map((node) => cluster.stop(node, signal)));
+    await Promise.all(nodes.map((node) => node.stop(signal)));
     await meanwhile();
     nodes.forEach((node) => cluster.start(node));
   }

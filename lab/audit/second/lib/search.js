@@ -1,11 +1,10 @@
 // A search of raw bytes that sees into compressed data. It knows nothing of keys, tables or logs, so it also
 // finds what a store has deleted and not yet overwritten.
 
-import { createRequire } from "node:module";
 import { inflateRawSync } from "node:zlib";
-import { ROOT } from "./util.js";
+import { requireDependency } from "../../../harness/devices/load-sdk.ts";
 
-const { decompress } = createRequire(`${ROOT}/js/client/`)("fzstd");
+const { decompress } = requireDependency("fzstd");
 
 const [DEFLATE, ZSTD] = [1, 2];
 const ZSTD_MAGIC = 0xfd2fb528;

@@ -1,8 +1,10 @@
 // A PostgreSQL server of the machine's own installation, and sinks that fill it.
 
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import fs from "node:fs";
-import { BIN, freePort, owned } from "./cluster.js";
+import { freePorts } from "../../../harness/ports.ts";
+import { start } from "../../../harness/process.ts";
+import { BIN } from "./cluster.js";
 import { jsonLines, sleep } from "./util.js";
 
 const NOBODY = 65534;
@@ -11,7 +13,7 @@ export class Office {
   #sinks = new Map();
 
   static async create(cluster) {
-    const office = Object.assign(new Office(), { cluster, port: await freePort() });
+    const office = Object.assign(new Office(), { cluster, port: await freePorts() });
     office.bin = execFileSync("pg_config", ["--bindir"], { encoding: "utf8" }).trim();
     office.url = `postgres://audit@127.0.0.1:${office.port}/postgres?sslmode=disable`;
     office.data = `${cluster.dir}/postgres`;
@@ -33,13 +35,13 @@ export class Office {
 
   startDatabase() {
     const args = ["-D", this.data, "-p", `${this.port}`, "-h", "127.0.0.1", "-k", ""];
-    this.database = owned(spawn(`${this.bin}/postgres`, args, { ...this.user, stdio: "ignore" }));
+    this.database = start(`${this.bin}/postgres`, args, { ...this.user, stdio: "ignore" });
   }
 
   /** Stops it as a crash would, with no checkpoint. */
   async stopDatabase() {
     this.database.kill("SIGQUIT");
-    await this.database.gone;
+    await this.database.done;
   }
 
   /** Kills the version's sink, if there is one, and starts another. Returns its exit code if it had stopped. */
@@ -47,7 +49,7 @@ export class Office {
     const previous = this.#sinks.get(version);
     const exitCode = previous?.exitCode;
     previous?.kill("SIGKILL");
-    await previous?.gone;
+    await previous?.done;
     const args = [
       "sink",
       "postgres",
@@ -60,7 +62,7 @@ export class Office {
     ];
     const log = fs.openSync(`${this.cluster.dir}/sink-${version}.log`, "a");
     const env = { ...this.cluster.env, SHAPESHIFT_URL: this.cluster.urls.join(",") };
-    this.#sinks.set(version, owned(spawn(BIN, args, { env, stdio: ["ignore", log, log] })));
+    this.#sinks.set(version, start(BIN, args, { env, stdio: ["ignore", log, log] }));
     fs.closeSync(log);
     return exitCode;
   }

@@ -3,10 +3,9 @@
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { test } from "node:test";
+import { open, sqlite } from "../../harness/sdk.js";
 import { Cluster, MIGRATIONS } from "./cluster.js";
-import { sdk, sha256, sleep, within } from "./util.js";
-
-const [{ open }, { sqlite }] = await Promise.all([sdk("index"), sdk("storage/sqlite")]);
+import { sha256, sleep, within } from "./util.js";
 
 export const create = (id, set) => ({
   op: "create",

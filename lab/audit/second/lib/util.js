@@ -5,8 +5,6 @@ import { fileURLToPath } from "node:url";
 export { setTimeout as sleep } from "node:timers/promises";
 
 export const HERE = fileURLToPath(new URL("..", import.meta.url));
-export const ROOT = process.env.AUDIT_BUILD ?? `${HERE}../../..`;
-export const sdk = (module) => import(`${ROOT}/js/client/dist/${module}.js`);
 
 /** Milliseconds on a clock that every process of the machine shares. */
 export const now = () => Number(process.hrtime.bigint() / 1000n) / 1000;

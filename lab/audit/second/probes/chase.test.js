@@ -5,7 +5,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { relay } from "../lib/relay.js";
+import { Proxy } from "../../../harness/proxy.ts";
 import { publishSteps, story, sync } from "../lib/story.js";
 import { during, faults, recording, SEED } from "../lib/turmoil.js";
 import { dice, range, sleep } from "../lib/util.js";
@@ -186,7 +186,9 @@ function chase(name, { rough, names }) {
     await tap(s.admin).edit(SPACES[0], 1, ...creates);
     const link = dice(`${SEED} link`);
     const allowance = () => 2000 + link.below(30_000);
-    const relays = await Promise.all(s.cluster.nodes.map(({ port }) => relay(port, { allowance })));
+    const relays = await Promise.all(
+      s.cluster.nodes.map(({ port }) => Proxy.start(port, { allowance })),
+    );
     s.t.after(() => relays.forEach((each) => each.close()));
     const url = rough ? relays.map(({ port }) => `http://127.0.0.1:${port}`) : s.cluster.urls;
     const tablets = USERS.map((user, i) => {

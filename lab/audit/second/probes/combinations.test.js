@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
-import { relay } from "../lib/relay.js";
+import { Proxy } from "../../../harness/proxy.ts";
 import {
   create,
   hasFile,
@@ -310,7 +310,7 @@ story(
   "P13: a backlog to moved records of two spaces drains over short connections",
   { size: 3 },
   async (s) => {
-    const link = await relay(s.cluster.nodes[0].port, { lifeMs: 500 });
+    const link = await Proxy.start(s.cluster.nodes[0].port, { lifeMs: 500 });
     s.t.after(link.close);
     await s.admin.edit(A, 1, create("x"));
     await s.admin.edit(B, 1, create("y"));
@@ -464,7 +464,7 @@ story(
     await ana.space(A).tickets.update("x", { used_cm: 12, notes: "one two", photo: ref });
     await sync(ana);
     await uploaded(ana);
-    await s.cluster.stop(node);
+    await node.stop();
     for (const path of [node.data, `${s.cluster.dir}/files`]) fs.rmSync(path, { recursive: true });
     s.cluster.start(node);
     await s.cluster.must("restore", `${s.cluster.dir}/backup`, "--keep-tokens");
@@ -490,7 +490,7 @@ story("after a restore, edits that the backup holds are not sent twice", {}, asy
   await ana.space(B).tickets.move("x", A);
   await add(A);
   await sync(ana);
-  await s.cluster.stop(node);
+  await node.stop();
   fs.rmSync(node.data, { recursive: true });
   s.cluster.start(node);
   await s.cluster.must("cluster", "adopt-files");

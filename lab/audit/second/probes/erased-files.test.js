@@ -207,7 +207,7 @@ story(
         return { name, keeper, ref, bytes };
       }),
     );
-    await Promise.all(s.cluster.nodes.map((node) => s.cluster.stop(node)));
+    await Promise.all(s.cluster.nodes.map((node) => node.stop()));
     s.cluster.nodes.forEach((node) => s.cluster.start(node));
     await s.cluster.ready();
     await sleep(45_000);

@@ -44,7 +44,7 @@ function attack(name, body, options) {
     await attacked;
     const memory = s.cluster.peakMemory();
     s.t.diagnostic(`victim's p99 ${p99} ms (quiet ${quiet}), worst ${worst}; ${memory} MiB`);
-    await Promise.all(s.cluster.nodes.map((node) => s.cluster.stop(node)));
+    await Promise.all(s.cluster.nodes.map((node) => node.stop()));
     s.cluster.nodes.forEach((node) => s.cluster.start(node));
     await s.cluster.settled();
     assert.ok(Math.max(memory, s.cluster.peakMemory()) < MEMORY_MIB);
@@ -248,7 +248,7 @@ story("a revoked token, and a removed key, are cut off on every node", { size: 3
   await s.admin.edit(MINE, 1, create("secret"));
   for (const db of stolen) await db.space(MINE).tickets.create({ title: "after" });
   assert.doesNotMatch((await stream).bytes?.toString() ?? "", /secret/);
-  await Promise.all(s.cluster.nodes.map((node) => s.cluster.stop(node)));
+  await Promise.all(s.cluster.nodes.map((node) => node.stop()));
   s.cluster.nodes.forEach((node) => s.cluster.start(node));
   for (const url of s.cluster.urls) {
     assert.equal((await thief.call("/v1/catalog", undefined, { url })).status, 401);
@@ -268,7 +268,7 @@ for (const disk of ["empty", "old"]) {
     const [node] = s.cluster.nodes;
     const thief = s.cluster.caller("thief", [MINE]);
     await s.admin.edit(MINE, 1, create("secret"));
-    await s.cluster.stop(node);
+    await node.stop();
     if (disk === "empty") fs.rmSync(node.data, { recursive: true });
     await sleep(1100);
     await s.cluster.must("token", "revoke", "thief");

@@ -44,7 +44,7 @@ story(
     ana.connect();
     await sleep(5000);
     const [node] = s.cluster.nodes;
-    await s.cluster.stop(node);
+    await node.stop();
     s.cluster.flags = [];
     s.cluster.start(node);
     await sync(ana);
@@ -160,7 +160,7 @@ story("an import through a node's death, run again, undoes nothing", { size: 3 }
   const first = run();
   await sleep(300);
   for (const node of s.cluster.nodes) {
-    await s.cluster.stop(node);
+    await node.stop();
     s.cluster.start(node);
     await s.cluster.settled();
   }

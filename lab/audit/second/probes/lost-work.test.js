@@ -32,18 +32,18 @@ const halve = (path) => fs.truncateSync(path, fs.statSync(path).size >> 1);
 story("a node of three whose marker file is deleted loses nothing", { size: 3 }, async (s) => {
   const [node, ...others] = s.cluster.nodes;
   await fill(s.admin, 0, 200);
-  await s.cluster.stop(node, "SIGTERM");
+  await node.stop("SIGTERM");
   s.cluster.start(node);
   await s.cluster.settled();
   await fill(s.admin, 200, 201);
-  await s.cluster.stop(node, "SIGTERM");
+  await node.stop("SIGTERM");
   const markers = filesOf(node, /marker\.manifest/);
   assert.ok(markers.length > 0);
   markers.forEach((path) => fs.rmSync(path));
   s.cluster.start(node);
   await s.cluster.settled();
   assert.equal(await served(s.admin, node), 201);
-  await s.cluster.stop(others[0]);
+  await others[0].stop();
   fs.rmSync(others[0].data, { recursive: true });
   s.cluster.start(others[0]);
   await s.cluster.settled();
@@ -58,10 +58,10 @@ for (const [harm, spoil] of Object.entries({ deleted: fs.rmSync, halved: halve }
       async (s) => {
         const [node] = s.cluster.nodes;
         await fill(s.admin, 0, 200);
-        await s.cluster.stop(node, "SIGTERM");
+        await node.stop("SIGTERM");
         s.cluster.start(node);
         await fill(s.admin, 200, 400);
-        await s.cluster.stop(node);
+        await node.stop();
         fs.cpSync(node.data, `${node.data}.sound`, { recursive: true });
         const paths = filesOf(node, new RegExp(`^${folder}/`)).filter((p) =>
           fs.statSync(p).isFile(),
@@ -74,7 +74,7 @@ for (const [harm, spoil] of Object.entries({ deleted: fs.rmSync, halved: halve }
           await s.cluster.ready();
           const count = await served(s.admin, node);
           assert.ok([400, undefined].includes(count), `${path}: it serves ${count} of 400`);
-          await s.cluster.stop(node);
+          await node.stop();
         }
         s.cluster.crashes.length = 0;
       },
@@ -86,7 +86,7 @@ story("a device keeps everything when its node starts on an empty directory", {}
   const [node] = s.cluster.nodes;
   await s.admin.edit(A, 1, create("x"));
   const ana = await s.device("ana", 1, [A]);
-  await s.cluster.stop(node);
+  await node.stop();
   await ana.space(A).tickets.update("x", { gauge: 1 });
   await ana.space(A).tickets.create({ id: "y", title: "y" });
   const real = node.data;
@@ -96,7 +96,7 @@ story("a device keeps everything when its node starts on an empty directory", {}
   for (let i = 0; i < 100 && ana.status !== "different-cluster"; i++, await sleep(200))
     ana.connect();
   assert.deepEqual([ana.status, ana.pending.length], ["different-cluster", 2]);
-  await s.cluster.stop(node);
+  await node.stop();
   node.data = real;
   s.cluster.start(node);
   await sync(ana);
@@ -107,12 +107,12 @@ story("a single node on an old disk gives 410 for a lost cursor", {}, async (s) 
   const [node] = s.cluster.nodes;
   const ana = s.cluster.caller("ana", [A]);
   await s.admin.edit(A, 1, create("x"));
-  await s.cluster.stop(node);
+  await node.stop();
   fs.cpSync(node.data, `${node.data}.old`, { recursive: true });
   s.cluster.start(node);
   await ana.edit(A, 1, update("x", { reading: "lost" }));
   const { cursor } = await ana.call(`${s.path(A, "x")}?version=1`);
-  await s.cluster.stop(node);
+  await node.stop();
   node.data += ".old";
   s.cluster.start(node);
   await s.admin.edit(A, 1, update("x", { reading: "unseen" }));

@@ -158,7 +158,7 @@ story(
       );
     }
     for (const node of s.cluster.nodes) {
-      await s.cluster.stop(node);
+      await node.stop();
       fs.rmSync(node.data, { recursive: true });
       s.cluster.start(node);
       await s.cluster.settled();

@@ -1,0 +1,52 @@
+// Child processes that do not outlive this one.
+
+import { spawn, type ChildProcess, type SpawnOptions, type StdioOptions } from "node:child_process";
+import fs from "node:fs";
+
+export interface Child extends ChildProcess {
+  /** Gives the exit code, or else the signal. */
+  done: Promise<number | string>;
+  gone?: boolean;
+  /** Its exit was asked for, or a fault explains it. */
+  meant?: boolean;
+  end(signal?: NodeJS.Signals): Promise<unknown>;
+}
+
+export interface StartOptions extends SpawnOptions {
+  /** The file to which its output is appended. By default that goes to this process's stderr. */
+  log?: string;
+  /** How to talk to it: through its input and output, or by Node's messages. */
+  channel?: "pipes" | "ipc";
+}
+
+const children = new Set<Child>();
+process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
+
+/** Starts a program. If that is Node, it gets this process's loaders. */
+export function start(file: string, args: string[], options: StartOptions = {}): Child {
+  const { log, channel, ...rest } = options;
+  const out = log ? fs.openSync(log, "a") : process.stderr.fd;
+  const stdio: StdioOptions = channel === "pipes" ? ["pipe", "pipe", out] : ["ignore", out, out];
+  if (channel === "ipc") stdio.push("ipc");
+  const loaders = file === process.execPath ? process.execArgv : [];
+  const child = spawn(file, [...loaders, ...args], { stdio, ...rest }) as Child;
+  if (log) fs.closeSync(out);
+  // A message or a line may be sent to a process that has just died. Its exit reports that.
+  child.on("error", () => {}).stdin?.on("error", () => {});
+  if (child.pid === undefined) throw new Error(`${file} could not be started`);
+
+  children.add(child);
+  child.done = new Promise((resolve) =>
+    child.on("exit", (code, signal) => {
+      children.delete(child);
+      child.gone = true;
+      resolve(code ?? signal!);
+    }),
+  );
+  child.end = (signal = "SIGKILL") => {
+    child.meant = true;
+    child.kill(signal);
+    return child.done;
+  };
+  return child;
+}
