@@ -19,7 +19,7 @@ The judge still does not ask whether the value that was written in the other for
 
 ## An addition that was rejected
 
-That reader also made the changes below, which nobody else has checked yet. An author's later edits still have the item in their bases and their values. The judge took the first of them for its addition, and reported the item as lost.
+That reader also made the changes below. An author's later edits still have the item in their bases and their values. The judge took the first of them for its addition, and reported the item as lost.
 
 | Old | New | Why |
 |---|---|---|
@@ -29,6 +29,9 @@ That reader also made the changes below, which nobody else has checked yet. An a
 
 If the item of a stray is added later after all, the array is counted as unjudged. The fleet never retries an edit, so it does not meet that.
 `TestAnItemWhoseAdditionWasRejectedIsNotLost` failed under the old rules, and plants three faults for the new ones.
+
+A third model read these three rules. The first two are as strict. The last had a hole: if that write was the array's only applied one, neither rule judged it, and it was not counted as unjudged.
+A server that lost its item, or showed the rejected one, would have passed. The rules for items now judge it. `TestTheOnlyWriteToAnArrayIsJudgedThoughItLiesOnARejectedOne` plants both faults, and the judge missed both before.
 
 ## Work that is undone twice
 

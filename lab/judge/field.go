@@ -14,13 +14,13 @@ func (r *record) judgeField(writes []change) {
 	last := writes[len(writes)-1]
 	field := last.slot.Field()
 	isRaced := last.by.isStale || slices.ContainsFunc(writes, func(c change) bool { return !last.by.saw(c.by, field...) })
-	if last.slot.HasItems() && r.liesOnRejected(last) && r.canJudgeItems(field, writes) {
-		isRaced = true // the array that it wrote includes what was rejected, so only its own changes to items must stand
-	}
+	// An array that was written on top of a rejected one includes that, so only its own changes to items must stand.
+	isByItem := last.slot.HasItems() && r.liesOnRejected(last) && r.canJudgeItems(field, writes)
+	isRaced = isRaced || isByItem
 	if !isRaced { // whatever the field is, an author who had seen all of it gets what they wrote
 		r.needValue(last)
 	}
-	if len(writes) > 1 && (r.watched[r.key].isRebased(last.field()) || !r.judgeRaces(field, writes)) && isRaced {
+	if (len(writes) > 1 || isByItem) && (r.watched[r.key].isRebased(last.field()) || !r.judgeRaces(field, writes)) && isRaced {
 		r.tally.Unjudged++
 	}
 }

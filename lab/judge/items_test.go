@@ -133,6 +133,27 @@ func TestAnItemWhoseAdditionWasRejectedIsNotLost(t *testing.T) {
 	})
 }
 
+func TestTheOnlyWriteToAnArrayIsJudgedThoughItLiesOnARejectedOne(t *testing.T) {
+	play := func() *trial {
+		r := newNationalTrial()
+		ana := r.device("ana")
+		edit(ana, 1, "create", "drain", set{"title": "Drain"})
+		ana.Sync()
+		added := edit(ana, 1, "update", "drain", set{"checks": []any{check("nut", 2)}})
+		edit(ana, 1, "update", "drain", set{"checks": []any{check("nut", 2), check("bolt", 3)}})
+		ana.Send(added, lens.RuleRefused)
+		ana.Sync()
+		return r
+	}
+	if found, tally := play().judge(); len(found) > 0 || tally.Unjudged > 0 {
+		t.Errorf("found %q, in %v", found, tally)
+	}
+	findEach(t, play, map[string]func(*trial){
+		"nobody removed it, and it is gone": func(r *trial) { r.spoil("drain", r.devices[1].Edits[1].Ops[0].Writes[0].Set) },
+		"no applied edit added":             func(r *trial) { r.spoil("drain", r.devices[1].Edits[2].Ops[0].Writes[0].Set) },
+	})
+}
+
 // guessAtItems has Ana's old app replace an item, which is taken for a rewording. She has seen all that Bo did to it.
 func guessAtItems(version uint32, byBo func(r *trial) lens.NamedOp) *trial {
 	r := newNationalTrial()
