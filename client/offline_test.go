@@ -248,6 +248,19 @@ func TestAPendingEditFollowsItsRecordUntilTheNewCopyHasIt(t *testing.T) {
 	counts(t, c, "1 pending, 0 rejected, 0 aside, 0 conflicts")
 }
 
+func TestAPendingCreateOfAnErasedRecordIsNotShown(t *testing.T) {
+	storage := NewMemory()
+	c := offline(t, storage, bundle(t, 1), here)
+	address := create(t, c.Space(here), fields{"title": "Valve"}).edit.Ops[0].Address
+	must.Do(t, (*device)(c).Change(logged(c, here, nil, lens.Effect{Kind: lens.Erase, Record: address})))
+	for _, c := range []*Client{c, offline(t, storage, bundle(t, 1))} {
+		if shown := c.Space(here).List("inspections"); len(shown) > 0 {
+			t.Errorf("it shows %v", shown)
+		}
+		counts(t, c, "1 pending, 0 rejected, 0 aside, 0 conflicts")
+	}
+}
+
 func TestAHeldEditThatIsReleasedIsNoLongerRejected(t *testing.T) {
 	c := offline(t, NewMemory(), bundle(t, 1), here)
 	held := create(t, c.Space(here), fields{"title": "Valve"})
@@ -288,4 +301,12 @@ func BenchmarkBacklog(b *testing.B) {
 			echo(b, c, e)
 		}
 	}
+}
+
+func TestAnAppliedEditStaysInACopyWhoseFeedIsDenied(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), here)
+	own := create(t, c.Space(here), fields{"title": "Valve"})
+	must.Do(t, answer(c, own, wire.Verdict{At: lens.Cursor{Epoch: firstEpoch, Position: 1}}))
+	must.Do(t, (*device)(c).Denied(&wire.Denied{Space: here, Reason: "no access"}))
+	shows(t, c.Space(here), "title", "Valve")
 }

@@ -154,6 +154,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
 | [Judging the fault suite](judging-the-fault-suite.md) | How is a history judged without restating the specification, and what did that find? |
 | [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? *Partly replaced by [the fault suite's judge](judging-the-fault-suite.md).* |
+| [One harness](one-lab.md) | What do the black-box checks share, and what does each keep? |
 | [The time that `make test` takes](test-time.md) | Where do ten minutes on two cores go? |
 | [The generator's memory](generator-memory.md) | How do 600,000 simulated devices fit in 18 machines? |
 | [The judge of items](changed-judge-of-items.md) | Which of the judge's rules were wrong about edits to single items? |
@@ -239,6 +240,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The laws of restores that changed](changed-restore-laws.md) | Which expectations about returning edits changed, and why? |
 | [The tests of amendments and upgrades that changed](changed-upgrade-tests.md) | Which of their expectations changed, and why? |
 | [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
+| [The last tests of the first core to be retold](changed-retold-tests.md) | Which tests of nodes, erasure, downloads and restores came back, and what do they expect now? |
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
 | [What a copy holds](what-a-copy-holds.md) | How does a device know whether a downloaded or moved record has its undecided edit? |
 | [Long values on a device](long-values-on-a-device.md) | Where is a long array or text spelled as a difference, and what does that gain? |

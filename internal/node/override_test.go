@@ -200,3 +200,24 @@ func TestASingleNodeNoticesACursorFromALostHistory(t *testing.T) {
 		t.Errorf("%v devices were made to start over, not the 2 that saw lost edits", told)
 	}
 }
+
+// The tablet has seen a job leave, and makes another with its id. The recovery brings the first back.
+func TestACreateDoesNotSilentlyReplaceARecordThatAnUnsafeRecoveryHasBroughtBack(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Config{Shards: 1, Migrations: migrations})
+	only := s.local.Nodes[0]
+	s.write("kept", 1)
+	putBack := s.copyDisks(only)
+	s.up(only)
+	must.Get(s.Move(s.ctx, crew, "inspections", "kept0", 1, "north:away"))
+	tablet := s.tablet()
+	tablet.Disconnect()
+	must.Get(tablet.Space(crew).Create("inspections", "kept0", map[string]any{"title": "Second"}))
+	putBack()
+	s.up(only)
+	s.check(s.AbandonNodes(s.ctx))
+	s.agree("kept0", tablet)
+	if len(tablet.Conflicts()) != 1 {
+		t.Errorf("the tablet shows %v with the conflicts %v", tablet.Space(crew).List("inspections"), tablet.Conflicts())
+	}
+}

@@ -209,3 +209,35 @@ func TestAnErasureTakesARejectedEditThatCreatesItsItem(t *testing.T) {
 		})
 	}
 }
+
+func TestAnInvalidEditThatNamesAnErasedRecordIsNotAppliedAgain(t *testing.T) {
+	t.Parallel()
+	s := start(t, quickErasure)
+	s.write(1, "w", 1, create("x", `{"title": "Pump"}`)).verdicts("applied")
+	s.erase("north:crew", "x").has(`{}`)
+	translator := s.node.Shards.Translator()
+	ops := "[" + update("x", `{"notes": "gone-notes."}`) + "," + update("y", `{"notes": "Work"}`) + "]"
+	edit := wire.Edit{Ops: must.Get(translator.Resolve(1, decode[[]lens.NamedOp]([]byte(ops))))}
+	edit.Ops[1].Table = 4500 // which no version has
+	run := wire.Run{Space: "north:crew", Writer: 1, Seq: 1, Version: 1, Fingerprint: translator.Catalog().Version(1).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+	must.Get(s.node.Shards.Submit(t.Context(), routing.Submission{Author: "tablet", Caller: 1, Runs: []routing.Run{{Run: run}}}))
+	kept := decode[model.Rejections](s.keepsNo("north:crew", "gone-").body).Rejections
+	if len(kept) != 1 {
+		t.Fatalf("the kept edits are %+v", kept)
+	}
+	s.do("POST", fmt.Sprintf("%s/rejections/%d/apply", adminCrew, kept[0].Position), `{}`).fails(model.Refused)
+	s.get(crew + "/records/inspections?version=1").has(`{"records": []}`)
+}
+
+func TestARefusalFollowsAFormerHolderThroughEveryMove(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office, _ := photographed(t, s, spaces[0], "first", "last")
+	office.send(2, give("of-first", "last")).verdicts("applied")
+	s.moveJob("first", spaces[0], spaces[1])
+	s.moveJob("first", spaces[1], spaces[2])
+	s.eraseJob(spaces[0], "last", "").says(`jobs \"first\" in ` + spaces[0] + ", from which it has moved").fails(model.Refused)
+	s.eraseJob(spaces[0], "first", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[2] + "/records/jobs?version=2").has(`{"records": []}`)
+	s.eraseJob(spaces[0], "last", "").has(`{}`)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -321,5 +322,26 @@ func TestABarePositionIsNotTrustedAfterARestore(t *testing.T) {
 			t.Errorf("the changes after a bare position got %v", err)
 		}
 		must.Get(s.Log(s.ctx, crew, 2))
+	}
+}
+
+// Jo has read a job that the restore loses, and the office then creates one at the same address.
+func TestAnHTTPWriteWithALostCursorConflictsWithARecordThatWasCreatedAgain(t *testing.T) {
+	t.Parallel()
+	old, restored := start(t, local.Config{Shards: 1, Migrations: migrations}), start(t, local.Config{Shards: 1})
+	old.write(crew, "ana", edit(1, "create", "other", fields{"title": "Tap"}))
+	taken := old.backUp()
+	old.write(crew, "ana", edit(2, "create", "j", fields{"title": "Lost"}))
+	read := must.Get(old.Do(old.ctx, http.MethodGet, "/v1/spaces/"+crew+"/records/inspections?version=1", nil))
+	must.Do(t, read.Body.Close())
+	write := edit(1, "update", "j", fields{"title": "Jo's"})
+	write.Seen = must.Get(model.ParseCursor(read.Header.Get(model.CursorHeader)))
+
+	must.Do(t, taken.Restore(restored.ctx, restored.Client, quiet))
+	restored.write(crew, "office", edit(1, "create", "j", fields{"title": "Another"}))
+	verdict := restored.write(crew, "jo", write)[0]
+	conflicts := must.Get(admin.Get[model.Conflicts](restored.ctx, restored.Client, "/v1/spaces/"+crew+"/conflicts?version=1")).Conflicts
+	if verdict.Code != "" || len(conflicts) != 1 {
+		t.Errorf("the verdict is %+v, and the conflicts are %+v", verdict, conflicts)
 	}
 }
