@@ -22,6 +22,7 @@ A fault or a transport that one had learnt reached no other. Only one of their r
 |---|---|
 | Move every check to the harness's `Cluster` and `Device` | It would weaken them. That `Device` is offline between syncs, in memory, and in the check's own process. The others stay connected, on SQLite, and are killed inside transactions. Each also means something else by a settled cluster |
 | One kind of partition | The promise check holds bytes and delivers them late, and the audits lose them. These find different bugs, so the proxy has both |
+| Run everything under `tsx` | Tried first. A launch of a device took 1.15 s of CPU in place of 0.35 s, so a run had fewer edits between its kills. Devices now import only JavaScript |
 | Share the mechanisms, and leave each check its policy | Chosen. Each keeps a small class that names its flags, and its own HTTP calls |
 
 Four of the SDK's drivers are workloads that run inside the device's process and record before each step. A fifth, in `clashes`, obeys commands, and could still be merged with the harness's.
@@ -34,6 +35,7 @@ No rule, limit or workload of a check changed. These details did:
 
 - The first audit's nodes keep their ports across a restart. They had taken new ones behind their proxies.
 - The promise check tests this checkout's build, or the one that the environment names. It had used the current directory's.
+- At its end the run of restores asks a device again if it has died meanwhile. A slow launch could still be mortal then, and the run waited for an answer that nobody owed. The limit is the same.
 - Ports come from a range of their own. The audit's had overlapped those of the Go tests that run beside it.
 
 ## The fault suite and the SDK

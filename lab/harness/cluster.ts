@@ -3,8 +3,8 @@
 import { createPrivateKey, type KeyObject } from "node:crypto";
 import fs from "node:fs";
 import { Node } from "./node.ts";
-import { command, type Product } from "./product.ts";
-import { signToken } from "./token.ts";
+import { command, type Product } from "./product.js";
+import { signToken } from "./token.js";
 import { until } from "./wait.ts";
 
 export interface ClusterOptions {

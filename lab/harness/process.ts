@@ -22,14 +22,12 @@ export interface StartOptions extends SpawnOptions {
 const children = new Set<Child>();
 process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
 
-/** Starts a program. If that is Node, it gets this process's loaders. */
 export function start(file: string, args: string[], options: StartOptions = {}): Child {
   const { log, channel, ...rest } = options;
   const out = log ? fs.openSync(log, "a") : process.stderr.fd;
   const stdio: StdioOptions = channel === "pipes" ? ["pipe", "pipe", out] : ["ignore", out, out];
   if (channel === "ipc") stdio.push("ipc");
-  const loaders = file === process.execPath ? process.execArgv : [];
-  const child = spawn(file, [...loaders, ...args], { stdio, ...rest }) as Child;
+  const child = spawn(file, args, { stdio, ...rest }) as Child;
   if (log) fs.closeSync(out);
   // A message or a line may be sent to a process that has just died. Its exit reports that.
   child.on("error", () => {}).stdin?.on("error", () => {});

@@ -8,20 +8,8 @@ import { freePorts } from "../harness/ports.ts";
 import { start } from "../harness/process.ts";
 import { Proxy } from "../harness/proxy.ts";
 import { DAY, filesOf, flipBit, impose, rig, setClock } from "./hardware.mjs";
-import {
-  BIN,
-  Cluster,
-  request,
-  rng,
-  sdk,
-  sh,
-  sleep,
-  tell,
-  unsure,
-  until,
-  within,
-  workspace,
-} from "./lib.mjs";
+import { Cluster, tell } from "./cluster.mjs";
+import { BIN, request, rng, sdk, sh, sleep, unsure, until, within, workspace } from "./lib.mjs";
 import { postgres } from "./postgres.mjs";
 
 const lens = (factor) =>

@@ -4,7 +4,8 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { DAY, rig, setClock } from "./hardware.mjs";
-import { BIN, Cluster, now, request, sdk, sleep, tell, unsure, until, workspace } from "./lib.mjs";
+import { Cluster, tell } from "./cluster.mjs";
+import { BIN, now, request, sdk, sleep, unsure, until, workspace } from "./lib.mjs";
 
 const sixth = (factor) =>
   `version: 6\nsteps:\n- {convert: jobs.mm, to: {um: number}, up: mm * ${factor}.0, down: um / ${factor}.0}\n- {add: jobs.risk, type: int}\n`;

@@ -1,6 +1,6 @@
 // Faults of power, disks and clocks. They need bin/faultnode, which is the server on a disk and a clock that obey a file.
 import fs from "node:fs";
-import { ROOT } from "../harness/product.ts";
+import { ROOT } from "../harness/product.js";
 import { sleep, until } from "./lib.mjs";
 
 export const DAY = 86400;

@@ -6,7 +6,7 @@ import crypto from "node:crypto";
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
 import { start } from "../harness/process.ts";
-import { requireDependency } from "../harness/devices/load-sdk.ts";
+import { requireDependency } from "../harness/devices/load-sdk.js";
 import { now, request, sleep, unsure } from "./lib.mjs";
 
 const PROTOCOL = 8; // As in spec/protocol.md.

@@ -9,20 +9,8 @@ import { start } from "../harness/process.ts";
 import { Proxy } from "../harness/proxy.ts";
 import { check, load, report, tamper } from "./check.mjs";
 import { hardwareFaults, rig, setClock } from "./hardware.mjs";
-import {
-  Cluster,
-  internalErrors,
-  now,
-  request,
-  rng,
-  search,
-  sh,
-  sleep,
-  stream,
-  unsure,
-  until,
-  workspace,
-} from "./lib.mjs";
+import { Cluster, internalErrors } from "./cluster.mjs";
+import { now, request, rng, search, sh, sleep, stream, unsure, until, workspace } from "./lib.mjs";
 import {
   AMENDED,
   CREWS,

@@ -3,20 +3,8 @@
 import assert from "node:assert/strict";
 import crypto from "node:crypto";
 import fs from "node:fs";
-import {
-  Cluster,
-  startGoDevice,
-  now,
-  request,
-  sdk,
-  search,
-  sleep,
-  stream,
-  tell,
-  until,
-  within,
-  workspace,
-} from "./lib.mjs";
+import { Cluster, startGoDevice, tell } from "./cluster.mjs";
+import { now, request, sdk, search, sleep, stream, until, within, workspace } from "./lib.mjs";
 
 const w = await workspace([
   undefined, // Versions begin at 1.

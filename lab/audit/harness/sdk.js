@@ -1,5 +1,5 @@
-import { loadSdk, requireDependency } from "../../harness/devices/load-sdk.ts";
-import { findProduct } from "../../harness/product.ts";
+import { loadSdk, requireDependency } from "../../harness/devices/load-sdk.js";
+import { findProduct } from "../../harness/product.js";
 
 export const { open, sqlite } = await loadSdk(findProduct(), "storage/sqlite");
 /** What the SDK connects with under Node 20, for probes that come between it and its socket. */

@@ -1,7 +1,7 @@
 // The command line and the HTTP API, as any user reaches them.
 import { execFile } from "node:child_process";
-import { findProduct, ROOT } from "../../harness/product.ts";
-import { signToken } from "../../harness/token.ts";
+import { findProduct, ROOT } from "../../harness/product.js";
+import { signToken } from "../../harness/token.js";
 
 const REQUEST_MS = 15_000;
 

@@ -23,7 +23,10 @@ export class Tablet {
     const home = cluster.steer ? spaces[0] : undefined;
     const { urls } = cluster;
     const options = { dir, seed, urls, name, launch, version, spaces, home, ...mode };
-    const child = fork(new URL("device.js", import.meta.url), [JSON.stringify(options)]);
+    // It needs no loader for TypeScript, which would slow each launch.
+    const child = fork(new URL("device.js", import.meta.url), [JSON.stringify(options)], {
+      execArgv: [],
+    });
     const app = { child, said: new Set(), ended: false };
     child.on("message", (message) => app.said.add(message));
     child.on("exit", (code) => {

@@ -3,7 +3,7 @@
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { parseArgs } from "node:util";
-import { findProduct } from "../../harness/product.ts";
+import { findProduct } from "../../harness/product.js";
 import { play } from "./game.ts";
 
 const { values: flags } = parseArgs({

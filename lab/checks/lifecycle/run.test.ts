@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
-import { findProduct } from "../../harness/product.ts";
+import { findProduct } from "../../harness/product.js";
 import { play } from "./game.ts";
 import { judgeEnding, type Ending } from "./judge.ts";
 import { addressOf, timesCounted } from "./ledger.ts";

@@ -7,9 +7,9 @@ import { test } from "node:test";
 import { Api } from "../../harness/api.ts";
 import { Cluster } from "../../harness/cluster.ts";
 import type { Row } from "../../harness/devices/device.ts";
-import { loadSdk } from "../../harness/devices/load-sdk.ts";
+import { loadSdk } from "../../harness/devices/load-sdk.js";
 import { SdkDevice } from "../../harness/devices/sdk.ts";
-import { findProduct } from "../../harness/product.ts";
+import { findProduct } from "../../harness/product.js";
 import { publishApp } from "./game.ts";
 
 test("the server keeps a contractor's edit to a job whose move a restore undid", async (t) => {

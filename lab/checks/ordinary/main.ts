@@ -5,7 +5,7 @@ import { once } from "node:events";
 import fs from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
 import { parseArgs } from "node:util";
-import { findProduct } from "../../harness/product.ts";
+import { findProduct } from "../../harness/product.js";
 import { GUESSES } from "./judge/findings.ts";
 import { combine, failures, judgeSeason, summary, type Result } from "./report.ts";
 import type { Season } from "./season.ts";

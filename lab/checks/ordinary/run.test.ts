@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
-import { findProduct } from "../../harness/product.ts";
+import { findProduct } from "../../harness/product.js";
 import { ERRORS } from "./judge/findings.ts";
 import { judge } from "./judge/judge.ts";
 import { trace } from "./judge/trace.ts";

@@ -8,18 +8,8 @@ import { parseArgs } from "node:util";
 import { DeviceHost, HostEnded } from "../../harness/devices/host.ts";
 import { report } from "../check.mjs";
 import { DAY, hardwareFaults, rig, setClock } from "../hardware.mjs";
-import {
-  Cluster,
-  startGoDevice,
-  internalErrors,
-  now,
-  rng,
-  sleep,
-  until,
-  within,
-  withOps,
-  workspace,
-} from "../lib.mjs";
+import { Cluster, startGoDevice, internalErrors, withOps } from "../cluster.mjs";
+import { now, rng, sleep, until, within, workspace } from "../lib.mjs";
 import { postgres } from "../postgres.mjs";
 import { check, load, tamper } from "./check.mjs";
 import { hostileEdit } from "./hostile.mjs";

@@ -2,7 +2,7 @@
 // With `dieAt`, it sends itself SIGKILL after that many SQL statements, which is mostly inside a transaction.
 import fs from "node:fs";
 import { pathToFileURL } from "node:url";
-import { requireDependency } from "../../harness/devices/load-sdk.ts";
+import { requireDependency } from "../../harness/devices/load-sdk.js";
 import { now, rng, sdk, sleep } from "../lib.mjs";
 import { choose, collections, judge, newJob, SECOND_INITIAL, SPACES } from "./model.mjs";
 

@@ -2,7 +2,8 @@
 import fs from "node:fs";
 import { parseArgs } from "node:util";
 import { start } from "../../harness/process.ts";
-import { Cluster, internalErrors, now, rng, sleep, within, workspace } from "../lib.mjs";
+import { Cluster, internalErrors } from "../cluster.mjs";
+import { now, rng, sleep, within, workspace } from "../lib.mjs";
 import { check, load, report } from "./check.mjs";
 import {
   collections,
@@ -63,11 +64,19 @@ let running = true;
 function device(a, state) {
   const d = { a, state, launch: 0, r: rng(`${opt.seed}/${a}`) };
   d.tell = (change, ask) => d.p.send({ state: Object.assign(state, change), ask }, () => {});
+  // A launch that began as mortal can die before it reads that it no longer is. The next one is then asked.
+  const answered = async (ask) => {
+    for (;;) {
+      const { p, up } = d,
+        died = p.done.then(() => false);
+      if (!(await Promise.race([up, died]))) continue;
+      const answer = new Promise((done) => p.once("message", done));
+      d.tell({}, ask);
+      if (await Promise.race([answer, died])) return;
+    }
+  };
   d.ask = async (ask) => {
-    await d.up;
-    const answer = new Promise((done) => d.p.once("message", done));
-    d.tell({}, ask);
-    if (!(await within(120000, answer))) throw new Error(`${a} did not finish "${ask}"`);
+    if (!(await within(120000, answered(ask)))) throw new Error(`${a} did not finish "${ask}"`);
   };
   d.start = () => {
     const o = { a, state, began, seed: opt.seed, dir: w.dir, urls: c.urls, token: w.token(a) };

@@ -2,7 +2,8 @@
 // device.mjs and record them alike, but never retry. An HTTP writer does not send again what a restore has lost.
 import fs from "node:fs";
 import { HostEnded } from "../../harness/devices/host.ts";
-import { startGoDevice, now, rng, sleep, within, withOps } from "../lib.mjs";
+import { startGoDevice, withOps } from "../cluster.mjs";
+import { now, rng, sleep, within } from "../lib.mjs";
 import { choose, collections, judge, SPACES, VERSIONS } from "./model.mjs";
 
 // Turns a chosen edit into ops. An update may not hold a whole list, so it writes the one item.

@@ -2,9 +2,8 @@
 // changes, and a bulk writer whose load makes the nodes fold their logs into pages.
 
 import { randomBytes } from "node:crypto";
-import { tokenFor } from "./cluster.js";
 import { Caller } from "./http.js";
-import { dice, jsonLines, now, range, recorder, sha256, sleep } from "./util.js";
+import { dice, jsonLines, now, range, recorder, sha256, sleep, tokenFor } from "./util.js";
 import * as workload from "./workload.js";
 
 const { choose, DEVICES, firstSpace, isRough, plain, SECRET, SPACES, stampIn, TICKETS, valuesFor } =

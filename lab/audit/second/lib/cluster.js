@@ -1,13 +1,12 @@
 import { execFile } from "node:child_process";
-import { createPrivateKey, generateKeyPairSync } from "node:crypto";
+import { generateKeyPairSync } from "node:crypto";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { promisify } from "node:util";
 import { Node } from "../../../harness/node.ts";
-import { findProduct } from "../../../harness/product.ts";
-import { signToken } from "../../../harness/token.ts";
+import { findProduct } from "../../../harness/product.js";
 import { Caller } from "./http.js";
-import { HERE, now, sleep } from "./util.js";
+import { HERE, now, sleep, tokenFor } from "./util.js";
 
 export const BIN = findProduct().server;
 export const MIGRATIONS = `${HERE}migrations`;
@@ -15,13 +14,6 @@ export const MIGRATIONS = `${HERE}migrations`;
 // Child processes are killed at an exit, which a signal would skip.
 process.on("SIGTERM", () => process.exit(1));
 process.on("SIGINT", () => process.exit(1));
-
-/** Signs a token with the key in a run's directory. */
-export function tokenFor(dir, sub, claims) {
-  const iat = Math.floor(Date.now() / 1000);
-  const key = createPrivateKey(fs.readFileSync(`${dir}/key`));
-  return signToken(key, { sub, iat, exp: iat + 3600, ...claims });
-}
 
 /** Real nodes, each a process, whose traffic with each other passes through proxies. */
 export class Cluster {

@@ -2,8 +2,7 @@
 
 import { randomBytes } from "node:crypto";
 import { open, sqlite } from "../../harness/sdk.js";
-import { tokenFor } from "./cluster.js";
-import { dice, now, readEvents, recorder, sha256, sleep } from "./util.js";
+import { dice, now, readEvents, recorder, sha256, sleep, tokenFor } from "./util.js";
 import {
   choose,
   isDoomed,

@@ -2,7 +2,7 @@
 // finds what a store has deleted and not yet overwritten.
 
 import { inflateRawSync } from "node:zlib";
-import { requireDependency } from "../../../harness/devices/load-sdk.ts";
+import { requireDependency } from "../../../harness/devices/load-sdk.js";
 
 const { decompress } = requireDependency("fzstd");
 

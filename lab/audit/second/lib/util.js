@@ -1,6 +1,7 @@
-import { createHash } from "node:crypto";
+import { createHash, createPrivateKey } from "node:crypto";
 import { existsSync, openSync, readFileSync, writeSync } from "node:fs";
 import { fileURLToPath } from "node:url";
+import { signToken } from "../../../harness/token.js";
 
 export { setTimeout as sleep } from "node:timers/promises";
 
@@ -42,4 +43,11 @@ export function within(ms, what, promise) {
     timer = setTimeout(() => reject(new Error(`timed out after ${ms} ms: ${what}`)), ms);
   });
   return Promise.race([promise, late]).finally(() => clearTimeout(timer));
+}
+
+/** Signs a token with the key in a run's directory. */
+export function tokenFor(dir, sub, claims) {
+  const iat = Math.floor(Date.now() / 1000);
+  const key = createPrivateKey(readFileSync(`${dir}/key`));
+  return signToken(key, { sub, iat, exp: iat + 3600, ...claims });
 }

@@ -5,19 +5,21 @@ import { resolve } from "node:path";
 import { fileURLToPath, pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 
-export interface Product {
-  /** The `shapeshift` binary. */
-  server: string;
-  /** The folder into which the TypeScript SDK was built. */
-  sdk: string;
-  /** The binary that was built from `lab/harness/godevice`. */
-  goDevice: string;
-}
+/**
+ * @typedef {object} Product
+ * @property {string} server The `shapeshift` binary.
+ * @property {string} sdk The folder into which the TypeScript SDK was built.
+ * @property {string} goDevice The binary that was built from `lab/harness/godevice`.
+ */
 
 export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 
-/** Takes each path from `given`, or else from the environment, or else from this checkout. */
-export function findProduct(given: Partial<Product> = {}): Product {
+/**
+ * Takes each path from `given`, or else from the environment, or else from this checkout.
+ * @param {Partial<Product>} given
+ * @returns {Product}
+ */
+export function findProduct(given = {}) {
   const { SHAPESHIFT_BIN, SHAPESHIFT_SDK, SHAPESHIFT_GO_DEVICE } = process.env;
   return {
     server: resolve(given.server ?? SHAPESHIFT_BIN ?? `${ROOT}bin/shapeshift`),
@@ -26,18 +28,24 @@ export function findProduct(given: Partial<Product> = {}): Product {
   };
 }
 
-/** Runs a `shapeshift` command, and returns what it printed. */
-export async function command(product: Product, ...args: string[]): Promise<string> {
+/**
+ * Runs a `shapeshift` command, and returns what it printed.
+ * @param {Product} product
+ * @param {string[]} args
+ */
+export async function command(product, ...args) {
   return (await promisify(execFile)(product.server, args)).stdout;
 }
 
-/** Generates the schema of one version into `dir`, as an app's build would, and loads it. */
-export async function generateSchema(
-  product: Product,
-  migrations: string,
-  version: number,
-  dir: string,
-): Promise<unknown> {
+/**
+ * Generates the schema of one version into `dir`, as an app's build would, and loads it.
+ * @param {Product} product
+ * @param {string} migrations
+ * @param {number} version
+ * @param {string} dir
+ * @returns {Promise<unknown>}
+ */
+export async function generateSchema(product, migrations, version, dir) {
   const out = `${dir}/schema-${version}.mjs`;
   await command(product, "gen", "--migrations", migrations, `--version=${version}`, "--out", out);
   return (await import(pathToFileURL(out).href)).schema;

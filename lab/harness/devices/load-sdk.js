@@ -2,22 +2,29 @@
 
 import { createRequire } from "node:module";
 import { pathToFileURL } from "node:url";
-import { ROOT, type Product } from "../product.ts";
+import { ROOT } from "../product.js";
 
 /** Requires a package that the SDK depends on. */
 export const requireDependency = createRequire(`${ROOT}js/client/`);
 
 /** A WebSocket on a network that refuses every upgrade. */
 class RefusedSocket {
-  addEventListener(type: string, listener: () => void) {
+  /**
+   * @param {string} type
+   * @param {() => void} listener
+   */
+  addEventListener(type, listener) {
     if (type === "error") setTimeout(listener);
   }
 
   close() {}
 }
 
-/** Returns the options of `open` that leave it one transport. LAB_TRANSPORT overrules the check's own choice. */
-function network(blocksWebSockets?: boolean): object {
+/**
+ * Returns the options of `open` that leave it one transport. LAB_TRANSPORT overrules the check's own choice.
+ * @param {boolean} [blocksWebSockets]
+ */
+function network(blocksWebSockets) {
   const transport = process.env.LAB_TRANSPORT || (blocksWebSockets ? "http" : "");
   if (transport === "") return {};
   if (transport === "http") return { WebSocket: RefusedSocket, fetch };
@@ -26,12 +33,19 @@ function network(blocksWebSockets?: boolean): object {
   throw new Error(`LAB_TRANSPORT must be websocket or http, and not "${transport}"`);
 }
 
-/** Returns the exports of the SDK, of its storage in memory and of `modules`. Its `open` also takes `blocksWebSockets`. */
-export async function loadSdk(product: Product, ...modules: string[]) {
-  const load = (name: string) => import(pathToFileURL(`${product.sdk}/${name}.js`).href);
-  const loaded = await Promise.all(["index", "storage/memory", ...modules].map(load));
+/**
+ * Returns the exports of the SDK, of its storage in memory and of `modules`. Its `open` also takes `blocksWebSockets`.
+ * @param {import("../product.js").Product} product
+ * @param {string[]} modules
+ */
+export async function loadSdk(product, ...modules) {
+  const urls = ["index", "storage/memory", ...modules].map((name) =>
+    pathToFileURL(`${product.sdk}/${name}.js`),
+  );
+  const loaded = await Promise.all(urls.map((url) => import(url.href)));
   const sdk = Object.assign({}, ...loaded);
-  const open = ({ blocksWebSockets, ...options }: { blocksWebSockets?: boolean }) =>
+  /** @param {{ blocksWebSockets?: boolean }} options */
+  const open = ({ blocksWebSockets, ...options }) =>
     sdk.open("WebSocket" in options ? options : { ...network(blocksWebSockets), ...options });
   return { ...sdk, open };
 }
