@@ -26,7 +26,7 @@ export async function stress({ c, w, log, say }) {
     fs.writeFileSync(file, JSON.stringify({ name, urls, tokens, fingerprint, ms }));
     const p =
       tokens &&
-      start(process.execPath, [fileURLToPath(import.meta.url), file], {
+      start(process.execPath, [...process.execArgv, fileURLToPath(import.meta.url), file], {
         log: `${w.dir}/${name}.log`,
       });
     const writers = seqs.map(async (_, g) => {
