@@ -41,3 +41,6 @@ No rule, limit or workload of a check changed. These details did:
 ## The fault suite and the SDK
 
 `fleet faults` still has only Go devices. Its checker reads each edit's bytes and each device's cursor from inside the client, which the SDK's public calls do not give. The promise check is the run that has real SDK devices under node faults.
+
+It was run on three nodes and busy cores, for 100 s each time. With plain requests alone, seed 71003 passed twice, after a run that a rebase had spoiled. With WebSockets alone, seed 71002 had no wrong read in three runs, and broke P6 in a fourth. That is among [the known issues](../docs/known-issues.md#checkers).
+The move also had mistakes of its own, which only running the scripts found: the overload's process lost its loader, and a probe gave the proxy a number in place of a function. `make test` runs neither.

@@ -310,8 +310,8 @@ story(
   "P13: a backlog to moved records of two spaces drains over short connections",
   { size: 3 },
   async (s) => {
-    const link = await Proxy.start(s.cluster.nodes[0].port, { lifeMs: 500 });
-    s.t.after(link.close);
+    const link = await Proxy.start(s.cluster.nodes[0].port, { lifeMs: () => 500 });
+    s.t.after(() => link.close());
     await s.admin.edit(A, 1, create("x"));
     await s.admin.edit(B, 1, create("y"));
     const ana = await s.device("ana", 1, [A, B], { url: `http://127.0.0.1:${link.port}` });
