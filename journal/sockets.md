@@ -59,3 +59,22 @@ not: 33 KB for each connection with TLS. So a node now does that itself once it 
 A node took 50,000 devices whatever its limit on open files, and a node that cannot open a file stops. Telling devices to go elsewhere is not enough by
 itself, since that needs a connection, and so do the HTTP API and attackers. So there are two limits. Above the first, a device is told to try another node.
 Above the second the listener stops accepting, and what remains is kept for the disk and the peers.
+
+### The reserve was not enough
+
+Under overload on real machines, three nodes with a limit of 20,000 died of `too many open files` within seconds of each other. One had 19,043 open when last asked: 15,179 devices, about 1,800 TLS
+handshakes, and about 2,000 others against a reserve of 1,250. Nobody listed the descriptors, so the shares below come from the goroutines and the code.
+
+| User | Could take | Now |
+|---|---|---|
+| Pebble's open tables | 1,000, even where the whole reserve was 512 | Two thirds of the reserve, up to 1,000 |
+| Files of the log | About 130 | The same. The reserve is 1,500 |
+| `pause.Yielder` | A pipe, so two, for each computation that was yielding, and closed only by the garbage collector. One dump has 137 at that instant | One pipe for all |
+| Pebble's read-ahead | One more for each scan of a table | None, but for compactions |
+| Tables that reads keep open, and downloads of files | No bound | No bound |
+
+The pipes were on nobody's list of suspects, and they grow with overload, which is also when the listener fills. So a better estimate is no fix: the next forgotten user would stop a node again.
+Now whatever the disk opens, and the listener itself, answers `EMFILE` by closing the newest hundredth of the connections and trying again. The listener replaces none for five seconds.
+Counting every descriptor through one semaphore was the other option. It would have had to reach into Pebble, the S3 client and the resolver, and a read that holds one table and waits for another can deadlock.
+
+One node with `ulimit -n 400`, 64 shards and 1,500 devices died within seconds of the storm, with 189 tables, 152 sockets and 35 ends of pipes open. It now has 3 ends of pipes, closes some connections, and goes on.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
@@ -24,6 +25,8 @@ const (
 // A patientDisk makes a write that finds no space wait for some, since neither Pebble nor the log
 // survives the error. The cluster stops taking edits well before then, but another program can fill
 // a disk at any moment. To the rest of the node, and to its peers, the disk is merely slow.
+//
+// Whatever needs a file descriptor and finds none has connections closed, and takes one of theirs.
 //
 // A sync is never tried again: after one has failed, the kernel may have dropped the data.
 type patientDisk struct {
@@ -57,7 +60,7 @@ func (d *patientDisk) persist(try func() error) error {
 
 func (d *patientDisk) open(category vfs.DiskWriteCategory, try func() (vfs.File, error)) (vfs.File, error) {
 	for {
-		if file, err := try(); err == nil {
+		if file, err := descriptors.Retry(try); err == nil {
 			return patientFile{file, d, category}, nil
 		} else if !d.waits(err) {
 			return nil, err
@@ -77,6 +80,23 @@ func (d *patientDisk) OpenReadWrite(
 
 func (d *patientDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return d.open(category, func() (vfs.File, error) { return d.FS.ReuseForWrite(from, to, category) })
+}
+
+func (d *patientDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return descriptors.Retry(func() (vfs.File, error) { return d.FS.Open(name, options...) })
+}
+
+func (d *patientDisk) OpenDir(name string) (vfs.File, error) {
+	return descriptors.Retry(func() (vfs.File, error) { return d.FS.OpenDir(name) })
+}
+
+func (d *patientDisk) List(dir string) ([]string, error) {
+	return descriptors.Retry(func() ([]string, error) { return d.FS.List(dir) })
+}
+
+func (d *patientDisk) RemoveAll(name string) error {
+	_, err := descriptors.Retry(func() (any, error) { return nil, d.FS.RemoveAll(name) })
+	return err
 }
 
 func (d *patientDisk) Rename(from, to string) error {

@@ -3,8 +3,9 @@ package pause
 import (
 	"os"
 	"runtime"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // stretch is how long a [Yielder] lets its goroutine work.
@@ -41,14 +42,28 @@ type pipe struct {
 	message [1]byte
 }
 
-// pipes holds empty ones. The garbage collector closes those that it drops.
-var pipes sync.Pool
+// All who yield share one pipe, since under overload there are hundreds of them, and descriptors are then scarce.
+var (
+	shared pipe
+	rounds singleflight.Group // gives the pipe to one goroutine at a time
+)
 
-// awaitPoller writes to a pipe, and returns once Go's network poller has noticed that.
-func awaitPoller() (err error) {
-	p, ok := pipes.Get().(*pipe)
-	if !ok {
-		p = new(pipe)
+// awaitPoller returns once Go has next looked at the network.
+func awaitPoller() error {
+	led := false
+	_, err, _ := rounds.Do("", func() (any, error) {
+		led = true
+		return nil, shared.echo()
+	})
+	if !led { // a goroutine that another wakes would run before those that the network has woken
+		runtime.Gosched()
+	}
+	return err
+}
+
+// echo writes to the pipe, and returns once Go's network poller has noticed that.
+func (p *pipe) echo() (err error) {
+	if p.out == nil {
 		if p.out, p.in, err = os.Pipe(); err != nil {
 			return err
 		}
@@ -68,8 +83,6 @@ func awaitPoller() (err error) {
 	if err != nil || written == 0 {
 		return err
 	}
-	if _, err = p.out.Read(p.message[:]); err == nil {
-		pipes.Put(p)
-	}
+	_, err = p.out.Read(p.message[:])
 	return err
 }

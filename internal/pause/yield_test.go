@@ -3,6 +3,7 @@ package pause
 import (
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -33,5 +34,28 @@ func TestAComputationThatYieldsLetsAReaderOnItsCoreGoFirst(t *testing.T) {
 	}
 	if n := reads.Load(); n < messages/4 { // both wake together, in either order
 		t.Errorf("%d messages piled up, and were taken in %d reads", messages, n)
+	}
+}
+
+func TestComputationsThatYieldTogetherShareTheirDescriptors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	open := func() int {
+		all, err := os.ReadDir("/dev/fd")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(all)
+	}
+	before := open()
+	var yielding sync.WaitGroup
+	for range 500 {
+		yielding.Go(func() {
+			if err := awaitPoller(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if yielding.Wait(); open() > before+2 {
+		t.Errorf("they have left %d descriptors open", open()-before)
 	}
 }

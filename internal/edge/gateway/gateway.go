@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
@@ -111,7 +112,7 @@ func New(config Config) *Gateway {
 	if config.MaxConnections == 0 {
 		config.MaxConnections = DefaultMaxConnections
 	}
-	if most := socket.MaxSockets(); most < config.MaxConnections {
+	if most := descriptors.Sockets(); most < config.MaxConnections {
 		config.Logger.Info("the limit on open files bounds how many devices this node takes", "devices", most)
 		config.MaxConnections = most
 	}

@@ -20,7 +20,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
+	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -55,7 +55,7 @@ type Server struct {
 
 // New returns a server, which also takes the requests that other nodes pass on.
 func New(node *cluster.Node, logger *slog.Logger) *Server {
-	s := &Server{node: node, logger: logger, most: socket.MaxAccepted(), conns: map[string]*conn{}}
+	s := &Server{node: node, logger: logger, most: descriptors.Connections(), conns: map[string]*conn{}}
 	s.serving, s.drain = context.WithCancel(context.Background())
 	node.Peers().Handle(peerMethod, func(ctx context.Context, request []byte) ([]byte, error) {
 		in := wire.NewReader(string(request))

@@ -1,68 +1,103 @@
 package socket
 
 import (
+	"container/list"
+	"log/slog"
 	"net"
 	"sync"
-	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
 )
 
-// A process that runs out of file descriptors cannot open its next log or table, and that stops the
-// node. So its descriptors are shared out beforehand. With a limit of 20,000, the disk and the peers
-// keep 1,250, and the listener has 18,750. Devices get 18,438 of those. The rest are for the HTTP API,
-// and for telling further devices to go elsewhere.
-
-// minKeptFiles is the descriptors that the disk and the peers get, unless that is over half of all.
-const minKeptFiles = 1250
-
-// MaxAccepted returns how many connections a listener of this process can afford.
-func MaxAccepted() int {
-	files := fileLimit()
-	return files - min(files/2, max(minKeptFiles, files/16))
-}
-
-// MaxSockets returns how many of those may be WebSockets that stay open.
-func MaxSockets() int {
-	accepted := MaxAccepted()
-	return accepted - min(accepted/4, max(64, accepted/60))
-}
-
-func fileLimit() int {
-	const plenty = 1 << 24
-	limit := syscall.Rlimit{Cur: plenty}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only on a bad argument
-	return int(min(limit.Cur, plenty))
-}
+// When the process runs out of descriptors, a listener closes one connection in shedShare, and at least minShed.
+// It replaces none of them for shedFor, or newcomers would take what it has freed.
+const (
+	shedShare  = 100
+	minShed    = 8
+	shedFor    = 5 * time.Second
+	shedNotice = time.Minute
+)
 
 // Listen returns a listener whose connections can be written to without blocking even under TLS.
 // While limit of them are open it accepts no more, and newcomers wait in the kernel's queue.
-func Listen(tcp *net.TCPListener, limit int) net.Listener {
-	return &listener{TCPListener: tcp, open: make(chan struct{}, limit), closed: make(chan struct{})}
+func Listen(tcp *net.TCPListener, limit int, logger *slog.Logger) net.Listener {
+	l := &listener{TCPListener: tcp, logger: logger, notice: rate.Sometimes{Interval: shedNotice}, limit: limit}
+	l.changed.L = &l.mu
+	l.recovery = time.AfterFunc(shedFor, func() { l.update(func() { l.limit = limit }) })
+	l.stopShedding = descriptors.OnShortage(l.shed)
+	return l
 }
 
 type listener struct {
 	*net.TCPListener
-	open    chan struct{} // has an element for each connection
-	closed  chan struct{}
-	closing sync.Once
+	logger       *slog.Logger
+	notice       rate.Sometimes
+	recovery     *time.Timer // restores the limit
+	stopShedding func()
+
+	mu      sync.Mutex
+	changed sync.Cond
+	open    list.List // of *transport, oldest first
+	limit   int
+	closed  bool
 }
 
+func (l *listener) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+	l.changed.Broadcast()
+}
+
+// Accept must be called from one goroutine at a time.
 func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case l.open <- struct{}{}:
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-	conn, err := l.AcceptTCP()
+	conn, err := descriptors.Retry(func() (*net.TCPConn, error) {
+		l.awaitRoom()
+		return l.AcceptTCP()
+	})
 	if err != nil {
-		l.release()
 		return nil, err
 	}
-	return &transport{Conn: conn, listener: l}, nil
+	t := &transport{Conn: conn, listener: l}
+	l.update(func() { t.place = l.open.PushBack(t) })
+	return t, nil
 }
 
-func (l *listener) release() { <-l.open }
+func (l *listener) awaitRoom() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.open.Len() >= l.limit && !l.closed {
+		l.changed.Wait()
+	}
+}
+
+func (l *listener) release(t *transport) { l.update(func() { l.open.Remove(t.place) }) }
+
+// shed closes the newest connections, on which the least work has been spent.
+func (l *listener) shed() {
+	var newest []*transport
+	l.update(func() {
+		count := max(l.open.Len()/shedShare, minShed)
+		for e := l.open.Back(); e != nil && len(newest) < count; e = e.Prev() {
+			newest = append(newest, e.Value.(*transport))
+		}
+		l.limit = l.open.Len() - len(newest)
+		l.recovery.Reset(shedFor)
+	})
+	for _, t := range newest {
+		_ = t.Close() // the descriptor is free whatever the error
+	}
+	l.notice.Do(func() {
+		l.logger.Warn("the node has reached its limit on open files, and is closing connections: raise the limit")
+	})
+}
 
 func (l *listener) Close() error {
-	l.closing.Do(func() { close(l.closed) })
+	l.stopShedding()
+	l.recovery.Stop()
+	defer l.update(func() { l.closed = true })
 	return l.TCPListener.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -36,7 +37,7 @@ func newRig(t *testing.T, secure bool, limit int) *rig {
 			r.accepted <- c
 		}
 	}))
-	if r.Listener = socket.Listen(r.Listener.(*net.TCPListener), limit); secure {
+	if r.Listener = socket.Listen(r.Listener.(*net.TCPListener), limit, slog.New(slog.DiscardHandler)); secure {
 		r.StartTLS()
 	} else {
 		r.Start()

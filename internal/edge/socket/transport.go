@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bufio"
+	"container/list"
 	"errors"
 	"io"
 	"net"
@@ -28,7 +29,8 @@ var errNotReading = errors.New("the peer asks for answers, and does not read the
 // ordinary connection until it is upgraded. After that, writes to it never block.
 type transport struct {
 	net.Conn
-	listener *listener // nil if it came from another
+	listener *listener     // nil if it came from another
+	place    *list.Element // among the listener's connections
 
 	// These belong to the goroutine that reads.
 	in      *bufio.Reader // nil until the upgrade
@@ -148,7 +150,7 @@ func (t *transport) closeLocked() error {
 	}
 	t.closed = true
 	if t.listener != nil {
-		defer t.listener.release()
+		defer t.listener.release(t)
 	}
 	return t.Conn.Close()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
@@ -78,7 +79,7 @@ func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) er
 	logger := config.Cluster.Logger
 	server := &http.Server{
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog: newServerLog(logger, serverLogEvery),
 	}
 	if server.TLSConfig, err = s.deviceTLS(); err != nil {
 		return err
@@ -106,7 +107,7 @@ func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) er
 		return err
 	}
 	logger.Info("listening", "url", config.Cluster.URL, "data", config.Cluster.Dir, "release", release, "commit", commit())
-	accepting := socket.Listen(listener.(*net.TCPListener), socket.MaxAccepted())
+	accepting := socket.Listen(listener.(*net.TCPListener), descriptors.Connections(), logger)
 	return errors.Join(runNode(ctx, n, server, accepting, s.stopDelay, logger), closeWithin(n, closeTimeout))
 }
 

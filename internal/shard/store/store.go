@@ -29,9 +29,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/integrity"
@@ -138,7 +140,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		// Two levels below the first, rather than four, so that a record is rewritten less often.
 		L0CompactionThreshold:      8,
 		LBaseMaxBytes:              1 << 30,
-		MaxOpenFiles:               1000,
+		MaxOpenFiles:               descriptors.Tables(),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLogger{s.config.Logger},
 		EventListener:              &pebble.EventListener{DataCorruption: s.reportCorruption},
@@ -147,6 +149,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].BlockSize = 16 << 10
 	options.Experimental.ReadSamplingMultiplier = -1 // or a fold's reads would start compactions
+	// By default, Pebble opens a table once more for each scan that reads ahead in it.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	options.Experimental.SpanPolicyFunc = s.splitTables
 	// Pages and segments are compressed already, and the rest is small or short-lived.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
