@@ -225,7 +225,7 @@ func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
 	for _, id := range []string{"wrong", "whole"} {
 		must.Get(run(first, "erase", "record", crew, "inspections", id, "--version", "5"))
 	}
-	list := filepath.Join(dir, "erasures.ndjson")
+	list := filepath.Join(t.TempDir(), "erasures.ndjson") // a restore would find it beside the backup
 	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
@@ -265,7 +265,7 @@ func TestErasingAgainTakesNoItemThatWasGivenAway(t *testing.T) {
 	must.Get(run(first, "backup", filepath.Join(dir, "backup")))
 	write(first, "bo", give)
 	must.Get(run(first, "erase", "record", crew, "jobs", "wrong", "--version", "2"))
-	list := filepath.Join(dir, "erasures.ndjson")
+	list := filepath.Join(t.TempDir(), "erasures.ndjson") // a restore would find it beside the backup
 	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
