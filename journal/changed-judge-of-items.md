@@ -44,3 +44,11 @@ Cy's stale list took the item out again, Bo's brought it back, and Cy then kept 
 
 Such a conflict is held to the same test as any other: to keep it must bring the work back. `removals.test.ts` has the story for a removal and for an addition, and both failed under the old rule.
 It plants four errors, which are all found: the conflict has closed, it offers a list without her work, its `keep` does nothing, or it lacks the item only because it is older than the item.
+
+## Work that is undone twice, and keeps out of sight
+
+These changes are to the arrays' laws and to the judge of ordinary use. Nobody else has checked them yet. [What the product got wrong](bugs/items-that-come-back.md) is told apart.
+
+| Old | New | Why |
+|---|---|---|
+| In the arrays' laws, an op that brings an item back may tell only its standing removers | It may also tell each remover who was told when the item last came back | She may have dismissed that conflict because a colleague had taken the item out again |

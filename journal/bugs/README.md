@@ -908,3 +908,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) al
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
+- [An item that comes back undoes an order or a removal in silence](items-that-come-back.md)

@@ -94,6 +94,7 @@ const (
 	placed                        // the item among the others
 	guessed                       // that an item in a deep copy was this one
 	guessedPlace                  // the same, in a write that also added, removed or reordered
+	overruled                     // a removal that its author chose, and that was undone with a conflict
 )
 
 // A claim is a change that still stands. It has no value, since it is dropped when the value changes.

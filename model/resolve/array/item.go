@@ -199,11 +199,7 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 		r.hideWork(p, true)
 		return nil
 	}
-	for _, c := range n.claims {
-		if c.kind == removed && !isTold && (r.isStale(&c) || r.isBystander(&c) && c.shown != nil || !r.saw(st, paths, &c, false)) {
-			r.lose(c.by, r.by, r.form, p, nil, item)
-		}
-	}
+	r.endRemovals(st, p, item, isTold)
 	r.losses = slices.DeleteFunc(r.losses, func(l loss) bool { return l.kind == lens.Hidden && l.lost == r.by && slices.Equal(l.path, p) })
 	st.touch(p)
 	if len(p) == 1 {
@@ -211,9 +207,31 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 		r.result.Opened = slices.DeleteFunc(r.result.Opened, func(c lens.Conflict) bool { return c.Item == p.top() && HidesOutermost(&c) })
 	}
 	st.grafts, n.ghost = append(st.grafts, graft{paths, ghost}), nil
-	n.drop(removed)
 	n.add(claim{by: r.by, kind: added})
 	return item
+}
+
+// endRemovals ends the claims on an item's absence, and tells each remover against whom the author has not chosen.
+// Such a remover still wants the item gone. If somebody else takes it out again, she is told of its next return too.
+func (r *resolution) endRemovals(st *site, p path, item any, isTold bool) {
+	n, paths := r.node(r.form, p), r.paths(r.form, p)
+	isMissed := func(c claim) bool { return c.kind == removed && (r.isStale(&c) || !r.saw(st, paths, &c, false)) }
+	claims, isUnawares := slices.Clone(n.claims), isTold || slices.ContainsFunc(n.claims, isMissed)
+	n.drop(removed)
+	n.drop(overruled)
+	for _, c := range claims {
+		isOwnLater := func(other claim) bool {
+			return (other.isWork() || other.kind == removed && other.shown != nil) && !other.by.IsColleague(c.by) && c.by.First.Before(other.by.First)
+		}
+		isChosen := c.kind == removed && c.shown != nil || c.kind == overruled && !slices.ContainsFunc(claims, isOwnLater)
+		isLost := isChosen && c.by.IsColleague(r.by) && (isUnawares || r.isBystander(&c))
+		if c.kind == overruled && isLost || !isTold && (isMissed(c) || isChosen && r.isBystander(&c)) {
+			r.lose(c.by, r.by, r.form, p, nil, item)
+		}
+		if isLost {
+			n.add(claim{by: c.by, kind: overruled})
+		}
+	}
 }
 
 // add notes the birth of an item.

@@ -95,6 +95,8 @@ type truth struct {
 	owners   map[string][]owner // by fact, or "added", "removed", "guessed" or "placed"
 	takenOut map[string]any     // by author and version
 	removals []removal          // even those that have been undone
+	// overruled are the removals whose authors were told when the item last came back.
+	overruled []lens.OpKey
 }
 
 type judge struct {

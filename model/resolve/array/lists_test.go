@@ -88,6 +88,24 @@ func (t *trial) allowOrders(by *actor) {
 	}
 }
 
+// allowFormerRemovers allows an op that brings an item back to tell each remover who was told when it last came back.
+func (t *trial) allowFormerRemovers(by *actor) {
+	for id, x := range t.truths {
+		if !x.isLive || t.now.items[id] != nil || t.now.items[topOf(id)] == nil && topOf(id) != id && !t.entered[id] {
+			continue
+		}
+		for _, key := range x.overruled {
+			t.may[[2]lens.OpKey{key, by.key}] = true
+		}
+		x.overruled = nil
+		for _, r := range x.removals {
+			if slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Lost.Author == r.author && c.Won.Op == by.key }) {
+				x.overruled = append(x.overruled, r.key)
+			}
+		}
+	}
+}
+
 // checkLists checks which items have come and gone, and their order, and then takes both over from the server.
 func (t *trial) checkLists(by *actor) {
 	isRelisted := slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Kind == lens.Relisted })
@@ -117,6 +135,7 @@ func (t *trial) checkLists(by *actor) {
 		t.checkList(l, isRelisted)
 	}
 	t.allowOrders(by)
+	t.allowFormerRemovers(by)
 	for key, was := range t.now.lists {
 		isWritten := slices.ContainsFunc(t.lists, func(l listChange) bool { return l.key == key })
 		law(isWritten || !t.isSimple || len(flips(was, t.after.lists[key])) == 0, "the order changes unasked", key)

@@ -45,9 +45,9 @@ func (a arrangement) placementOf(id string) placement {
 	return placement{}
 }
 
-// knew reports whether an op's author, if she had an item on show, had it where a placement put it.
-func (a arrangement) knew(by *field.Actor, p placement) bool {
-	return p.wish == nil || p.isBirth || a.follows(by, p.by)
+// moves reports whether a placement took its item from one place to another. An item that is added or comes back has not moved.
+func (p placement) moves(id string) bool {
+	return p.wish != nil && !p.isBirth && slices.Contains(p.shown, id)
 }
 
 // follows reports whether an op is another, or was made after that and knowing of it.
@@ -147,12 +147,14 @@ func (w *wish) passed(order []string, isOwn []bool) (pairs []pair) {
 
 // pairs returns the wanted pairs that an order has, and those that it lacks and that are due. Only the op's own are due,
 // unless it comes out of its time, so that others may have built on it.
-// An author wants each item that she placed to stand as it did to the others, unless those have been placed without her knowledge.
+// An author wants each item that she placed to stand as it did to the others, unless those have been reordered without her knowledge.
 // The items that nobody has placed keep their order.
 func (a arrangement) pairs(order []string) (met, due []pair) {
 	placements, indexes, unplaced := make([]placement, len(order)), indexesOf(order), -1
+	isMoved := make([]bool, len(order))
 	for i, id := range order {
 		if placements[i] = a.placementOf(id); placements[i].wish != nil {
+			isMoved[i] = placements[i].moves(id)
 			continue
 		} else if unplaced >= 0 {
 			met = append(met, pair{unplaced, i})
@@ -167,7 +169,7 @@ func (a arrangement) pairs(order []string) (met, due []pair) {
 		isDone[p.wish] = true
 		var known []int
 		for _, id := range p.wanted {
-			if i, ok := indexes[id]; ok && a.knew(p.by, placements[i]) {
+			if i, ok := indexes[id]; ok && (!isMoved[i] || a.follows(p.by, placements[i].by)) {
 				known = append(known, i)
 			}
 		}

@@ -124,3 +124,26 @@ func TestReorderingsThatMeet(t *testing.T) {
 		w.expect(ana.sync().list("j"))("Valve, Vent, Seal, Meter, Pipe")
 	})
 }
+
+// Ed removes an item, Cy's keep brings it back, and Bo, who knows of neither, adds Pipe.
+func TestAnAdditionKeepsItsSideOfAnItemThatAKeepBringsBack(t *testing.T) {
+	for gone := range 4 {
+		for at := range 5 {
+			for _, when := range []string{"before the keep", "after the keep", "before the keep returns"} {
+				tell(t, fmt.Sprintf("item %d, with an addition at %d %s", gone, at, when), four, func(w *world) {
+					bo, cy := w.tablet(1).edit(insert(at, "Pipe")), w.tablet(1).edit(tick(gone))
+					w.tablet(1).edit(remove(gone)).sync()
+					want, backup := bo.list("j"), w.BackUp()
+					if when == "before the keep" {
+						bo.sync()
+					}
+					if cy.keepOwn(); when == "before the keep returns" {
+						w.Restore(backup)
+					}
+					w.sync(bo, cy)
+					w.expect(strings.Replace(w.list("j"), "+", "", 1), w.told())(want, "")
+				})
+			}
+		}
+	}
+}

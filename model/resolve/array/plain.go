@@ -43,6 +43,15 @@ func (l *listing) replacers(order []string) (later []*field.Actor) {
 	return later
 }
 
+// losesToLater notes the author's loss to each of the replacers of her list, and reports whether there are any.
+func (l *listing) losesToLater(order []string) bool {
+	later := l.replacers(order)
+	for _, rival := range later {
+		l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
+	}
+	return len(later) > 0
+}
+
 // isAsWanted reports whether the items that an order shares with the author's list are in her order.
 func (l *listing) isAsWanted(order []string) bool {
 	return slices.Equal(among(order, l.wanted), among(l.wanted, order))
@@ -51,10 +60,7 @@ func (l *listing) isAsWanted(order []string) bool {
 // overrule undoes the additions, removals and reorderings in a plain array that the author of another had not seen.
 // A list that a later one has replaced undoes nothing, since the later one may rest on what it would undo.
 func (l *listing) overrule(order []string) []string {
-	if later := l.replacers(order); len(later) > 0 {
-		for _, rival := range later {
-			l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
-		}
+	if l.losesToLater(order) {
 		return order
 	}
 	var rivals []*field.Actor
@@ -87,6 +93,12 @@ func (l *listing) overrule(order []string) []string {
 		}
 	}
 	isReordered, relisters := !l.isAsWanted(order), len(rivals)
+	if len(placing) > 0 && l.losesToLater(order) { // a later op has chosen those places
+		placing, isReordered = slices.DeleteFunc(placing, func(id string) bool { return slices.Contains(order, id) }), false
+		for _, id := range among(stood, l.entering) {
+			delete(l.placed, id)
+		}
+	}
 	for _, id := range l.wanted {
 		if p := l.path(id); l.item(id) != nil && isReordered && l.peek(l.form, p) != nil && (isOverruled(id, placed) || isOverruled(id, added)) {
 			l.node(l.form, p).drop(placed)

@@ -24,3 +24,60 @@ func TestAPlainListThatALaterOneReplacedUndoesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Di removes Seal. Cy's stale list brings it back, and Bo's takes it out again, so Di has no more reason to keep her side.
+func TestARemoverIsToldEachTimeThatHerRemovalIsUndone(t *testing.T) {
+	repeated := func(w *world, meanwhile func(di *tablet)) (di, cy *tablet) {
+		cy = w.tablet(1).edit(add(task("Vent")))
+		di = w.tablet(1).edit(remove(1)).sync()
+		bo := w.tablet(1).edit(add(task("Fan")))
+		cy.sync()
+		w.expect(di.lost())(1)
+		meanwhile(di)
+		w.sync(di, bo)
+		w.expect(w.list("j"))("Valve, Meter, Fan")
+		return di, cy
+	}
+	tell(t, "by a stale list", plain, func(w *world) {
+		di, cy := repeated(w, func(*tablet) {})
+		cy.edit(add(task("Pump"))).sync()
+		w.expect(w.list("j"), di.lost())("Valve, Seal, Meter, Vent, Pump", 2)
+		di.keepOwn()
+		w.expect(indexOf(w.job(), "Seal"))(-1)
+	})
+	tell(t, "by a keep", plain, func(w *world) {
+		di, cy := repeated(w, func(*tablet) {})
+		cy.keepOwn()
+		w.expect(w.list("j"), di.lost())("Valve, Seal, Meter, Vent", 2)
+	})
+	tell(t, "unless she has since worked on the item", plain, func(w *world) {
+		di, cy := repeated(w, func(di *tablet) { di.edit(tick(1)) })
+		cy.edit(add(task("Pump"))).sync()
+		w.expect(w.list("j"), di.lost())("Valve, Seal+, Meter, Vent, Pump", 1)
+	})
+}
+
+func TestAnAdditionKeepsItsSideOfAnItemThatAKeptListBringsBack(t *testing.T) {
+	w := newWorld(t, plain, false)
+	bo, di := w.tablet(1), w.tablet(1).edit(remove(2))
+	bo.edit(add(task("Pipe")))
+	cy := w.tablet(1).edit(remove(0)).sync()
+	di.sync()
+	publish(w.Space, checklist[2]) // the list now merges, so Bo's does not bring Meter back
+	bo.sync()
+	cy.keepOwn()
+	w.expect(w.list("j"))("Seal, Meter, Pipe")
+}
+
+// After a restore Cy swaps two items. Then Ana's removal of both returns, and Bo's list, which had not seen that.
+func TestALateListBringsItemsBackInTheOrderOfALaterOne(t *testing.T) {
+	w := newWorld(t, plain, false)
+	backup, bo, cy := w.BackUp(), w.tablet(1).edit(remove(2)), w.tablet(1).edit(shift(0, 1))
+	ana := w.tablet(1).edit(remove(1), remove(0))
+	w.sync(ana, bo)
+	w.Restore(backup)
+	w.sync(cy, ana, bo)
+	w.expect(w.list("j"), cy.lost(), bo.lost())("Seal, Valve", 0, 1)
+	bo.keepOwn()
+	w.expect(w.list("j"))("Valve, Seal")
+}
