@@ -67,7 +67,7 @@ The third model tried the other kinds. Each input gave the right result or named
 | Steering behind nginx, three nodes | The recipe, a passed `Host` and `--steer`, each with and without TLS. Nodes with no auth refuse the recipe's `Host`, which the guide now says |
 | Files through the recipe, with TLS | 0 bytes to 20 MB, with nginx killed during the last. One HTTP request of 3 MB gets 413, which the guide now says |
 | Founding | Only `lost+found`, two permits, a permit for a used directory, only the label left, a wiped disk, four values of `SHAPESHIFT_FOUND`, a name in another case or none, loopback with a public URL (**it founds**, as any node on loopback does) |
-| The file store's owner | A symbolic link, `..`, files with no mark, a folder inside the store, `.DS_Store` and `Thumbs.db`, a member on a copy of the store (**wrong, and open**) |
+| The file store's owner | A symbolic link, `..`, files with no mark, a folder inside the store, `.DS_Store` and `Thumbs.db`, a member on a copy of the store (wrong, and [since fixed](safe-defaults.md#a-copy-of-the-store)) |
 | The app, in Chromium | Full-width digits, `0x10`, `−5`, `1 000`, 20 digits, an emptied required field, markup, an empty photo. Text in a field that has not been left does not outlive a reload |
 | The console, in Chromium | Ids with `/`, `%#?&`, `..` and emoji; searches for `&`, `<`, accents, a quotation mark or a backslash (**the match was not shown**; fixed), and a space in another case (**none found**; fixed) |
 

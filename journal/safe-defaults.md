@@ -35,6 +35,23 @@ The first version let the node that made the mark confirm uploads at once, thoug
 The id that devices know would not do, because a restore carries it over on purpose. A store of 0.1 has no mark, so one with files goes only to a cluster that already has records of files.
 We first planned a flag for the takeover, and made it a command for the reason above. We had missed that `dev` restores into its own store when it rebuilds a draft.
 
+### A copy of the store
+
+A copy has the mark, so a node that was given one confirmed uploads that no other could read. Nothing that is stored once can tell a copy from its original: the proof has to be fresh.
+
+| Option | Why not, or why |
+|---|---|
+| A new mark at each start | The node on the copy would take the store from all the others, and the directory's list would grow with every restart |
+| Other nodes look for each upload | It has no window at all, but costs a request to the bucket from each node for each photo, and does nothing for deletions |
+| One other node sees a fresh object | Two nodes on the copy would vouch for each other |
+| **Most nodes see a fresh object** | Two stores cannot both have most nodes. A node that is taking uploads pays a write, a deletion and a listing by each other node every ten seconds, and an idle one nothing |
+
+A majority alone would let restarts in turn move the cluster to a copy that lacks what was uploaded meanwhile. So a node that has used its store, and is asked about an object that it cannot see, gives that store a new mark.
+A full store can take no fresh object, and must still be emptied, so there the last one is shown again.
+
+Two cases remain: a store that is copied and swapped under a running node within ten seconds, and an old copy to which all nodes move at once, or a cluster's only node.
+The test that was expected to fail now requires the refusal by name. It restarts the third of three nodes on the copy, where it used to start that node there.
+
 ## Edits that lack access
 
 | Option | Why not, or why |

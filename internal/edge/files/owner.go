@@ -6,16 +6,23 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
+const probeMethod = "files.probe"
+
 // GuardStore has the service store and delete files only while its store is this cluster's. Call it before any other method.
-func (s *Service) GuardStore(member ownership.Cluster) {
+func (s *Service) GuardStore(member *cluster.Node) {
 	if s.Store != nil && !s.InDataDirectory {
 		s.Owner = &ownership.Guard{Store: s.Store, Cluster: member, KnowsFiles: s.knowsFiles}
+		s.Owner.Ask = func(ctx context.Context, address string, question []byte) ([]byte, error) {
+			return member.Peers().Call(ctx, address, probeMethod, question)
+		}
+		member.Peers().Handle(probeMethod, s.Owner.Answer)
 	}
 }
 

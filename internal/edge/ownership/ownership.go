@@ -7,6 +7,8 @@
 // So the first node to see the store puts a mark in it, whose name is the cluster's id and a random word, and records
 // that name in the cluster's directory. A node stores or deletes a file only if its store has the mark that was recorded last,
 // and, unless it is alone, two nodes have recorded that they see that mark.
+//
+// A copy of the store has the mark too. So the node must also have just written something that most nodes can see (proof.go).
 package ownership
 
 import (
@@ -21,6 +23,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -51,6 +55,8 @@ const (
 	ErrNotShared Refusal = "this node's file store is not the cluster's. Check its --files and its mounts or, " +
 		"if the cluster's store has been lost or replaced, run `shapeshift cluster adopt-files` at this node"
 	ErrUnproven Refusal = "no other node has seen this node's file store. Give every node the same bucket, or a directory that they all mount"
+	ErrCopy     Refusal = "this node's file store has the cluster's mark, but too few nodes see what it writes there, so it may be a copy. " +
+		"Check every node's --files and mounts"
 )
 
 // A Store is what is needed of a file store.
@@ -76,8 +82,12 @@ type Guard struct {
 	Cluster Cluster
 	// KnowsFiles reports whether the cluster has a record of any file. If not, files in a store with no mark are another's.
 	KnowsFiles func(context.Context) (bool, error)
+	// Ask calls [Guard.Answer] on another node.
+	Ask func(ctx context.Context, address string, question []byte) ([]byte, error)
 
-	mark atomic.Pointer[string] // the last that was read from the directory, if it has its witnesses
+	mark    atomic.Pointer[string] // the last that was read from the directory, if it has its witnesses
+	proof   atomic.Pointer[proof]  // the last that succeeded
+	proving singleflight.Group
 }
 
 // Check returns nil if the store is the cluster's. It claims a store that is nobody's, unless the cluster has one.
@@ -86,8 +96,10 @@ func (g *Guard) Check(ctx context.Context) error {
 		return nil
 	}
 	if known := g.mark.Load(); known != nil { // so the directory need not be up
-		if marks, err := g.Store.List(ctx, folder); err != nil || slices.Contains(marks, *known) {
+		if marks, err := g.Store.List(ctx, folder); err != nil {
 			return err
+		} else if slices.Contains(marks, *known) {
+			return g.prove(ctx, *known, marks)
 		}
 	}
 	for deadline := time.Now().Add(witnessWait); ; {
@@ -109,7 +121,7 @@ func (g *Guard) checkOrClaim(ctx context.Context) error {
 	case err != nil:
 		return err
 	case slices.Contains(marks, recorded.mark):
-		return g.witness(ctx, recorded)
+		return g.witness(ctx, recorded, marks)
 	case slices.ContainsFunc(marks, g.isForeign):
 		return ErrForeign
 	case recorded.items > 0:
@@ -127,12 +139,12 @@ func (g *Guard) checkOrClaim(ctx context.Context) error {
 	return g.checkOrClaim(ctx)
 }
 
-// witness records that this node sees the mark, if that is still wanted. It returns nil if enough nodes do.
-func (g *Guard) witness(ctx context.Context, recorded record) error {
+// witness records that this node sees the mark, if that is still wanted. It returns nil if enough nodes do, and the store is no copy.
+func (g *Guard) witness(ctx context.Context, recorded record, marks []string) error {
 	self := g.Cluster.Self().Address
 	switch {
 	case len(recorded.seenBy) >= witnesses || len(g.Cluster.Nodes()) == 1:
-		return nil
+		return g.prove(ctx, recorded.mark, marks)
 	case slices.Contains(recorded.seenBy, self):
 		return ErrUnproven
 	}
@@ -165,9 +177,8 @@ func (g *Guard) Adopt(ctx context.Context) error {
 
 // claim marks the store, provided that the directory's list has so many items.
 func (g *Guard) claim(ctx context.Context, items uint64, fromOthers bool) error {
-	mark := g.prefix() + strings.ToLower(rand.Text())
-	const note = "The name of this file says which Shapeshift cluster owns the store. Keep it with the other files.\n"
-	if err := g.Store.Put(ctx, folder+"/"+mark, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note)))); err != nil {
+	mark, err := g.putMark(ctx)
+	if err != nil {
 		return err
 	}
 	marks, err := g.Store.List(ctx, folder)
@@ -189,11 +200,21 @@ func (g *Guard) claim(ctx context.Context, items uint64, fromOthers bool) error 
 	return err
 }
 
+func (g *Guard) putMark(ctx context.Context) (string, error) {
+	mark := g.prefix() + strings.ToLower(rand.Text())
+	return mark, g.put(ctx, mark, "The name of this file says which Shapeshift cluster owns the store. Keep it with the other files.\n")
+}
+
+func (g *Guard) put(ctx context.Context, name, note string) error {
+	return g.Store.Put(ctx, folder+"/"+name, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note))))
+}
+
 func (g *Guard) prefix() string { return fmt.Sprintf("%d-", g.Cluster.FoundingID()) }
 
 func (g *Guard) isForeign(mark string) bool { return !strings.HasPrefix(mark, g.prefix()) }
 
-// A record is what the directory says. Each item of its list is a new mark, or else a mark and a node that has seen it.
+// A record is what the directory says. Each item of its list is the mark of a new store, or else the same
+// store's latest mark and a node that has seen it.
 type record struct {
 	items  uint64
 	mark   string // the last
@@ -207,7 +228,7 @@ func (g *Guard) refresh(ctx context.Context) (r record, _ error) {
 	}
 	for _, item := range items {
 		if mark, node, seen := strings.Cut(string(item), " "); seen {
-			r.seenBy = append(r.seenBy, node)
+			r.mark, r.seenBy = mark, append(r.seenBy, node)
 		} else {
 			r.mark, r.seenBy = mark, nil
 		}
