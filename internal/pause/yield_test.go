@@ -24,16 +24,24 @@ func TestAComputationThatYieldsLetsAReaderOnItsCoreGoFirst(t *testing.T) {
 			}
 		}
 	}()
-	const messages = 1000
-	for range messages {
-		if _, err := in.WriteString("x"); err != nil {
+	// Both wake together, in either order, so the reader may be a few messages behind. The system can also hold up the thread
+	// that is waking it, at any time. So the test looks for an unbroken run. Without the yield, none outlasts a few messages.
+	const messages, mostBehind, mostSent = 1000, 4, 500_000
+	var seen int32
+	for run, behind, sent := 0, 0, 0; run < messages; sent++ {
+		if sent == mostSent {
+			t.Fatalf("%d messages piled up, and were taken in %d reads", sent, seen)
+		} else if _, err := in.WriteString("x"); err != nil {
 			t.Fatal(err)
 		} else if err := awaitPoller(); err != nil {
 			t.Fatal(err)
 		}
-	}
-	if n := reads.Load(); n < messages/4 { // both wake together, in either order
-		t.Errorf("%d messages piled up, and were taken in %d reads", messages, n)
+		run, behind = run+1, behind+1
+		if n := reads.Load(); n > seen {
+			seen, behind = n, 0
+		} else if behind >= mostBehind {
+			run = 0
+		}
 	}
 }
 
