@@ -14,6 +14,6 @@ func TestALateEditAttachesNothingToARecordOfTheNewSpace(t *testing.T) {
 		s.tour(id, spaces[0], spaces[1])
 	}
 	office.send(1, update("moves", `{"under": "theirs"}`), op("update", "memos", "m", `{"loose": "theirs"}`),
-		update("moves", `{"under": "follows"}`)).verdicts("forbidden", "forbidden", "applied")
+		update("moves", `{"under": "follows"}`)).verdicts("record_missing", "record_missing", "applied")
 	s.get("/v1/spaces/" + spaces[1] + "/rejections").says("theirs")
 }

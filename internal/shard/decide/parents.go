@@ -10,6 +10,7 @@ import (
 
 // checkGuestsParents rejects an edit that has followed its records here, if it would attach one to a record of this space's own.
 // Its author cannot have meant that record, whose delete, move or erasure would then take the child along.
+// The parent that was meant is missing here, and no wider token would change that.
 func (w *work) checkGuestsParents() *lens.Error {
 	if w.run.Space == w.tx.Name() || w.request.Admin {
 		return nil
@@ -20,7 +21,7 @@ func (w *work) checkGuestsParents() *lens.Error {
 		for _, link := range links[op.Table] {
 			parent := lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
 			if parent.ID != "" && w.isOutOfReach(parent) && w.marks.Record(op.Table, op.ID).Public().Text(link.Slot) != parent.ID {
-				return rejection(lens.Forbidden, "%s has moved to a space in which %s is another record", w.name(op.Key), w.name(parent))
+				return rejection(lens.RecordMissing, "%s has moved to a space in which %s is another record", w.name(op.Key), w.name(parent))
 			}
 		}
 	}
