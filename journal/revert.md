@@ -22,7 +22,7 @@ The resolver gained one accessor. The price is that a pass reads every record of
 
 The first idea was to invert each edit. That needs a record of which inverses have been applied, and a file of progress would be wrong after a lost answer, a second operator or a wider period.
 
-So the planner works out a state. For each field it replays the history without the selected ops, makes each other op's change in the value that results, and writes the difference from the present value.
+So the planner works out a state. For each field it replays the history without the selected ops, takes the whole field as the last other op left it, and writes the difference from the present value.
 A revert's writer has a name that spells its selection. The replay leaves out such a writer's ops, and the ops that the name selects, unless the revert has itself been reverted. This one rule gives all of these:
 
 - A second run finds only what is left to do.
@@ -37,8 +37,8 @@ An edit is selected by the time in its stamp, which for a device is its own cloc
 
 ## Where it declines to guess
 
-- **A typed figure.** A script makes 29 into 129, and Bo types 29 again. To treat both as differences gives -71. So a figure that is no increment, or that returns exactly to the former one, stands and is listed.
-- **A reworded text.** The merge of texts keeps both sides' new words. It would join the former text to the one that a colleague wrote in its place. So a text merges only if the two changes share no word and no place.
+- **A field that somebody has written since.** It stays whole, and is listed. Only an increment is carried over to the former figure.
+- **A typed figure.** A script makes 29 into 129, and Bo types 29 again. To treat both as differences gives -71. HTTP spells the two alike, so there a write counts as typed if its base is a wrong figure.
 - **Moves.** A move between spaces records no author. The move of an item is in two records' histories, and to undo one half could lose or double it. Both are listed.
 
 ## What went wrong on the way
@@ -47,11 +47,29 @@ An edit is selected by the time in its stamp, which for a device is its own cloc
 - In half of the random scripts the revert made one edit more than its dry run. I blamed that remainder, and was wrong. An item that is put back returns as it was when it was removed, even if the write has values that it held earlier.
   So an item that the script changed and then removed takes a second edit, which the second pass finds. The dry run lists the right final values.
 
+## The first design merged, and lost work
+
+It made each colleague's change again in the former value, word by word and item by item. An audit broke that in six ways.
+
+| What happened | Why | Now |
+|---|---|---|
+| A colleague's change was undone if the script had made it first. Her conflict over a removed item was closed | The replay read cells, and such ops leave none | It reads the ops' writes too |
+| Items that she had typed again were doubled | A repair looks like any other change | The field stays whole, and the code that merged is gone |
+| The script's city stayed, and was said to have been changed | She had written the whole address | The list says so |
+| 120 cm became 1,200 after an amendment | The former value was written through the newest lens, which was wrong | The cells that stand are written again in their own slots. A sum or an array prefers the slot of its last write |
+| 10, then 500, then a late correction to 12 gave -478 in silence | The revert and the correction each took away the error | The resolver opens a conflict when a write merges with a revert that it had not seen |
+
+The price is a longer list for the operator. The last row also gives up the aim of adding no rule to the resolver.
+Two people who both correct a sum get the same wrong figure with no revert. Their edits are exactly those of two people who each take stock away, so that stays as `sum` defines it.
+
+Six tests expected a merge, and now expect the colleague's whole field and a line in the list: a part of an address, a sum after a second script, words and members, two about items, and the race with a revert.
+The test of later additions to a sum now uses a device's increment. The test of edits from offline expects one more conflict, over the text.
+
 ## Measured
 
 `BenchmarkMillionEdits` makes one edit to each of a million records in ten spaces, which all fell on one shard. Each changes a part of an address, and a sum in coarser units.
 The revert took **153 s**, with its second pass, and every record was then right. That is one run, with three nodes and the command on three cores of a busy machine.
 
-It made two million edits, since it wrote the city in the newest version, and only the first can write the sum exactly. To prefer a version that a record's other writes use would halve that here. It was not tried, and nor was any other tuning.
+It made two million edits, since it wrote the city in the newest version, and only the first can write the sum exactly. That was the first design, and the run has not been repeated.
 
 A hundred random scripts of 20 edits in three versions were each reverted, restored by reverting that, and reverted again. After each step, every version showed exactly what it had shown before.

@@ -2,6 +2,7 @@ package lens
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -17,6 +18,12 @@ type Stamp struct {
 	// Time is when the edit was made, in Unix milliseconds by the device's clock. No decision depends on it.
 	Time uint64
 }
+
+// RevertPrefix starts the name of each writer that undoes somebody's work.
+const RevertPrefix = "revert."
+
+// IsRevert reports whether the op undoes somebody's work.
+func (s *Stamp) IsRevert() bool { return strings.HasPrefix(s.Author, RevertPrefix) }
 
 // lastTime is the last millisecond of the year 9999, after which RFC 3339 cannot write a time.
 const lastTime = 253_402_300_799_999

@@ -20,7 +20,7 @@ import (
 const revertPatience = time.Minute
 
 var leftBecause = map[string]string{
-	model.LeftChanged:     "it has been changed since",
+	model.LeftChanged:     "somebody has since written it, or another part of the same value",
 	model.LeftDeleted:     "it is deleted, or is below a deleted record",
 	model.LeftInUse:       "somebody else has worked on it, or refers to it",
 	model.LeftNoHistory:   "its history no longer reaches back so far",

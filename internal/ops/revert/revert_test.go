@@ -109,8 +109,8 @@ func TestEditsThatRaceWithTheRevertStand(t *testing.T) {
 	s.run(s.racing("bot", func() {
 		s.do(`bo v2 update jobs/j {"title": "Valve 4", "boxes": 11, "crew": ["Robot", "Cy"]} {"title": "x", "boxes": 10, "crew": ["Robot"]}
 			bo v2 update jobs/new {"notes": "done"}`)
-	}), "j.title:changed", "new:in_use")
-	s.do(`ana v1 sees jobs/j {"title": "Valve 4", "parts": 41, "crew": ["Ana", "Bo", "Cy"]}
+	}), "j.title:changed", "j.parts:changed", "j.crew:changed", "new:in_use")
+	s.do(`ana v1 sees jobs/j {"title": "Valve 4", "parts": 141, "crew": ["Robot", "Cy"]}
 		ana v1 sees jobs/new {"notes": "done"}`)
 	// Had the revert been interrupted before it put those back, Bo would still have been told.
 	conflicts := must.Get(s.as("bo").Conflicts(t.Context(), s.space, 1, 0)).Conflicts
@@ -154,8 +154,8 @@ func TestEditsFromOfflineMergeOrConflict(t *testing.T) {
 	s.do(`bot v1 update jobs/j {"checks": []}` + "\nrevert bot")
 	tablet.Connect()
 	must.Do(t, tablet.Sync(t.Context()))
-	if got := tablet.Conflicts(); len(got) != 2 {
-		t.Errorf("want conflicts over the title and the delete, got %+v", got)
+	if got := tablet.Conflicts(); len(got) != 3 {
+		t.Errorf("want conflicts over the title, the notes and the delete, got %+v", got)
 	}
 	const merged = `
 		ana v1 sees jobs/j {"title": "Valve 4", "parts": 31, "notes": "The valve leaks at night and day"}

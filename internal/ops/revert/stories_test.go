@@ -23,21 +23,37 @@ var stories = [][2]string{
 		bot v1 update jobs/j {"title": "y"}
 		revert bot j.title:changed
 		ana v1 sees jobs/j {"title": "Valve 4"}`},
-	{"a newer app's part stays", `
+	{"a value stays whole if a newer app has written a part", `
 		bot v1 update jobs/j {"address": "x, y"}
 		bo v2 update jobs/j {"city": "Hull"}
 		revert bot j.address:changed
-		ana v1 sees jobs/j {"address": "12 Elm, Hull"}`},
-	{"a sum keeps later additions, and a remainder that the script could not see", `
+		ana v1 sees jobs/j {"address": "x, Hull"}`},
+	{"a sum regains a remainder that the script could not see", `
 		bot v2 update jobs/j {"boxes": 0}
-		bo v2 update jobs/j {"boxes": 1} {"boxes": 0}
-		bo v1 update jobs/j {"parts": 14} {"parts": 12}
 		revert bot
-		ana v1 sees jobs/j {"parts": 43}
+		ana v1 sees jobs/j {"parts": 29}
 		revert admin
-		ana v1 sees jobs/j {"parts": 14}
-		revert bot
-		ana v1 sees jobs/j {"parts": 43}`},
+		ana v1 sees jobs/j {"parts": 0}`},
+	{"a figure that was typed over the wrong one stays", `
+		bot v1 update jobs/j {"parts": 500} {"parts": 29}
+		bo v1 update jobs/j {"parts": 12} {"parts": 500}
+		revert bot j.parts:changed
+		ana v1 sees jobs/j {"parts": 12}`},
+	{"a colleague's change stays although the script had made it first", `
+		bot v1 update jobs/j {"title": "Pump", "notes": "x", "crew": []}
+		bo v1 update jobs/j {"title": "Pump", "notes": "The valve leaks", "crew": ["Ana"]} {"title": "Valve", "notes": "The valve leaks at night", "crew": ["Ana", "Bo"]}
+		revert bot j.title:changed j.notes:changed j.crew:changed
+		ana v1 sees jobs/j {"title": "Pump", "notes": "x", "crew": []}`},
+	{"the script's part is listed if an older app has written the whole", `
+		bot v2 update jobs/j {"city": "x"}
+		bo v1 update jobs/j {"address": "14 Elm, x"} {"address": "12 Elm, x"}
+		revert bot j.city:changed
+		ana v1 sees jobs/j {"address": "14 Elm, x"}`},
+	{"items that somebody has typed in again are not doubled", `
+		bot v1 update jobs/j {"checks": []}
+		bo v1 update jobs/j {"checks": [{"name": "seal"}, {"name": "bolt"}]} {"checks": []}
+		revert bot j.checks:changed
+		ana v1 sees jobs/j {"checks": [{"name": "seal"}, {"name": "bolt"}]}`},
 	{"a sum that somebody has corrected is not corrected twice", `
 		bot v1 update jobs/j {"parts": 129} {"parts": 29}
 		bo v1 update jobs/j {"parts": 29} {"parts": 129}
@@ -50,16 +66,16 @@ var stories = [][2]string{
 	{"two scripts are reverted one after the other", `
 		bot v1 update jobs/j {"parts": 129} {"parts": 29}
 		cron v1 update jobs/j {"parts": 1129} {"parts": 129}
-		revert bot
-		ana v1 sees jobs/j {"parts": 1029}
+		revert bot j.parts:changed
+		ana v1 sees jobs/j {"parts": 1129}
 		revert cron
 		revert bot
 		ana v1 sees jobs/j {"parts": 29}`},
 	{"later words and members stay", `
 		bot v1 update jobs/j {"notes": "The XXX leaks at night", "crew": ["Bo", "Robot"]}
 		bo v1 update jobs/j {"notes": "The XXX leaks at night and day", "crew": ["Bo", "Robot", "Cy"]}
-		revert bot
-		ana v1 sees jobs/j {"notes": "The valve leaks at night and day", "crew": ["Ana", "Bo", "Cy"]}`},
+		revert bot j.notes:changed j.crew:changed
+		ana v1 sees jobs/j {"notes": "The XXX leaks at night and day", "crew": ["Bo", "Robot", "Cy"]}`},
 	{"a text that has been written anew is not mixed with the old one", `
 		bot v1 update jobs/j {"notes": null}
 		bo v1 update jobs/j {"notes": "Drips after dark"}
@@ -68,19 +84,18 @@ var stories = [][2]string{
 	{"items come back with the fields of newer versions", `
 		ana v2 update jobs/j {"checks": [{"name": "seal", "result": "ok", "by": "Ana"}, {"name": "bolt", "result": "worn"}]}
 		bot v1 update jobs/j {"checks": [{"name": "bolt", "result": "x"}]}
-		bo v2 update jobs/j {"checks": [{"name": "bolt", "result": "x", "by": "Bo"}, {"name": "pipe"}]}
 		revert bot
-		ana v2 sees jobs/j {"checks": [{"name": "seal", "result": "ok", "by": "Ana"}, {"name": "bolt", "result": "worn", "by": "Bo"}, {"name": "pipe"}]}`},
-	{"an added item stays only if somebody has worked on it", `
+		ana v2 sees jobs/j {"checks": [{"name": "seal", "result": "ok", "by": "Ana"}, {"name": "bolt", "result": "worn"}]}`},
+	{"an array stays whole if somebody has worked on an item", `
 		ana v3 create checks/old {"job": "j", "name": "old", "remark": "mind"}
 		bot v3 delete checks/old
 		bot v3 create checks/used {"job": "j", "name": "used"}
 		bot v3 create checks/junk {"job": "j", "name": "junk"}
 		bo v3 update checks/used {"result": "ok"}
 		revert bot j.items:changed
-		ana v3 sees checks/old {"name": "old", "remark": "mind"}
+		ana v3 sees checks/old
 		ana v3 sees checks/used {"name": "used", "result": "ok"}
-		ana v3 sees checks/junk`},
+		ana v3 sees checks/junk {"name": "junk"}`},
 	{"an item's move is listed", `
 		ana v3 create jobs/k
 		ana v3 create checks/c {"job": "j", "name": "c"}

@@ -2,7 +2,6 @@ package undo
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -17,8 +16,12 @@ type replay struct {
 	*Planner
 	table schema.Slot
 	slots []*lens.Slot
-	// actual is what the field has really held, and wanted what it would have held without the ops that are undone.
+	// actual is what the field has really held, and wanted what the last op that stands left in it.
 	actual, wanted lens.Values
+	// standing has the last cell of each slot that such ops have written, oldest first.
+	standing []lens.Cell
+	// spoiled has each state so far that had work in it which is undone.
+	spoiled []lens.Values
 	// was is what it held before the first selected op. It is nil until there has been one.
 	was lens.Values
 	// left, unless it is empty, is why some of what the selected ops did stands.
@@ -31,12 +34,13 @@ func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 	var steps []*resolve.PastStep
 	var stamps []*lens.Stamp
 	for i := range r.Steps {
-		if step := &r.Steps[i]; slices.ContainsFunc(step.Cells, y.has) {
+		if step := &r.Steps[i]; slices.ContainsFunc(step.Cells, y.has) || len(y.writesOf(step)) > 0 {
 			steps, stamps = append(steps, step), append(stamps, &step.Stamp)
 		}
 	}
 	y.actual = p.t.FoldField(slot, append(y.formulaCells(r), r.Start...))
 	y.wanted = slices.Clone(y.actual)
+	y.stand(r.Start)
 	for i, role := range p.roles(stamps) {
 		step := steps[i]
 		if role == selected && y.was == nil {
@@ -48,14 +52,17 @@ func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 			}
 			role = kept
 		}
+		before := slices.Clone(y.actual)
+		if !y.same(before, y.wanted) {
+			y.spoiled = append(y.spoiled, before)
+		}
 		for _, cell := range step.Cells {
-			if !y.has(cell) {
-				continue
+			if y.has(cell) {
+				p.t.Apply(r.Table, y.actual, &cell)
 			}
-			before := slices.Clone(y.actual)
-			if p.t.Apply(r.Table, y.actual, &cell); role == kept && !y.keep(step, &cell, before) && y.was != nil {
-				y.left = cmp.Or(y.left, model.LeftChanged)
-			}
+		}
+		if role == kept && !y.keep(step, before) && y.was != nil {
+			y.left = cmp.Or(y.left, model.LeftChanged)
 		}
 	}
 	// If the history has lost an op that is to be left out, the replay has started from a value that includes it.
@@ -83,44 +90,54 @@ func (y *replay) formulaCells(r *record) (cells []lens.Cell) {
 	return cells
 }
 
-// keep makes a cell's change in the wanted values too. It reports false if that replaces, or goes on from, a value that is undone.
-func (y *replay) keep(step *resolve.PastStep, cell *lens.Cell, before lens.Values) (isClean bool) {
-	if y.same(y.wanted, before) {
-		copy(y.wanted, y.actual)
-		return true
+// writesOf returns what an op's author wrote in the field. A write leaves no cell if its change had been made already, or if it is to
+// an item that had been removed.
+func (y *replay) writesOf(step *resolve.PastStep) []lens.Write {
+	if step.Op == nil {
+		return nil
 	}
-	written := y.t.Slot(cell.Slot)
-	forms := written.Forms()
-	if cell.Wide != nil {
-		forms = y.slots
-	}
-	for _, s := range forms {
-		rule := y.t.MergeRule(s, step.Version)
-		// A change is merged in a form that holds both it and the wanted value exactly.
-		if rule == "" && !s.HasItems() && s.Def.Type.Kind != schema.Map ||
-			!y.same(with(before, s, y.actual), y.actual) || !y.same(with(y.wanted, s, y.wanted), y.wanted) {
-			continue
+	return slices.DeleteFunc(slices.Clone(step.Op.Writes), func(w lens.Write) bool { return w.Fill || !y.has(lens.Cell{Set: w.Set}) })
+}
+
+func (y *replay) stand(cells []lens.Cell) {
+	for _, c := range cells {
+		if y.has(c) {
+			y.standing = append(slices.DeleteFunc(y.standing, func(old lens.Cell) bool { return old.Slot == c.Slot }), c)
 		}
-		c := change{before[s.Index].Value, y.actual[s.Index].Value}
-		merged, isClean := c.merge(s.Def.Type, rule, y.wanted[s.Index].Value)
-		if rule == schema.MergeSum && !y.isAddition(step) {
-			merged, isClean = c.after, false
-		}
-		y.wanted.Put(s, merged)
-		return isClean
 	}
-	isClean = cell.Wide == nil && equal(y.wanted[written.Index].Value, before[written.Index].Value)
-	y.t.Apply(y.table, y.wanted, cell)
+}
+
+// keep takes the whole field as an op that stands has left it, since nobody can tell which of its parts the author relied on or was
+// mending. Only an increment means the same whatever was there. keep reports false if work that was to be undone now stays.
+func (y *replay) keep(step *resolve.PastStep, before lens.Values) (isClean bool) {
+	y.stand(step.Cells)
+	isClean = y.same(y.wanted, before)
+	if writes := y.writesOf(step); !isClean && len(writes) == 1 && writes[0].Increment && !(step.Op.Program && y.mayCorrect(&writes[0])) {
+		for _, s := range y.t.Slot(writes[0].Slot).Forms() {
+			if y.t.MergeRule(s, step.Version) == schema.MergeSum && y.isExact(s, before) && y.isExact(s, y.actual) && y.isExact(s, y.wanted) {
+				y.wanted.Put(s, figure(y.wanted, s)+(figure(y.actual, s)-figure(before, s)))
+				return true
+			}
+		}
+	}
+	copy(y.wanted, y.actual)
 	return isClean
 }
 
-// isAddition reports whether an op on a sum would have added as much without the ops that are undone. A figure that somebody typed
-// over a wrong one is more likely a correction.
-func (y *replay) isAddition(step *resolve.PastStep) bool {
-	return step.Op != nil && slices.ContainsFunc(y.slots, func(s *lens.Slot) bool {
-		w := step.Op.Find(s.ID)
-		return w != nil && (w.Increment || w.Base != "" && equal(w.Base.Apply(w.Value).Decode(), y.wanted[s.Index].Value))
-	})
+// mayCorrect reports whether a write starts from a wrong figure. A program spells a typed figure and an increment alike.
+func (y *replay) mayCorrect(w *lens.Write) bool {
+	base, _ := w.Base.Apply(w.Value).Decode().(float64)
+	for _, values := range slices.Backward(y.spoiled) {
+		if figure(values, y.t.Slot(w.Slot)) == base {
+			return true
+		}
+	}
+	return false
+}
+
+// isExact reports whether one form of a sum leaves no remainder in the others.
+func (y *replay) isExact(s *lens.Slot, values lens.Values) bool {
+	return y.same(with(values, s, values), values)
 }
 
 // with returns some values after one slot has been written with what it holds in others.
@@ -142,4 +159,9 @@ func (y *replay) differing(a, b lens.Values) (count int) {
 
 func (y *replay) same(a, b lens.Values) bool { return y.differing(a, b) == 0 }
 
-func equal(a, b any) bool { return reflect.DeepEqual(a, b) }
+func figure(values lens.Values, s *lens.Slot) float64 {
+	n, _ := values[s.Index].Value.(float64)
+	return n
+}
+
+func text(v any) string { s, _ := v.(string); return s }

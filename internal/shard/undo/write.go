@@ -113,13 +113,19 @@ func (y *replay) refersToErased() bool {
 }
 
 // writes returns the writes that lead from the actual values to the wanted ones in every version, and false if there are none.
-// Each round takes the table whose writes come nearest.
+// Unless the standing cells can be written again, each round takes the table whose writes come nearest.
 func (y *replay) writes() (all []write, ok bool) {
+	for from := len(y.standing); from >= 0; from-- {
+		if again, ok := y.writeAgain(y.standing[from:]); ok {
+			return again, true
+		}
+	}
 	for round, values := 0, y.actual; !y.same(values, y.wanted); round++ {
 		var best []write
 		start := values
-		for version, table := range y.tables(y.table) {
-			writes, result := y.writesThrough(write{round: round, version: version, table: table}, start)
+		for _, w := range y.choices() {
+			w.round = round
+			writes, result := y.writesThrough(w, start)
 			if y.differing(result, y.wanted) < y.differing(values, y.wanted) {
 				if best, values = writes, result; y.same(values, y.wanted) {
 					break
@@ -134,11 +140,48 @@ func (y *replay) writes() (all []write, ok bool) {
 	return all, true
 }
 
+// choices returns an empty write through each table. Those come first that have the slot in which the wanted value was last written.
+func (y *replay) choices() []write {
+	var first, rest []write
+	for version, table := range y.tables(y.table) {
+		if n := len(y.standing); n > 0 && pathIn(table, y.t.Slot(y.standing[n-1].Slot)) != "" {
+			first = append(first, write{version: version, table: table})
+		} else {
+			rest = append(rest, write{version: version, table: table})
+		}
+	}
+	return append(first, rest...)
+}
+
+// writeAgain writes some cells as their authors did, and reports whether that gives the wanted values. No lens has had a part in such
+// values, so an amendment cannot spoil them. Sums and items are left out, since a write does not simply replace those.
+func (y *replay) writeAgain(cells []lens.Cell) (writes []write, ok bool) {
+	values := slices.Clone(y.actual)
+	var w write
+	for _, c := range cells {
+		s := y.t.Slot(c.Slot)
+		for version, table := range y.tables(y.table) {
+			if pathIn(table, s) != "" && (w.table == nil || pathIn(w.table, s) == "") {
+				w = write{round: len(writes), version: version, table: table}
+			}
+		}
+		w.slot, w.base, w.value = s, values[s.Index].Value, c.Value.Decode()
+		if w.table == nil || pathIn(w.table, s) == "" || c.Wide != nil || w.value == nil && s.Def.Required ||
+			s.HasItems() || y.t.MergeRule(s, w.version) == schema.MergeSum {
+			return nil, false
+		} else if !items.Equal(s.Def.Type, w.base, w.value) {
+			writes = append(writes, w)
+			values.Put(s, w.value)
+		}
+	}
+	return writes, y.same(values, y.wanted)
+}
+
 // writesThrough writes each slot of w's table that lacks its wanted value, and returns the values that this leaves.
 func (y *replay) writesThrough(w write, start lens.Values) (writes []write, result lens.Values) {
 	result = start
 	for _, s := range y.slots {
-		if y.t.MergeRule(s, w.version) == schema.MergeSum && !y.same(with(start, s, start), start) {
+		if y.t.MergeRule(s, w.version) == schema.MergeSum && !y.isExact(s, start) {
 			continue // the write would add a difference, and leave the remainder that this form cannot show
 		}
 		w.slot, w.base, w.value = s, start[s.Index].Value, y.wanted[s.Index].Value

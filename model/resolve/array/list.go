@@ -61,6 +61,9 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 	if l.isRelisted {
 		l.crossPlaces()
 	}
+	if len(l.entering) > 0 && !l.isPlain() && !l.isUndo && !l.isPartial && !l.by.IsRevert() {
+		l.crossRevert(keysOf(base))
+	}
 	order := l.arrange()
 	if l.isPlain() && l.isRelisted && !slices.Equal(keysOf(base), l.earlier) {
 		order = l.overrule(order)
@@ -75,6 +78,22 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		}
 	}
 	return l.build(order, value)
+}
+
+// crossRevert tells an author who adds items if a revert has brought back others that she had not seen. Hers may be those, typed again.
+func (l *listing) crossRevert(base []string) {
+	wasShown := setOf(base)
+	for _, id := range l.earlier {
+		if wasShown[id] || l.peek(l.form, l.path(id)) == nil {
+			continue
+		}
+		for _, c := range l.unseen(id, added) {
+			if c.by.IsRevert() {
+				l.loseList(lens.Relisted, l.by, c.by, func(now any) any { return l.pick(l.wanted, now) })
+				return
+			}
+		}
+	}
 }
 
 func (l *listing) arrangement() arrangement { return arrangement{l.resolution, l.path, l.earlier} }

@@ -166,10 +166,31 @@ func (r *resolution) makeAll(isWhole bool) State {
 		}
 		state = r.put(state, c.slot, merged)
 	}
+	if r.crossesRevert() && !equal(state[w.Slot].Value, w.Value) {
+		r.lose(w.By, w.Slot, encode(w.Value))
+	}
 	if isWhole && r.slots[w.Slot].Type.Kind == schema.Array && isEmptyArray(w.Value) && isEmptyArray(state[w.Slot].Value) {
 		return r.put(state, w.Slot, w.Value) // its parts do not tell null from []
 	}
 	return state
+}
+
+// crossesRevert reports whether the write is merged with a revert that its author had not seen. Both may be mending the same damage.
+func (r *resolution) crossesRevert() bool {
+	w := r.w
+	if w.Increment && !w.By.Program || w.Keeps || w.By.IsRevert() || !slices.ContainsFunc(r.made, func(c change) bool { return c.rule != "" }) {
+		return false
+	}
+	return slices.ContainsFunc(r.book.claims, func(c claim) bool {
+		return c.by.IsRevert() && r.misses(&c) && (!w.Increment || r.startsFromFigureBefore(c.by))
+	})
+}
+
+// startsFromFigureBefore reports whether the write's base is the figure that an op replaced. A program may give any base for an
+// increment, so only that one suggests a typed correction.
+func (r *resolution) startsFromFigureBefore(op *Actor) bool {
+	i := r.tallyOf(r.w.Slot)
+	return i >= 0 && isNear(r.stateAt(r.book.tallies[i].additions.all(), op.Position-1)[r.w.Slot].Value, r.w.Base)
 }
 
 // reportClash reports a merge that may lack a part of either side. The loser is the last writer whom the author had not seen.

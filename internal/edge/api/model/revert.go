@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // Revert asks for a page of the edits that would undo a subject's work in one space.
@@ -92,8 +94,6 @@ type Selection struct {
 	Since, Until uint64
 }
 
-const revertPrefix = "revert."
-
 // Selection returns the edits that r is about.
 func (r *Revert) Selection() Selection {
 	s := Selection{hashOfWriter(r.Subject, r.Writer), uint64(r.Since.UnixMilli()), math.MaxUint64}
@@ -105,7 +105,7 @@ func (r *Revert) Selection() Selection {
 
 // hashOfWriter takes all the runs of one revert for one writer.
 func hashOfWriter(subject, writer string) uint64 {
-	if strings.HasPrefix(writer, revertPrefix) {
+	if strings.HasPrefix(writer, lens.RevertPrefix) {
 		writer, _, _ = strings.Cut(writer, "+")
 	}
 	return xxh3.HashStringSeed(writer, xxh3.HashString(subject))
@@ -118,12 +118,12 @@ func (s Selection) Has(subject, writer string, made uint64) bool {
 
 // Writer returns the name under which the selection is reverted. Each run adds "+" and a suffix of its own.
 func (s Selection) Writer() string {
-	return fmt.Sprintf("%s%s.%s.%s", revertPrefix, strconv.FormatUint(s.Who, 36), strconv.FormatUint(s.Since, 36), strconv.FormatUint(s.Until, 36))
+	return fmt.Sprintf("%s%s.%s.%s", lens.RevertPrefix, strconv.FormatUint(s.Who, 36), strconv.FormatUint(s.Since, 36), strconv.FormatUint(s.Until, 36))
 }
 
 // SelectionOf returns what a writer has reverted, if its name is that of a revert.
 func SelectionOf(writer string) (s Selection, isRevert bool) {
-	rest, isRevert := strings.CutPrefix(writer, revertPrefix)
+	rest, isRevert := strings.CutPrefix(writer, lens.RevertPrefix)
 	if !isRevert {
 		return s, false
 	}

@@ -9,6 +9,8 @@ steps:
       parts: {type: int, merge: sum}
       crew: {type: array, of: string, merge: set}
       checks: {type: array, of: {name: string, result: string}}
+      tools: {type: array, of: {name: string}, merge: list}
+      plan: file
       photos: {type: list, of: {url: string}}
   - {create: visits, fields: {job: {type: ref, to: jobs, on_delete: cascade}, after: {type: ref, to: jobs}}}
   - {create: orders, fields: {customer: string, address: string}}
