@@ -52,3 +52,10 @@ These changes are to the arrays' laws and to the judge of ordinary use. Nobody e
 | Old | New | Why |
 |---|---|---|
 | In the arrays' laws, an op that brings an item back may tell only its standing removers | It may also tell each remover who was told when the item last came back | She may have dismissed that conflict because a colleague had taken the item out again |
+| In those laws, a move always takes an item that is in its record | It must be a stray if a later move has asked for the item there | In season 72002.17 a move that returned from a restore undid the move back in silence, and the old law demanded that |
+| An addition must lie between its neighbours, unless a reordering that its author had not been sent has met it | It need not if a reordering that is on show has reversed those very neighbours | In season 72001.11 she had been sent it, but undone by an HTTP edit that a restore then lost. No place is between the two |
+| A `keep` in a deleted job may undo a change to a plain list that had raced with its side | It may also undo the same change once its author's own `keep` has repeated it | In 70009.3 and 70009.4 the second conflict offers exactly that. In a job on show the judge already allowed it |
+| Such a `keep` may undo only a removal that had raced with its side | It may also undo the winner's removal of an item that the lost side has | In 70007.5 Ana keeps a remark against her own removal of its item |
+| A conflict that was dismissed while the job was deleted counts if it is against the item's remover | It also counts if it is a stray of her own that has the item, whose addition was rejected | In 70008.6 she was told of her stray tick at once |
+
+`returns.test.ts` has each of the last four, with its nearest true error.

@@ -15,3 +15,11 @@ One could say that she had been told already. But she dismissed that conflict be
 The cost is a second conflict for a user who still has the first.
 
 **A late list ignored the order of the items that it brought back** (season 70008.8). It gave way only to later placements of items that were present. It now asks again once they are back.
+
+## Two more from the next runs
+
+**A move that returned from a restore undid the move back** (72002.17). The later move had returned first, and found the item at home. The earlier one is now a stray, although that conflict is needless if the later mover had seen it.
+
+**An amendment undid a `keep`** (72001.4, and probably the `conflict_closed` of 70009.1). A digest covers the parts of a slot only if that has a lens, and the repair asked today's catalog. So every conflict from before the amended lens seemed to have changed. It now asks the catalog of the op's own time.
+
+We also tried to make a cut phrase follow each of its words to wherever a colleague has it. That passes law seed 702124, but it removes a word that may have been typed anew, which `TestCorners` forbids. To keep the word and open a conflict loses less.

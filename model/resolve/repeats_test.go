@@ -79,11 +79,28 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		law  string
 	}{
 		{playLifecycle, 41186, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
-		{playValues, 60993, conflictsAreReal},
+		{playValues, 60993, conflictsAreReal}, {playValues, 702124, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)
 		}
+	}
+}
+
+// Ana may have moved "old", or have typed it anew. Bo has cut it along with a word that she has not kept beside it.
+func TestAWordThatMayHaveMovedStaysAndItsRemoverHasAConflict(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.bo, "j", values{"notes": "old seal on the valve"})
+	cut := must.Get(h.bo.Edit(1, update("jobs", "j", values{"notes": "on the valve"}), false))
+	saveKnowingly(h.ana, "j", values{"notes": "seal on the old valve"})
+	h.bo.Send(cut, "")
+	h.bo.Pull()
+	isTold := false
+	for _, c := range h.bo.Conflicts {
+		isTold = isTold || c.Won.Op == cut.Key(0)
+	}
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["notes"] != "on the old valve" || !isTold {
+		t.Errorf("the notes are %q, and Bo has a conflict: %v", job["notes"], isTold)
 	}
 }
 

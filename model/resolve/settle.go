@@ -75,9 +75,10 @@ func (e *entry) keepsLost() bool {
 func isAboutItems(id lens.ConflictID) bool { return id.Item != "" || id.Kind > lens.Hidden }
 
 // ifWon returns the value of a slot as the winner of a conflict has it, or false if the slot has no lens, no items and no merge rule.
+// Only the lenses of the step's own time count, or a repair would change the digest of a conflict that is older than the amended lens.
 func (s *step) ifWon(c *lens.Conflict, slot schema.Slot) (any, bool) {
 	f := s.field(fieldKey{slot: slot, era: s.era(s.revision), version: s.by.Version})
-	if f == nil || f == deletedField || len(s.t.Slot(slot).Field()) == 1 && f.items == nil && f.sides == nil && f.Rule(f.index(slot)) == "" {
+	if f == nil || f == deletedField || len(f.slots) == 1 && f.items == nil && f.sides == nil && f.Rule(f.index(slot)) == "" {
 		return nil, false
 	}
 	if i := slices.IndexFunc(c.Won.Sets, func(set lens.Set) bool { return set.Slot == slot }); i >= 0 {

@@ -69,8 +69,13 @@ func (f *Field) Share(scene *Scene, slot *lens.Slot, id string) Result {
 	r := f.resolutionIn(scene, slot)
 	if p := (path{{key: r.unalias(id)}}); r.at(r.before[r.form], p) != nil {
 		n := r.node(r.form, p)
-		if !slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == added && !c.by.IsColleague(r.by) }) {
-			n.add(claim{by: r.by, kind: added, vague: true})
+		n.claims = slices.DeleteFunc(n.claims, func(c claim) bool {
+			return r.by.IsLate() && c.isSharedMove() && !c.by.IsColleague(r.by) && !r.isLater(&c)
+		})
+		if own := (claim{by: r.by, kind: added, vague: true}); !slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == added && !c.by.IsColleague(r.by) }) {
+			n.add(own)
+		} else if r.by.IsLate() { // the move that it took back may be yet to return
+			n.claims = append(n.claims, own)
 		}
 	}
 	return r.finish(r.Family, r.before, r.form, true, nil)
@@ -94,13 +99,13 @@ func (f *Field) LacksGuess(scene *Scene, slot *lens.Slot, move *lens.ItemMove) b
 	return r.lacksGuess(r.before, path{{key: r.unalias(move.Item)}}, move.Value.Decode())
 }
 
-// Take takes the item of a move out of its record. If the record does not have it, or it is still only presumed, the move is a stray
-// and there is no parcel.
+// Take takes the item of a move out of its record. If the record does not have it, or it is still only presumed, or a later move
+// has asked for it here, the move is a stray and there is no parcel.
 func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result, *Parcel) {
 	r := f.resolutionIn(scene, slot)
 	id := r.unalias(move.Item)
 	p, after := path{{key: id}}, r.before
-	if !r.hasItem(r.before, r.form, p) || r.missesArrival(p) || move.Presumed {
+	if !r.hasItem(r.before, r.form, p) || r.missesArrival(p) || r.hasArrivedSince(p) || move.Presumed {
 		r.stray(p, move.Value.Decode(), move.Value.Decode(), move.To)
 		r.report(after)
 		return r.finish(r.Family, after, r.form, true, nil), nil
@@ -114,6 +119,14 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 	r.book.set(r.keyOf(id), &entry{leftFor: move.To, strays: e.strays})
 	return r.finish(r.Family, after, r.form, true, nil), parcel
 }
+
+// hasArrivedSince reports whether a later move has brought an item here, and found it here since the present one had yet to return.
+func (r *resolution) hasArrivedSince(p path) bool {
+	return slices.ContainsFunc(r.node(r.form, p).claims, func(c claim) bool { return c.isSharedMove() && r.isLater(&c) })
+}
+
+// isSharedMove reports whether [Field.Share] made the claim.
+func (c *claim) isSharedMove() bool { return c.kind == added && c.vague && !c.atBirth }
 
 // missesArrival reports whether a program says that it has not seen an item in this record. The leader has aimed its move at
 // the record that has the item now, where a device would have named the one in which it saw that.

@@ -20,3 +20,17 @@ func TestBothWhoMoveAnItemLoseToTheDeleteOfItsNewJob(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveThatReturnsFromARestoreDoesNotUndoTheMoveBack(t *testing.T) {
+	for _, text := range []string{"Meter", "Vent"} { // the second is Ana's own
+		w := newWorld(t, three, false)
+		ana := w.tablet(2).edit(add(task("Vent"))).sync()
+		backup, di := w.BackUp(), w.tablet(2).send(text, "j", "k").sync()
+		ana.sync().send(text, "k", "j").sync()
+		w.Restore(backup)
+		w.sync(ana, di)
+		w.expect(w.list("j"), w.list("k"), ana.lost(), di.lost())("Valve, Seal, Meter, Vent", "", 0, 1)
+		di.keepOwn()
+		w.expect(w.list("k"))(text)
+	}
+}

@@ -118,3 +118,14 @@ func TestAKeepThatReturnsIsRejectedIfAWholeArrayHasGainedAChange(t *testing.T) {
 	w.sync(cy, bo, ana)
 	w.expect(ana.rejected(), w.list("j"), bo.lost())(1, "Valve+, Seal, Meter", 1)
 }
+
+func TestAnAmendmentLeavesTheKeepOfAConflictFromBeforeItsLens(t *testing.T) {
+	const split = `{split: jobs.address, into: [street, city, postcode], separator: %q}`
+	w := newWorld(t, setting{checklist[:1], nil}, false)
+	ana, bo := w.tablet(1).edit(field("address", "Ash, Hull, HU1")), w.tablet(1).edit(field("address", "Oak, York, YO1"))
+	w.sync(bo, ana)
+	publish(w.Space, fmt.Sprintf(split, ";"))
+	bo.keepOwn()
+	amend(w.Space, 2, fmt.Sprintf(split, ", "))
+	w.expect(w.job()["address"], w.told())("Oak, York, YO1", "")
+}

@@ -151,13 +151,16 @@ func (t *trial) move(by *actor, from, id, to string) {
 				t.dues = append(t.dues, due{law: "a move of a removed item is silent", lost: by.author, won: remover.key})
 			}
 		}
-	case x == nil || x.job != from || e.movesOnMissingGuess(id):
+		if there := cmp.Or(e.truthOf(id), e.truthOf(t.aliases[to+id])); there.isLive {
+			there.sharedAt = max(there.sharedAt, by.first)
+		}
+	case x == nil || x.job != from || e.movesOnMissingGuess(id) || x.sharedAt > by.first:
 		t.moves[by.key] = to
 		e.must(due{law: "a move vanishes in silence", lost: by.author, won: by.key, item: id}, by.key)
 	default:
 		for other, x := range t.truths {
 			if topOf(other) == id {
-				x.job = to
+				x.job, x.sharedAt = to, 0
 			}
 		}
 		for _, remover := range x.owners["removed"] {

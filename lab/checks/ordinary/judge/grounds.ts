@@ -2,7 +2,7 @@
 
 import { DISPATCHER, fact, type ShownConflict, type Sync } from "../history.ts";
 import { areUnaware, changesList, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
-import type { Delivery, Entry, Ledger } from "./ledger.ts";
+import { reversesNeighbours, type Delivery, type Entry, type Ledger } from "./ledger.ts";
 
 const takesItemAway = ({ verb, value }: Entry) => verb === "move-item" || value === null;
 
@@ -17,10 +17,7 @@ function collide(a: Entry, b: Entry, ledger: Ledger): boolean {
   if (b.item && a.item === b.item && changesList(b) && takesItemAway(b)) return true;
   if (!jobsChangedBy(a).some((job) => jobsChangedBy(b).includes(job))) return false;
   if (b.verb === "keep" || (a.verb === "reorder" && b.verb === "reorder")) return true;
-  // No place is between two items that have changed sides.
-  const wants = (first: string, second?: string) =>
-    a.order?.some(([x, y]) => x === first && y === second);
-  if (b.order?.some(([last, first]) => wants(first, a.item) && wants(a.item!, last))) return true;
+  if (reversesNeighbours(b, a)) return true;
   // Of two neighbours that have changed places, either may be the one that was moved.
   const isSwap = a.verb === "reorder" && a.order!.length === 1;
   if (isSwap && a.order![0].includes(b.item!) && takesItemAway(b)) return true;

@@ -57,12 +57,19 @@ export class HiddenKeep {
       isKept(own) &&
       (areUnaware(own, entry) || own.delivery.hasFailed || entry.delivery.save.whole === true);
     const isRemoval = entry.fact === fact.holder(entry.item ?? "") && entry.value === null;
-    if (isRemoval && this.ledger.on(entry.item).some(isRival)) return true;
+    // A `keep` can lose to a removal that its user had seen, and the lost side then has the item.
+    const isOffered = this.keep.side === "lost" && conflict.markers.includes(entry.item ?? "");
+    if (isRemoval && (isOffered || this.ledger.on(entry.item).some(isRival))) return true;
     // To undo a delete does nothing else.
     if (conflict.kind === "delete") return false;
     if (this.ledger.on(entry.fact).some((own) => isKept(own) && own.value === value)) return true;
     // A plain list is one value, so to keep one side's undoes the other's additions and removals.
     const list = isInPlainList(entry) && changesList(entry) ? this.ledger.inTopic(entry) : [];
-    return list.filter(changesList).some(isRival);
+    // What a `keep` has brought back has the same rivals as it had at first.
+    const isFirst = ({ user, value }: Entry) =>
+      entry.verb === "keep" && user === entry.user && value === entry.value;
+    const firsts = this.ledger.on(entry.fact).filter(isFirst);
+    const wasRival = (own: Entry) => isKept(own) && firsts.some((first) => areUnaware(own, first));
+    return list.filter(changesList).some((own) => isRival(own) || wasRival(own));
   }
 }

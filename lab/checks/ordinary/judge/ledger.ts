@@ -43,6 +43,13 @@ export function knew(later: Entry, earlier: Entry): boolean {
 
 export const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, b) && !knew(b, a);
 
+/** Reports whether an order has reversed the two items between which an action put its own. No place is between them then. */
+export function reversesNeighbours({ order }: Action, placed: Action): boolean {
+  const wants = (first?: string, second?: string) =>
+    placed.order?.some(([x, y]) => x === first && y === second);
+  return !!order?.some(([last, first]) => wants(first, placed.item) && wants(placed.item, last));
+}
+
 export class Ledger {
   readonly entries: Entry[] = [];
   readonly deliveries: Delivery[] = [];

@@ -5,7 +5,7 @@ import { DISPATCHER, fact, YES, type Keep, type ShownConflict } from "../history
 import type { Kind } from "./findings.ts";
 import { hasHolder, isInSight } from "./keeps.ts";
 import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
-import type { Entry, Ledger } from "./ledger.ts";
+import { reversesNeighbours, type Entry, type Ledger } from "./ledger.ts";
 import type { Screen } from "./screen.ts";
 
 /** A conflict as one user has been shown it. */
@@ -224,15 +224,22 @@ export class Losses {
     this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
   }
 
-  /** Reports whether a conflict offers a value in the item with which it went, against its remover. Its kind depends on the version. */
-  private isAboutRemoval({ won, markers }: Notice, { entry, hiddenWith }: Loss): boolean {
+  /**
+   * Reports whether a conflict offers a value in the item with which it went. It is against the item's remover, and its kind
+   * depends on the version. If the item's addition was rejected, it is against her own edit.
+   */
+  private isAboutRemoval({ kind, won, markers }: Notice, { entry, hiddenWith }: Loss): boolean {
     const isByWinner = (other: Entry) => other.user === won && mayBeApplied(other);
+    const changes = this.ledger.on(fact.holder(entry.item ?? ""));
+    const isRemoved =
+      changes.some((other) => other.verb === "remove" && isByWinner(other)) &&
+      !this.ledger.deletesOver(entry).some(isByWinner);
+    const isStray = kind === "overwrite" && won === entry.user && !changes.some(mayBeApplied);
     return (
       hiddenWith === "item" &&
       markers.includes(entry.item!) &&
       (entry.order !== undefined || !entry.value || [YES, ...markers].includes(entry.value)) &&
-      this.ledger.on(entry.item).some((other) => other.verb === "remove" && isByWinner(other)) &&
-      !this.ledger.deletesOver(entry).some(isByWinner)
+      (isRemoved || isStray)
     );
   }
 
@@ -324,7 +331,11 @@ export class Losses {
       other !== entry &&
       other.verb === "reorder" &&
       other.delivery.state !== "unsent" &&
-      (!knew(entry, other) || other.delivery.hasFailed || this.losses.has(other));
+      (!knew(entry, other) ||
+        other.delivery.hasFailed ||
+        this.losses.has(other) ||
+        (reversesNeighbours(other, entry) &&
+          other.order!.every(([a, b]) => screen.isBefore(a, b))));
     // A `keep` that she had not seen reorders too, if it has reversed two of the items by which she placed hers.
     const isReversedByKeep = (other: Entry) =>
       !knew(entry, other) &&
