@@ -127,6 +127,7 @@ test-native: build $(SDK) $(SQLITE) $(EXPO_MODULES)
 test-s3:
 	go build -C lab/s3 -o ../../bin/versitygw github.com/versity/versitygw/cmd/versitygw
 	go test -tags s3 -count 1 -v ./internal/edge/files
+	go test -tags s3 -count 1 -v -run Follower ./internal/ops/backup
 	go test -tags s3 -count 1 -v -run S3 ./lab/upgrade
 
 # The upgrade from release 0.1, against that release itself, which is built from this repository's history. A seed takes about a minute.

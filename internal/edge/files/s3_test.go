@@ -9,13 +9,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"log"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -23,35 +18,17 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore/s3test"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 )
 
 func TestMain(m *testing.M) {
-	dir := must.Get(os.MkdirTemp("", "s3-"))
-	defer os.RemoveAll(dir)
-	must.Get(0, os.Mkdir(filepath.Join(dir, "photos"), 0o700))
-	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret"} {
-		must.Get(0, os.Setenv(name, value))
-	}
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	address := listener.Addr().String()
-	listener.Close()
-	server := exec.Command("../../../bin/versitygw", "--quiet", "--port", address, "--access", "test", "--secret", "test-secret", "posix", dir)
-	must.Get(0, server.Start())
-	defer server.Wait()
-	defer server.Process.Kill()
-	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
-		if conn, err := net.Dial("tcp", address); err == nil {
-			conn.Close()
-			break
-		} else if time.Now().After(deadline) {
-			log.Panic(err)
-		}
-	}
-	newLocation = func(t *testing.T) string { return "http://" + address + "/photos/" + t.Name() }
-	m.Run()
+	s3test.With("../../../bin/versitygw", func(bucket string) {
+		newLocation = func(t *testing.T) string { return bucket + "/" + t.Name() }
+		m.Run()
+	})
 }
 
 func TestAWrongKeyIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,13 @@ func (b *bucket) Put(ctx context.Context, name string, r io.Reader, size int64, 
 	return translate(err)
 }
 
+func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	return translate(err)
+}
+
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if err != nil {
@@ -76,7 +84,8 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReadSeekCloser, int6
 }
 
 func (b *bucket) List(ctx context.Context, folder string) (names []string, _ error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, folder) + "/", Recursive: true}) {
+	prefix := strings.TrimPrefix(path.Join(b.prefix, folder)+"/", "/")
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		if object.Err != nil {
 			return nil, translate(object.Err)
 		}
@@ -115,6 +124,8 @@ func translate(err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey:
 		return fs.ErrNotExist
+	case response.StatusCode == http.StatusPreconditionFailed:
+		return fmt.Errorf("%w: %w", fs.ErrExist, err)
 	case response.StatusCode == http.StatusInsufficientStorage || strings.Contains(response.Code, "QuotaExceeded"):
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}

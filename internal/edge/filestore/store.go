@@ -2,6 +2,7 @@
 package filestore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type Store interface {
 	// Put stores size bytes from r, whose SHA-256 is hash unless r fails. The object appears whole and durable,
 	// or not at all.
 	Put(ctx context.Context, name string, r io.Reader, size int64, hash string) error
+	// Create stores a small object as Put does, or fails with [fs.ErrExist] if the name is taken.
+	Create(ctx context.Context, name string, data []byte) error
 	// Open reads an object, or fails with [fs.ErrNotExist].
 	Open(ctx context.Context, name string) (_ io.ReadSeekCloser, size int64, _ error)
 	// List returns the last parts of the names of the objects in a folder.
@@ -55,14 +58,33 @@ type Dir struct{ Path string }
 
 // Put implements [Store].
 func (d Dir) Put(_ context.Context, name string, r io.Reader, size int64, _ string) error {
-	err := d.put(filepath.Join(d.Path, name), r, size)
+	err := d.put(filepath.Join(d.Path, name), r, size, os.Rename)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
 }
 
-func (d Dir) put(path string, r io.Reader, size int64) error {
+// Create implements [Store].
+func (d Dir) Create(_ context.Context, name string, data []byte) error {
+	return d.put(filepath.Join(d.Path, name), bytes.NewReader(data), int64(len(data)), func(temporary, path string) error {
+		defer os.Remove(temporary)
+		return os.Link(temporary, path)
+	})
+}
+
+// RemoveUnfinished deletes what interrupted writes have left in a folder. A write that is under way there fails.
+func (d Dir) RemoveUnfinished(folder string) error {
+	entries, err := os.ReadDir(filepath.Join(d.Path, folder))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.Path, folder, entry.Name())))
+		}
+	}
+	return err
+}
+
+func (d Dir) put(path string, r io.Reader, size int64, publish func(temporary, path string) error) error {
 	folder := filepath.Dir(path)
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
@@ -84,7 +106,7 @@ func (d Dir) put(path string, r io.Reader, size int64) error {
 		}
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = publish(file.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // if this fails too, the file goes with its folder

@@ -12,6 +12,8 @@
 // A backup is not one instant across shards, but no part has a step of a move without another having the step before it (cut.go).
 // A restore does not undo revocations or erasures, as far as it can learn of them (lists.go).
 //
+// A follower takes a backup again and again (follow.go), into an archive that stores what they share only once (archive.go).
+//
 // This package is the operator's end, which speaks only HTTP. What a cluster does with a part is in package routing.
 package backup
 
@@ -114,6 +116,33 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 		return nil, err
 	}
 	defer claimed.Close()
+	m, err := copyCluster(ctx, client, &before, directory(dir), report)
+	if err != nil {
+		return nil, err
+	}
+	return m, writeManifest(dir, m)
+}
+
+// A target receives the parts and the files of a backup.
+type target interface {
+	// takePart replaces any earlier copy of a part, and calls each with its items.
+	takePart(part int, body io.Reader, each func(command.Item)) (Part, error)
+	takeFiles(ctx context.Context, client *admin.Client, rows []spaceFile) (Files, error)
+}
+
+// A directory is the target of a single backup.
+type directory string
+
+func (d directory) takePart(part int, body io.Reader, each func(command.Item)) (taken Part, err error) {
+	err = WriteDurably(PartPath(string(d), part), func(file io.Writer) (err error) {
+		taken, err = inspect(io.TeeReader(body, file), each)
+		return err
+	})
+	return taken, err
+}
+
+// copyCluster copies the cluster that has just given some information, and returns the manifest of the copy.
+func copyCluster(ctx context.Context, client *admin.Client, before *model.BackupInfo, to target, report func(Progress)) (*Manifest, error) {
 	m := &Manifest{
 		Format: before.Format, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
 	}
@@ -121,7 +150,7 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	copyPart := func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
 			cuts[part], rows[part] = cut{}, nil
-			m.Parts[part], err = download(ctx, client, part, PartPath(dir, part), func(item command.Item) {
+			m.Parts[part], err = download(ctx, client, part, to, func(item command.Item) {
 				cuts[part].add(item)
 				rows[part] = noteFile(rows[part], item)
 			})
@@ -134,7 +163,8 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	if err := catchUp(ctx, client, m, cuts, copyPart); err != nil {
 		return nil, err
 	}
-	if m.Files, err = takeFiles(ctx, client, dir, slices.Concat(rows...)); err != nil {
+	var err error
+	if m.Files, err = to.takeFiles(ctx, client, slices.Concat(rows...)); err != nil {
 		return nil, err
 	}
 	after, err := client.BackupInfo(ctx, machine.BackupFormat)
@@ -147,10 +177,8 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
 	m.Catalog, m.FileStore, m.LastSetAside, m.Finished = after.Catalog, after.FileStore, after.LastSetAside, time.Now().UTC()
-	if m.Lists, err = listsOf(ctx, client, &after); err != nil {
-		return nil, err
-	}
-	return m, writeManifest(dir, m)
+	m.Lists, err = listsOf(ctx, client, &after)
+	return m, err
 }
 
 // claim makes a directory, and keeps other backups out of it until the result is closed.
@@ -165,24 +193,20 @@ func claim(dir string) (io.Closer, error) {
 	// Any other error means that the file system has no such locks.
 	if errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		return nil, errors.Join(fmt.Errorf("another backup is being written to %s: give a new directory", dir), file.Close())
-	} else if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
+	} else if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil || IsArchive(dir) {
 		return nil, errors.Join(fmt.Errorf("%s holds a backup already: give a new directory", dir), file.Close())
 	}
 	return file, nil
 }
 
 // download reads a part through as it stores it, so that one that could not be restored fails now.
-func download(ctx context.Context, client *admin.Client, shard int, path string, each func(command.Item)) (part Part, err error) {
+func download(ctx context.Context, client *admin.Client, shard int, to target, each func(command.Item)) (part Part, err error) {
 	body, err := client.BackupShard(ctx, shard)
 	if err != nil {
 		return part, err
 	}
 	defer body.Close()
-	err = WriteDurably(path, func(file io.Writer) (err error) {
-		part, err = inspect(io.TeeReader(body, file), each)
-		return err
-	})
-	return part, err
+	return to.takePart(shard, body, each)
 }
 
 // inspect decodes every item of a part, and measures it.

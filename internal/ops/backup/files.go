@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -64,26 +63,72 @@ type spaceFile struct {
 	space string
 }
 
+// A fileKeeper holds the copies of files.
+type fileKeeper interface {
+	// fetch makes sure that it has a sound copy of a file. It is never called twice at once for one hash.
+	fetch(ctx context.Context, client *admin.Client, row spaceFile) (size int64, _ error)
+	// soundCopy fails unless it has one already.
+	soundCopy(ctx context.Context, hash string) (size int64, _ error)
+}
+
 // A fileCopy is the work of copying the files of one backup.
 type fileCopy struct {
-	client *admin.Client
-	dir    string
+	keeper fileKeeper
 	// writing keeps two spaces from writing one file at once. It is by the first two digits of the hash.
 	writing [256]sync.Mutex
 
 	mu    sync.Mutex
 	taken Files
-	list  bytes.Buffer
-	held  map[string]bool // the hashes in the list
+	list  []listedFile
 }
 
-// takeFiles copies the files of some rows to dir. It keeps any sound copy that is there already, and
-// removes the copies of all other files.
-func takeFiles(ctx context.Context, client *admin.Client, dir string, rows []spaceFile) (Files, error) {
-	c := &fileCopy{client: client, dir: dir, held: map[string]bool{}}
+// A listedFile is a line of a backup's list of files.
+type listedFile struct {
+	Hash       string `json:"hash"`
+	Generation uint64 `json:"generation"`
+	Size       int64  `json:"size"`
+}
+
+// takeFiles keeps any sound copy that the directory has already, and removes the copies of all other files.
+func (d directory) takeFiles(ctx context.Context, client *admin.Client, rows []spaceFile) (Files, error) {
+	c := &fileCopy{keeper: d}
+	if err := c.run(ctx, client, rows); err != nil {
+		return Files{}, err
+	}
+	err := d.removeOthers(c.list)
+	if err == nil {
+		c.taken.SHA256, err = d.writeList(c.list)
+	}
+	return c.taken, err
+}
+
+// writeList writes the list of files, unless it is empty, and returns its checksum.
+func (d directory) writeList(list []listedFile) (string, error) {
+	if len(list) == 0 {
+		return "", nil
+	}
+	var text []byte
+	for _, file := range list {
+		text = fmt.Appendf(text, listLine, file.Hash, file.Generation, file.Size)
+	}
+	return checksum(text), WriteDurably(filepath.Join(string(d), listName), func(w io.Writer) error {
+		_, err := w.Write(text)
+		return err
+	})
+}
+
+// run gives the keeper the files of some rows.
+func (c *fileCopy) run(ctx context.Context, client *admin.Client, rows []spaceFile) error {
 	var absent, damaged, lost []spaceFile
 	take := func(ctx context.Context, row spaceFile) error {
-		err := persevere(ctx, func() error { return c.fetch(ctx, row) })
+		var size int64
+		err := persevere(ctx, func() (err error) {
+			first, _ := strconv.ParseUint(row.Hash[:2], 16, 8) // it is a hash
+			c.writing[first].Lock()
+			defer c.writing[first].Unlock()
+			size, err = c.keeper.fetch(ctx, client, row)
+			return err
+		})
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		switch {
@@ -96,73 +141,84 @@ func takeFiles(ctx context.Context, client *admin.Client, dir string, rows []spa
 		case err != nil:
 			return err
 		default:
-			return c.add(row)
+			c.add(row, size)
 		}
 		return nil
 	}
 	if err := eachFile(ctx, rowsOf(rows), take); err != nil {
-		return Files{}, err
-	}
-	c.taken.Absent, c.taken.Damaged, c.taken.Lost = len(absent), c.rescue(damaged), c.rescue(lost)
-	if err := c.removeOthers(); err != nil || c.taken.Count == 0 {
-		return c.taken, err
-	}
-	c.taken.SHA256 = checksum(c.list.Bytes())
-	return c.taken, WriteDurably(filepath.Join(dir, listName), func(w io.Writer) error {
-		_, err := c.list.WriteTo(w)
-		return err
-	})
-}
-
-// fetch makes sure that the backup has a sound copy of a file. If it had one already, fetch checks only the size of the store's.
-func (c *fileCopy) fetch(ctx context.Context, row spaceFile) error {
-	first, _ := strconv.ParseUint(row.Hash[:2], 16, 8) // it is a hash
-	c.writing[first].Lock()
-	defer c.writing[first].Unlock()
-	path, storedIn := filePath(c.dir, row.Hash), ""
-	if row.Stored {
-		storedIn = row.space
-	}
-	hasCopy := checkFile(path, row.Hash) == nil
-	body, size, err := c.client.BackupFile(ctx, row.Hash, row.Generation, storedIn)
-	if err != nil {
 		return err
 	}
-	defer body.Close()
-	if hasCopy {
-		info, err := os.Stat(path)
-		if err == nil && size >= 0 && size != info.Size() {
-			err = filestore.ErrWrongHash
-		}
-		return err
-	} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return WriteDurably(path, func(w io.Writer) error {
-		sum := sha256.New()
-		_, err := io.Copy(io.MultiWriter(w, sum), body)
-		if err == nil && hex.EncodeToString(sum.Sum(nil)) != row.Hash {
-			err = filestore.ErrWrongHash
-		}
-		return err
-	})
-}
-
-// add lists a file of which the backup has a sound copy.
-func (c *fileCopy) add(row spaceFile) error {
-	info, err := os.Stat(filePath(c.dir, row.Hash))
-	if err != nil {
-		return err
-	}
-	c.taken.Count, c.taken.Bytes, c.held[row.Hash] = c.taken.Count+1, c.taken.Bytes+info.Size(), true
-	fmt.Fprintf(&c.list, listLine, row.Hash, row.Generation, info.Size())
+	c.taken.Absent, c.taken.Damaged, c.taken.Lost = len(absent), c.rescue(ctx, damaged), c.rescue(ctx, lost)
 	return nil
 }
 
+// open asks the cluster for the file's bytes.
+func (f spaceFile) open(ctx context.Context, client *admin.Client) (io.ReadCloser, int64, error) {
+	storedIn := ""
+	if f.Stored {
+		storedIn = f.space
+	}
+	return client.BackupFile(ctx, f.Hash, f.Generation, storedIn)
+}
+
+// fetch checks only the size of the store's copy, if the directory has a sound one.
+func (d directory) fetch(ctx context.Context, client *admin.Client, row spaceFile) (int64, error) {
+	size, unsound := d.soundCopy(ctx, row.Hash)
+	body, stored, err := row.open(ctx, client)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	if unsound != nil {
+		return d.writeFile(row.Hash, body)
+	} else if stored >= 0 && stored != size {
+		return 0, filestore.ErrWrongHash
+	}
+	return size, nil
+}
+
+func (d directory) writeFile(hash string, body io.Reader) (size int64, err error) {
+	path := filePath(string(d), hash)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return 0, err
+	}
+	err = WriteDurably(path, func(w io.Writer) (err error) {
+		size, err = copyChecked(w, body, hash)
+		return err
+	})
+	return size, err
+}
+
+// copyChecked is [io.Copy] for bytes whose hash is known.
+func copyChecked(w io.Writer, r io.Reader, hash string) (int64, error) {
+	sum := sha256.New()
+	size, err := io.Copy(io.MultiWriter(w, sum), r)
+	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
+		err = filestore.ErrWrongHash
+	}
+	return size, err
+}
+
+func (d directory) soundCopy(_ context.Context, hash string) (int64, error) {
+	path := filePath(string(d), hash)
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), checkFile(path, hash)
+}
+
+// add lists a file of which the backup has a sound copy.
+func (c *fileCopy) add(row spaceFile, size int64) {
+	c.taken.Count, c.taken.Bytes = c.taken.Count+1, c.taken.Bytes+size
+	c.list = append(c.list, listedFile{row.Hash, row.Generation, size})
+}
+
 // rescue lists those of some files that another space, or an earlier backup, has given a sound copy of. It returns the rest.
-func (c *fileCopy) rescue(rows []spaceFile) (lacking []string) {
+func (c *fileCopy) rescue(ctx context.Context, rows []spaceFile) (lacking []string) {
 	for _, row := range rows {
-		if checkFile(filePath(c.dir, row.Hash), row.Hash) == nil && c.add(row) == nil {
+		if size, err := c.keeper.soundCopy(ctx, row.Hash); err == nil {
+			c.add(row, size)
 			c.taken.Rescued = append(c.taken.Rescued, row.Hash)
 		} else {
 			lacking = append(lacking, row.Hash)
@@ -172,11 +228,15 @@ func (c *fileCopy) rescue(rows []spaceFile) (lacking []string) {
 }
 
 // removeOthers removes the copies that are not listed. They were linked in from an earlier backup, and may have been erased since.
-func (c *fileCopy) removeOthers() error {
-	return filepath.WalkDir(filepath.Join(c.dir, filesName), func(path string, entry fs.DirEntry, err error) error {
+func (d directory) removeOthers(list []listedFile) error {
+	held := map[string]bool{}
+	for _, file := range list {
+		held[file.Hash] = true
+	}
+	return filepath.WalkDir(filepath.Join(string(d), filesName), func(path string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
-		} else if err != nil || entry.IsDir() || c.held[entry.Name()] || !schema.IsHash(strings.TrimSuffix(entry.Name(), partialSuffix)) {
+		} else if err != nil || entry.IsDir() || held[entry.Name()] || !schema.IsHash(strings.TrimSuffix(entry.Name(), partialSuffix)) {
 			return err
 		}
 		return os.Remove(path)
@@ -189,13 +249,10 @@ func checkFile(path, hash string) error {
 		return err
 	}
 	defer file.Close()
-	sum := sha256.New()
-	if _, err := io.Copy(sum, file); err != nil {
-		return err
-	} else if hex.EncodeToString(sum.Sum(nil)) != hash {
+	if _, err = copyChecked(io.Discard, file, hash); errors.Is(err, filestore.ErrWrongHash) {
 		return fmt.Errorf("%s is damaged: its checksum is wrong", path)
 	}
-	return nil
+	return err
 }
 
 func rowsOf(rows []spaceFile) iter.Seq2[spaceFile, error] {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,10 @@ func (b *Backup) IsOf(catalog []schema.Entry) bool {
 
 // Neighbours returns the path of everything in the backup's parent directory.
 func (b *Backup) Neighbours() (paths []string) {
-	dir, _ := filepath.Abs(b.dir)
+	if IsBucket(b.archive) {
+		return nil
+	}
+	dir, _ := filepath.Abs(cmp.Or(b.archive, b.dir))
 	entries, _ := os.ReadDir(filepath.Dir(dir)) // they are only a source if they can be read
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(filepath.Dir(dir), entry.Name()))
@@ -102,6 +106,8 @@ func (b *Backup) LearnFromNeighbours() error {
 			if err := b.learnFromList(path); err != nil && !errors.Is(err, errNoList) {
 				return err
 			}
+		} else if IsArchive(path) {
+			_ = b.learnFromArchive(path) // like a backup, it is only a source if it can be read and is the cluster's
 		} else if other, err := Open(path); err == nil && b.IsOf(other.Catalog) {
 			b.Learn(other.Lists, other.Finished)
 		}
@@ -147,15 +153,14 @@ func (b *Backup) LearnFromFileStores(ctx context.Context, restored *admin.Client
 func (b *Backup) LearnFromDirectory(dir string) error {
 	if isFile(dir) {
 		return b.learnFromList(dir)
+	} else if IsArchive(dir) {
+		return b.learnFromArchive(dir)
 	} else if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
 		other, err := Open(dir)
 		if err != nil {
 			return err
-		} else if !b.IsOf(other.Catalog) {
-			return fmt.Errorf("%s is a backup of another cluster", dir)
 		}
-		b.Learn(other.Lists, other.Finished)
-		return nil
+		return b.learnFromBackup(dir, &other.Manifest)
 	}
 	if notes, err := b.notesIn(dir); len(notes) > 0 {
 		return b.learnNotes(notes, err)
@@ -174,6 +179,14 @@ func (b *Backup) LearnFromDirectory(dir string) error {
 	b.add(Lists{Revoked: revoked})
 	b.HasAllRevoked = b.HasAllRevoked || isCurrent
 	return b.learnNotes(b.notesIn(filepath.Join(dir, "files")))
+}
+
+func (b *Backup) learnFromBackup(dir string, other *Manifest) error {
+	if !b.IsOf(other.Catalog) {
+		return fmt.Errorf("%s is a backup of another cluster", dir)
+	}
+	b.Learn(other.Lists, other.Finished)
+	return nil
 }
 
 // LearnFromCluster adds the lists of the old cluster, which is still running.

@@ -32,6 +32,8 @@ type Backup struct {
 	ListsAsOf time.Time
 	// HasAllRevoked and HasAllErased say that the old cluster's own list has been read, and not only a copy from some time.
 	HasAllRevoked, HasAllErased bool
+	// LaterEntries is how many entries of the catalog are from after the backup, so that a field stays erased.
+	LaterEntries int
 	// KeepTokens lets tokens go on working, even if some may have been revoked since ListsAsOf.
 	KeepTokens bool
 	// SetAside has a restore hand the edits that the backup lacks back to their devices, instead of applying them again.
@@ -40,6 +42,8 @@ type Backup struct {
 	Erase func() error
 	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
 	dir, parts string
+	// archive is the location of the archive from which dir was extracted, if it was.
+	archive string
 }
 
 // Open reads the manifest in dir.

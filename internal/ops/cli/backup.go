@@ -37,14 +37,25 @@ type backupResult struct {
 
 func newBackupCommand() *cobra.Command {
 	var r remote
+	var f followFlags
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
-		Short: "Copy a running cluster to a new directory",
+		Short: "Copy a running cluster to a new directory, or keep a backup of it current",
 		Long: `Copy a running cluster to a new directory. The backup holds every edit that was acknowledged
 before it began. Each shard is copied at a moment of its own. If it is interrupted, run it again.
-If the file store has lost or damaged a file, the backup is written without it, names it, and fails.`,
+If the file store has lost or damaged a file, the backup is written without it, names it, and fails.
+
+With --follow it runs until it is stopped, and adds a restore point every minute, storing only what
+is new. DIR may then be the URL of an S3 bucket. --status says how far such a backup is behind.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+			if err := f.check(cmd, args[0]); err != nil {
+				return err
+			} else if f.follow {
+				return f.run(cmd, &r, client, args[0])
+			} else if f.status {
+				return f.printStatus(cmd, &r, args[0])
+			}
 			if _, err := backup.Take(cmd.Context(), client, args[0], showProgress(cmd.ErrOrStderr(), "copied")); err != nil {
 				return err
 			}
@@ -58,6 +69,7 @@ If the file store has lost or damaged a file, the backup is written without it, 
 			return fmt.Errorf("the backup lacks %s that the file store should have; all the rest can be restored", plural(uint64(b.Files.Lacking()), "file"))
 		}),
 	}
+	f.bind(cmd)
 	r.bind(cmd)
 	return cmd
 }
@@ -66,6 +78,7 @@ func newRestoreCommand() *cobra.Command {
 	var r remote
 	var checkOnly, setAside, keepTokens bool
 	var since []string
+	var at string
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
 		Short: "Fill an empty cluster, of any size, from a backup",
@@ -73,6 +86,9 @@ func newRestoreCommand() *cobra.Command {
 has the catalog. Devices and HTTP callers are told to wait until all is in. If the restore is
 interrupted, run it again, and it goes on from the shards that are missing. A cluster that has
 data, even from this backup, is left as it is, and the command fails.
+
+DIR may be the directory or the bucket of "backup --follow". Its latest restore point, or the latest
+that had finished by --at, is first copied to $TMPDIR.
 
 A backup of release 0.1 is converted first, in $TMPDIR. With --check, that rehearses an upgrade.
 
@@ -85,7 +101,7 @@ backups are left, later erasures are undone, so at a terminal the command asks f
 revokes every token but yours, unless you give --keep-tokens or the backup is of release 0.1.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			b, discard, err := openBackup(cmd, args[0])
+			b, discard, err := openBackupAt(cmd, args[0], at)
 			if err != nil {
 				return err
 			}
@@ -122,9 +138,11 @@ revokes every token but yours, unless you give --keep-tokens or the backup is of
 				return err
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), fateOfTokens(b))
+			fmt.Fprintln(cmd.ErrOrStderr(), fateOfLaterWork(b))
 			return printBackup(&r, cmd.OutOrStdout(), "Restored", b)
 		}),
 	}
+	cmd.Flags().StringVar(&at, "at", "", "go back to this `time`, such as 2027-01-08T14:30:00Z, in a backup that --follow has kept (default its latest)")
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the backup's files; this needs no cluster")
 	cmd.Flags().BoolVar(&setAside, "set-aside", false, "hand the edits that the backup lacks back to their apps, instead of applying them again")
 	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "let tokens go on working, even if nothing says which were revoked since the backup")
@@ -147,6 +165,16 @@ func askToUndoErasures(cmd *cobra.Command, b *backup.Backup) error {
 		return errors.New("nothing was restored")
 	}
 	return nil
+}
+
+func fateOfLaterWork(b *backup.Backup) string {
+	edits := "Devices send their later edits again when they reconnect."
+	if b.SetAside {
+		edits = "Devices' later edits are handed back to their apps."
+	}
+	return fmt.Sprintf("Everything that was acknowledged before %s is back. %s\n"+
+		"Other work since then may be lost, and must be repeated: HTTP edits, imports, reverts, moves, uploads of files,\n"+
+		"changes to the schema and the rules, and the edits of any device that never reconnects.", b.Began.UTC().Format(backup.TimeLayout), edits)
 }
 
 func fateOfTokens(b *backup.Backup) string {

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+)
+
+// A round makes one restore point. It keeps the parts in temporary files until it has them all, so that a slow destination does not
+// hold moves back, and a cluster that cannot give a whole backup does not fill the archive.
+type round struct {
+	upload
+	parts []*os.File
+	marks []erasureMarks // of each part
+	files []listedFile
+
+	// known has the sizes of the last point's files. Its keys have no size.
+	known        map[listedFile]int64
+	lastMarks    erasureMarks
+	lastErasures uint64
+}
+
+// erasureMarks has, for every space, a text that changes whenever erased values or files leave it. The list of erasures would not do,
+// since an erasure is listed when it begins, and a field's can take long.
+type erasureMarks map[string]string
+
+func (m erasureMarks) add(item command.Item) {
+	_, isState := erase.StateRows.Of(item)
+	file, _ := files.In(item)
+	if mark, isKnown := m[item.Space]; isState || file.Erased {
+		m[strings.Clone(item.Space)] = checksum([]byte(mark + item.Key + item.Value))
+	} else if !isKnown {
+		m[strings.Clone(item.Space)] = ""
+	}
+}
+
+// erasedSince ignores new spaces, since each of those begins by erasing the fields that were erased before it.
+func (m erasureMarks) erasedSince(earlier erasureMarks) bool {
+	for space, mark := range earlier {
+		if m[space] != mark {
+			return true
+		}
+	}
+	return false
+}
+
+// scratchFile returns a file with no name, so that its bytes cannot outlive the process.
+func scratchFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "shapeshift-follow-")
+	if err != nil {
+		return nil, err
+	} else if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (r *round) run(ctx context.Context, client *admin.Client, info *model.BackupInfo) (*Manifest, error) {
+	r.parts, r.marks = make([]*os.File, info.Shards), make([]erasureMarks, info.Shards)
+	for part := range r.parts {
+		file, err := scratchFile()
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		r.parts[part] = file
+	}
+	m, err := copyCluster(ctx, client, info, r, func(Progress) {})
+	if err != nil {
+		return nil, err
+	}
+	c := contents{Manifest: *m, Parts: make([][]string, len(m.Parts)), Files: r.files, FileObjects: map[string]string{}, Marks: erasureMarks{}}
+	for _, marks := range r.marks {
+		maps.Copy(c.Marks, marks)
+	}
+	for _, file := range r.files {
+		c.FileObjects[file.Hash], _ = r.find(file.Hash)
+	}
+	err = eachPart(ctx, m, func(Progress) {}, func(ctx context.Context, part int) error {
+		return routing.Unpack(io.NewSectionReader(r.parts[part], 0, m.Parts[part].Bytes), func(stream io.Reader) (err error) {
+			c.Parts[part], err = r.split(ctx, stream)
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m, r.commit(ctx, &c)
+}
+
+func (r *round) commit(ctx context.Context, c *contents) error {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	m := &c.Manifest
+	p := Point{Number: r.point, Began: m.Began, Finished: m.Finished, Erasures: r.lastErasures}
+	if c.Marks.erasedSince(r.lastMarks) {
+		p.Erasures++
+	}
+	if p.Contents, err = r.split(ctx, bytes.NewReader(encoded)); err != nil {
+		return err
+	} else if err = r.archive.create(ctx, path.Join(pointsFolder, pointName(p.Number)), p); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("another follower has added restore point %d first", p.Number)
+	}
+	return err
+}
+
+func (r *round) takePart(part int, body io.Reader, each func(command.Item)) (Part, error) {
+	r.marks[part] = erasureMarks{}
+	file := io.MultiWriter(io.NewOffsetWriter(r.parts[part], 0), progressWriter(r.archive.progress))
+	return inspect(io.TeeReader(body, file), func(item command.Item) {
+		r.marks[part].add(item)
+		each(item)
+	})
+}
+
+func (r *round) takeFiles(ctx context.Context, client *admin.Client, rows []spaceFile) (Files, error) {
+	c := &fileCopy{keeper: r}
+	err := c.run(ctx, client, rows)
+	r.files = slices.SortedFunc(slices.Values(c.list), func(a, b listedFile) int { // so that the list's chunks stay the same
+		return cmp.Or(strings.Compare(a.Hash, b.Hash), cmp.Compare(a.Generation, b.Generation))
+	})
+	return c.taken, err
+}
+
+// fetch asks the cluster for a file that is new to its space even if the archive has the bytes, since it may not have arrived there.
+func (r *round) fetch(ctx context.Context, client *admin.Client, row spaceFile) (int64, error) {
+	r.archive.progress()
+	_, isHeld := r.find(row.Hash)
+	if size, isKnown := r.known[listedFile{Hash: row.Hash, Generation: row.Generation}]; isHeld && isKnown {
+		return size, nil
+	}
+	body, _, err := row.open(ctx, client)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	if isHeld {
+		return r.soundCopy(ctx, row.Hash)
+	}
+	file, err := scratchFile()
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	size, err := copyChecked(io.MultiWriter(file, progressWriter(r.archive.progress)), body, row.Hash)
+	if err != nil {
+		return 0, err
+	}
+	return size, r.put(ctx, row.Hash, io.NewSectionReader(file, 0, size), size, row.Hash)
+}
+
+// soundCopy trusts an object, which was checked as it was written.
+func (r *round) soundCopy(ctx context.Context, hash string) (int64, error) {
+	name, ok := r.find(hash)
+	if !ok {
+		return 0, fs.ErrNotExist
+	}
+	body, size, err := r.archive.store.Open(ctx, path.Join(objectsFolder, name))
+	if err != nil {
+		return 0, err
+	}
+	return size, body.Close()
+}
