@@ -81,6 +81,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Presence](presence.md) | Who would retiring a version shut out? |
 | [Reports from devices](device-reports.md) | Why is this technician not syncing, and where can 1,000 nodes keep the answer? |
 | [The feed of edits](feed-of-edits.md) | How does a back office hear of every edit in many spaces, with no new log and no silent gap? |
+| [A continuous backup](continuous-backup.md) | How does a backup stay a minute behind, with no lock and no change to the core, and how does erasure reach it? |
 | [Reverting a writer's work](revert.md) | How is a bad script undone, only once, with no stored progress and no new rule? |
 | [Containment](containment.md) | How can what one token costs be bounded everywhere, and not attack by attack? *Partly replaced by [receipts and held edits](verdicts.md).* |
 | [Fairness](fairness.md) | Who waits when one crew or depot brings far more than the others on its shard? |

@@ -25,7 +25,7 @@ const SECTIONS = {
   "Build an app": docs("spaces sign-in sdk search files networks rules moves http office webhooks"),
   "Change the data's shape": docs("migrations cookbook shipping-migrations"),
   "Run it": [
-    ...docs("cli cluster operations backups revert upgrading"),
+    ...docs("cli cluster operations backups continuous-backup revert upgrading"),
     "deploy/README.md",
     ...docs("console devices erasure security limits"),
   ],

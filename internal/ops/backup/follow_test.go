@@ -330,9 +330,16 @@ func TestWhichPointsAFollowerKeeps(t *testing.T) {
 		{100, 41, 1}, {25, 41, 2}, {20, 41, 3}, {0, 41, 5}, {100, 69, 1}, {100, 70, 3}, {100, 90, 5}, {1, 1e6, 5},
 	} {
 		keep := backup.Retention{Keep: time.Duration(c.keep) * time.Minute, EraseWithin: time.Hour}
-		if got := keep.Oldest(points, minute(c.now)); got != uint64(c.oldest) {
+		if got := keep.Kept(points, minute(c.now))[0]; got != uint64(c.oldest) {
 			t.Errorf("%+v: the oldest is %d", c, got)
 		}
+	}
+	var many []backup.Point
+	for n := 0; n <= 240; n += 20 {
+		many = append(many, backup.Point{Number: uint64(n), Began: minute(n), Finished: minute(n)})
+	}
+	if got := (backup.Retention{Keep: 3 * time.Hour}).Kept(many, minute(240)); !reflect.DeepEqual(got, []uint64{60, 120, 180, 200, 220, 240}) {
+		t.Errorf("the points of these minutes are kept: %v", got)
 	}
 	if p := must.Get(backup.PointAt(points, minute(21).Add(-time.Second))); p.Number != 2 {
 		t.Errorf("point %d may hold what came after the time", p.Number)

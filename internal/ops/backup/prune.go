@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,17 +20,34 @@ type Retention struct {
 	EraseWithin time.Duration
 }
 
-// Oldest returns the number of the oldest point to keep, of at least one, which are in order.
-func (r Retention) Oldest(points []Point, now time.Time) uint64 {
+// thinTo is both how long every point is kept, and how far apart the older ones are.
+const thinTo = time.Hour
+
+// Kept returns the numbers of the points to keep, of at least one. Both are in order.
+func (r Retention) Kept(points []Point, now time.Time) (numbers []uint64) {
+	points = points[r.oldest(points, now):]
+	recent := points[len(points)-1].Finished.Add(-thinTo)
+	for i, p := range points {
+		isFirstOfHour := i == 0 || points[i-1].Finished.Before(p.Finished.Truncate(thinTo))
+		// The last point before an erasure says when that was.
+		if isFirstOfHour || p.Finished.After(recent) || p.Erasures != points[i+1].Erasures {
+			numbers = append(numbers, p.Number)
+		}
+	}
+	return numbers
+}
+
+// oldest returns the index of the oldest point to keep.
+func (r Retention) oldest(points []Point, now time.Time) int {
 	horizon := points[len(points)-1].Finished.Add(-r.Keep)
 	for i := len(points) - 1; i > 0; i-- {
 		p, earlier := points[i], points[i-1]
 		// An erasure that the earlier point lacks cannot have come before that began.
 		if !p.Finished.After(horizon) || p.Erasures != earlier.Erasures && now.Sub(earlier.Began) >= r.EraseWithin {
-			return p.Number
+			return i
 		}
 	}
-	return points[0].Number
+	return 0
 }
 
 // prune removes the points that are due, and then the objects that no point uses or can come to use.
@@ -38,20 +56,23 @@ func (f *Follower) prune(ctx context.Context) error {
 	if err != nil || f.points[f.latest] == nil { // only the latest point says what later ones may use
 		return err
 	}
-	oldest := f.Oldest(f.soundPoints(), time.Now())
+	kept := f.Kept(f.soundPoints(), time.Now())
 	var due, unused []string
 	for number := range f.points {
-		if number < oldest {
+		if _, isKept := slices.BinarySearch(kept, number); !isKept {
 			due = append(due, pointName(number))
 		}
 	}
 	if err := f.archive.remove(ctx, pointsFolder, due); err != nil {
 		return err
 	}
-	maps.DeleteFunc(f.lastUse, func(_ string, point uint64) bool { return point < oldest })
+	maps.DeleteFunc(f.lastUse, func(_ string, point uint64) bool { return point < kept[0] })
 	for _, name := range objects {
-		if point, _, ok := parseObject(name); ok && point <= f.latest && f.lastUse[name] == 0 {
+		// An object is used by every point from its own to the last that uses it.
+		point, _, ok := parseObject(name)
+		if next, _ := slices.BinarySearch(kept, point); ok && next < len(kept) && kept[next] > f.lastUse[name] {
 			unused = append(unused, name)
+			delete(f.lastUse, name)
 		}
 	}
 	return f.archive.remove(ctx, objectsFolder, unused)
