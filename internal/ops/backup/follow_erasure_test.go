@@ -55,16 +55,19 @@ func TestErasureReachesAFollower(t *testing.T) {
 	old.round(eraser)
 	must.Get(old.Retire(old.ctx, 1))
 	must.Get(old.Retire(old.ctx, 2))
-	single := old.backUpTo()
+	single, erasing := old.backUpTo(), time.Now()
 	must.Get(old.EraseRecord(old.ctx, spaces[1], "inspections", "x", 6, model.Erase{}))
 	must.Get(old.EraseField(old.ctx, model.EraseField{Version: 1, Field: "inspections.fax"}))
 	for len(held(prompt)) > 0 {
 		old.round(eraser)
 	}
-	if oldest := old.points(prompt)[0]; len(oldest.Erased) < 2 {
-		t.Errorf("a point is kept that has only the erasures %v", oldest.Erased)
+	if oldest := old.points(prompt)[0]; oldest.Finished.Before(erasing) {
+		t.Errorf("the point of %v is kept", oldest.Finished)
 	}
 	old.round(keeper)
+	if first := old.points(patient)[0]; len(first.Erased) < 2 {
+		t.Errorf("a restore to the first point would repeat only the erasures %v", first.Erased)
+	}
 	old.destroy()
 
 	restores := [][]string{{patient, "--at", before}, {prompt}}
