@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
 var (
@@ -35,6 +36,8 @@ func BenchmarkLeader(b *testing.B) {
 		{name: "hot", crew: 200, folded: 6000, tail: 3000, gap: 1, merges: true},
 		{name: "storm-merging", returning: 0.37, backlogs: []int{2000, 600, 600, 600}, folded: 6000, tail: 3000, gap: 4.5, merges: true},
 		{name: "weeks-merging", returning: 0.28, backlogs: []int{2000}, folded: 9500, tail: 6000, gap: 4.5, isLongAway: true, merges: true},
+		{name: "live-rules", folded: 6000, tail: 3000, gap: 1, merges: true, hasRules: true},
+		{name: "storm-rules", returning: 0.37, backlogs: []int{2000, 600, 600, 600}, folded: 6000, tail: 3000, gap: 4.5, merges: true, hasRules: true},
 		{name: "hot-crew", crew: 150, returning: 1, backlogs: []int{1500}, rarelyDeletes: true},
 		{name: "hot-crew-merging", crew: 150, returning: 1, backlogs: []int{1500}, rarelyDeletes: true, merges: true},
 	} {
@@ -57,7 +60,11 @@ type bench struct {
 }
 
 func newBench(b *testing.B, load *load) bench {
-	s := shardtest.New(b, load.catalog(), shardtest.Config{Store: machine.Config{CacheBytes: 16 << 20}})
+	config := machine.Config{CacheBytes: 16 << 20}
+	if load.hasRules { // as much for each space as a node has that leads 1,700
+		config.CacheBytes = int64(*crewCount) * store.DefaultCacheBytes / 1700
+	}
+	s := shardtest.New(b, load.catalog(), shardtest.Config{Store: config})
 	return bench{s, decide.New(decide.Config{Leader: s.Leader, Quotas: quota.Default})}
 }
 

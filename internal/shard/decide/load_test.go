@@ -33,6 +33,7 @@ type load struct {
 	isLongAway    bool    // the backlogs were made before all of those
 	rarelyDeletes bool    // one edit in 10,000 is a delete, and not 50
 	merges        bool    // notes merge as text, and priorities add up
+	hasRules      bool    // each edit must pass a rule that reads its record
 }
 
 const crewRecords = 5000
@@ -46,7 +47,14 @@ func (l *load) catalog() *schema.Catalog {
 		files = append(files, must.Get(migration.Parse("6.yaml", []byte(steps))))
 	}
 	_, catalog, err := migration.Plan(schema.NewCatalog(), files)
-	return must.Get(catalog, err)
+	if must.Get(catalog, err); !l.hasRules {
+		return catalog
+	}
+	entry, _, err := migration.Rules(catalog, "rules.yaml", []byte(`{version: 5, rules: [
+		{name: own, collection: inspections, on: [update, delete], allow: 'before.inspectors != null && auth.sub in before.inspectors || auth.sub != "guest"'},
+		{name: approval, collection: inspections, fields: [status], allow: 'after.status != "done" || auth.sub != "trainee"'},
+		{name: depth, collection: inspections, valid: depth_cm >= 0.0}]}`))
+	return must.Get(catalog.Apply(must.Get(entry, err)))
 }
 
 type push struct {
@@ -163,6 +171,9 @@ func (c *cleaner) Cleanup(f func()) { c.clean = f }
 // send has the shards decide a hand's last edits, and reads the log.
 func (c *crewPlay) send(h *hand, bodies ...string) []byte {
 	q := decide.Request{Caller: h.Caller, AppVersion: h.version}
+	if c.hasRules {
+		q.Claims = must.Get(value.Encode(map[string]any{"sub": h.Subject}))
+	}
 	for seq := h.seq + 1 - uint64(len(bodies)); len(bodies) > 0; {
 		n := 0
 		for bytes := 0; n < len(bodies) && (n == 0 || bytes+len(bodies[n])+2 <= wire.MaxRunBytes); n++ {
