@@ -67,10 +67,26 @@ func (d *Device) noteWhereApplied(e *Edit) {
 	}
 	for i := range e.Ops {
 		q := queued{e, i}
-		if s, _ := d.newest(q.address()); s == nil && !q.op().IsBare() && !q.op().Provisional {
-			d.notePlace(q.address(), Place{cmp.Or(e.Verdict.Space, e.Space), q.appliedAt()})
+		for _, a := range d.presentAt(q) {
+			if s, _ := d.newest(a); s == nil {
+				d.notePlace(a, Place{cmp.Or(e.Verdict.Space, e.Space), q.appliedAt()})
+			}
 		}
 	}
+}
+
+// presentAt returns the records that must have been where an op was applied: its own, and the only parent of a new one.
+// A repeat may be decided after its record has moved on with another parent.
+func (d *Device) presentAt(q queued) []lens.Address {
+	op := q.op()
+	if op.IsBare() || op.Provisional {
+		return nil
+	} else if op.Create && op.Again == nil {
+		if parents, v := d.createdBelow(q), d.t.Catalog().Version(q.Version); len(parents) == 1 && v != nil && !v.IsEntity(parents[0].Table) {
+			return []lens.Address{q.address(), parents[0].Address}
+		}
+	}
+	return []lens.Address{q.address()}
 }
 
 func (d *Device) notePlace(a lens.Address, p Place) {

@@ -99,3 +99,21 @@ func TestAnOutdatedCopyDoesNotComeBackWithoutItsChildAfterARestore(t *testing.T)
 	w.a.SetCopy(pending.Copy{Records: w.a.Copy().Records, Cursor: head})
 	w.expect(w.a.List(1, "jobs"), whole)
 }
+
+// The job has gone through "b" to a space that the device does not follow, where the visit is born. The feed of "b" lags.
+func TestAFeedThatLagsDoesNotShowAJobWithoutTheDevicesNewChild(t *testing.T) {
+	w := newWorld(t)
+	b, key := w.follow("b"), w.key("j")
+	job := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
+	e := w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
+	w.a.Copy().Records.Put(key, nil)
+	w.a.Advance(at(10), key)
+	w.Decide(e, wire.Verdict{At: at(30), Space: "c"})
+	for shown, position := range []uint64{20, 40} {
+		job = job.Clone()
+		job.Home, job.Arrived = "a", position
+		b.Copy().Records.Put(key, job)
+		b.Advance(at(position), key)
+		w.expect(len(b.List(1, "jobs")), shown)
+	}
+}

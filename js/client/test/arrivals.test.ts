@@ -10,7 +10,8 @@ import { close, CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./
 import { encodeServerFrames } from "./support/wire.js";
 
 const OTHER = "south:depot";
-const READINGS = "{create: readings, fields: {of: {type: ref, to: jobs, on_delete: cascade}}}";
+const READINGS =
+  "{create: readings, fields: {of: {type: ref, to: jobs, on_delete: cascade}, note: string}}";
 
 /** The job "a" has 10 hours. The steps of its move are ready to be said. */
 async function moving() {
@@ -207,4 +208,42 @@ test("an outdated copy of a job does not come back without its child after a res
   expect(all()).toEqual([undefined, undefined, 0, 0]);
   await next.say(step({ cursor: 1 }), logged(schema, 2, [job(schema, CREATE, "a", "hours", 7)]));
   expect(all()).toEqual([7, undefined, 0, 0]);
+});
+
+test("a feed that lags does not show a job without the child that the device has added", async () => {
+  const { db, line, storage, shown, put, freeze, arrive, leave } = await moving();
+  await db.space(SPACE).readings.create({ id: "r", of: "a" });
+  const { rows } = await (await storage.open()).load();
+  const [create] = rows.find(([bucket]) => bucket === "queue")[2].ops;
+  await line.say(freeze, leave);
+  await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
+  await line.say(arrive);
+  expect(shown()).toEqual([undefined, undefined]);
+
+  const drop = { kind: DROP, record: put.record, space: "west:unfollowed" };
+  const record = { table: create.table, id: "r", home: SPACE };
+  const back = [put, { ...put, record, whole: { ...recordOf(create), home: SPACE } }].map(
+    (each) => ({ ...each, whole: { ...each.whole, arrived: 12 } }),
+  );
+  await line.say({ ...effects(6, drop), space: OTHER });
+  await line.say({ ...effects(12, ...back), space: OTHER, skipped: 5 });
+  expect([...shown(), db.space(OTHER).readings.count()]).toEqual([undefined, 10, 1]);
+});
+
+// This is a known issue. The verdict does not say whether the child still had the same parent.
+test.fails("a feed that lags does not show a job without the device's changed child", async () => {
+  const { db, line, schema, shown, put } = await moving();
+  const { slot: table, fields } = schema.versions[0].tables.find(({ name }) => name === "readings");
+  const writes = [{ slot: fields[0].slot, value: "a" }];
+  const create = { ...job(schema, CREATE, "r", "hours", 0), table, writes };
+  const record = { table, id: "r" };
+  await line.say(logged(schema, 2, [create]));
+  await db.space(SPACE).readings.update("r", { note: "high" });
+  const both = [{ table: put.record.table, id: "a" }, record];
+  await line.say(effects(3, ...both.map((each) => ({ kind: DROP, record: each, space: OTHER }))));
+  await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
+  const whole = { ...recordOf(create), home: SPACE, arrived: 5 };
+  const child = { ...put, record: { ...record, home: SPACE }, whole };
+  await line.say({ ...effects(5, put, child), space: OTHER, skipped: 4 });
+  expect(db.space(OTHER).readings.count()).toBe(shown()[1] ? 1 : 0);
 });

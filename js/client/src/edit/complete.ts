@@ -112,11 +112,13 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   }
 
   const parents: Parent[] = [];
+  let parentCount = 0;
   for (const [slot, table] of tiesOf(shape)) {
     const written = writes.find((write) => write.slot === slot);
     if (!written && op.needs) parents.push(...parentGivenBy(basis.create!, slot, table, layer));
     const parent = written?.value as string | null | undefined;
     if (!parent) continue;
+    if (++parentCount > 1 && create) op.hasSeveralParents = true;
     const address = addressOf(table, parent);
     const needs = needsOf(table, parent);
     if (needs || address.home) parents.push({ slot, ...address, needs });

@@ -36,6 +36,8 @@ export interface Device {
 export interface OwnOp extends Op {
   /** In a create, the parent that was on show. The new record shows wherever that one does. */
   under?: Parent;
+  /** In a create, there is another parent too, so the record may be born in a space that `under` is not in. */
+  hasSeveralParents?: boolean;
   /** In a settlement, the side that the record shows until the verdict. An array has only the conflict's item. */
   shows?: SlotValue[];
   /** In the move of an item, that item as each form of its array had it. */

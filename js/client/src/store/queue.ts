@@ -249,22 +249,25 @@ export function isHeld(tx: Transaction, { space, ops }: WrittenEdit, applied: Ap
   });
 }
 
-/** A feed that lags may yet bring a copy from before an edit, if the device has none now. That one must not show. */
+/**
+ * A feed that lags may yet bring a copy from before an edit, if the device has none now. That one must not show.
+ * Nor must such a copy of a new record's parent, which would lack its child.
+ */
 function noteWhereApplied(tx: Transaction, edit: WrittenEdit, applied: Applied): void {
   const { at, space = edit.space } = applied;
   if (applied.inexact || (space === edit.space && !tx.get(SPACES, space))) return;
   // A recovery may have torn an edit from before it, whose verdict is then that of one part.
   const isOlder = edit.ops.some(({ seen }) => ![0, device(tx).epoch].includes(seen.cursor.epoch));
   if (isOlder && edit.ops.length > 1) return;
-  for (const [i, { table, id, home = edit.space, erased, provisional }] of edit.ops.entries()) {
-    const address = { table, id, home };
-    if (
-      !erased &&
-      !provisional &&
-      at[i].epoch === device(tx).epoch &&
-      !tx.records.peek(placeOf(tx, address), address)
-    )
-      notePlace(tx, { ...address, space, ...at[i] });
+  for (const [i, op] of edit.ops.entries()) {
+    if (op.erased || op.provisional || at[i].epoch !== device(tx).epoch) continue;
+    // A repeat may be decided after its record has moved on with another parent.
+    const parents = op.under && !op.hasSeveralParents && !op.again ? [op.under] : [];
+    for (const { table, id, home = edit.space } of [op, ...parents]) {
+      const address = { table, id, home };
+      if (!tx.records.peek(placeOf(tx, address), address))
+        notePlace(tx, { ...address, space, ...at[i] });
+    }
   }
 }
 
