@@ -20,9 +20,10 @@ const BINARY = 0x82;
 export class PollingSocket extends SocketEvents implements Socket {
   private name = "";
   private readonly unsent: Uint8Array[] = [];
-  private sending = false;
+  private sending?: Promise<void>;
   private sent = 0;
   private closed = false;
+  private aborted = false;
   /** Each has its own, since Node's fetch leaves a listener on every signal that it is given. */
   private readonly requests = new Set<AbortController>();
 
@@ -45,19 +46,24 @@ export class PollingSocket extends SocketEvents implements Socket {
           ? [254, ...low]
           : [255, 0, 0, 0, 0, length >> 24, length >> 16, ...low];
     this.unsent.push(new Uint8Array([BINARY, ...size, 0, 0, 0, 0]), data);
-    if (!this.sending) this.sendAll().catch(this.fail);
+    if (!this.closed) this.sending ??= this.sendAll().catch(this.fail);
   }
 
+  /** As on a WebSocket, what has been sent goes first, such as the device's last report. */
   close(): void {
     if (this.closed) return;
-    const abort = () => this.requests.forEach((request) => request.abort());
-    abort();
-    if (this.name) {
-      const timer = setTimeout(abort, CLOSE_TIMEOUT_MS);
-      const done = () => clearTimeout(timer); // if it fails, the node notices the silence
-      this.post(`close ${this.name} 0`).then(done, done);
-    }
     this.closed = true;
+    const abort = () => {
+      clearTimeout(timer);
+      this.aborted = true;
+      this.requests.forEach((request) => request.abort());
+    };
+    const timer = setTimeout(abort, CLOSE_TIMEOUT_MS);
+    if (!this.name) return abort();
+    // If this fails, the node notices the silence.
+    Promise.resolve(this.sending)
+      .then(() => this.post(`close ${this.name} 0`))
+      .then(abort, abort);
   }
 
   private readonly fail = () => {
@@ -67,7 +73,6 @@ export class PollingSocket extends SocketEvents implements Socket {
   };
 
   private async sendAll(): Promise<void> {
-    this.sending = true;
     await Promise.resolve(); // so that the messages of one turn share a request
     while (this.unsent.length > 0) {
       const bytes = join(this.unsent.splice(0));
@@ -77,14 +82,14 @@ export class PollingSocket extends SocketEvents implements Socket {
         this.sent += data.length;
       }
     }
-    this.sending = false;
+    this.sending = undefined;
   }
 
   private async receiveAll(): Promise<void> {
     this.name = decodeUtf8(await this.post("open"));
     this.emit("open");
     const pace = new Pace();
-    for (let received = 0, bytes: Uint8Array = new Uint8Array(); ;) {
+    for (let received = 0, bytes: Uint8Array = new Uint8Array(); !this.closed;) {
       const more = await this.post(`receive ${this.name} ${received}`);
       received += more.length;
       bytes = join([bytes, more]);
@@ -106,7 +111,7 @@ export class PollingSocket extends SocketEvents implements Socket {
     const { url, fetch } = this; // a browser's fetch may not be called as a method
     const body = join([encodeUtf8(`${line}\n`), ...data]) as Uint8Array<ArrayBuffer>;
     const headers = { "Content-Type": TYPE };
-    for (let tries = this.name ? TRIES : 1; tries > 0 && !this.closed; tries--) {
+    for (let tries = this.name ? TRIES : 1; tries > 0 && !this.aborted; tries--) {
       const request = new AbortController();
       this.requests.add(request);
       try {
