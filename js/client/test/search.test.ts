@@ -58,6 +58,7 @@ test.each([
   ["O’Brien", ["o'brien", "obrien", "brien"], ["rien"]],
   ["PV-104a", ["pv104", "PV-10", "pv 104", "104A", "ＰＶ"], ["04", "pv-105"]],
   ["(PV104)", ["pv-104", "104"], []],
+  ["PV 104 at 1.5bar", ["PV-104", "pv104", "1.5 bar"], ["pv-105", "15 bar"]],
   ["LS1 4AB", ["ls1 4a"], ["ls4 1ab"]],
   ["1.5 bar, ½ inch", ["1.5", "1,5", "1/2"], ["15", "12"]],
   ["inlet/outlet;seal\nnut🔧bolt", ["outlet seal nut bolt"], []],
@@ -327,4 +328,9 @@ describe("with a real node", () => {
     await tablet.db.close();
     expect(onDisk()).not.toContain("privatename");
   });
+});
+
+test("contains takes curly and straight apostrophes for the same", async () => {
+  const { jobs } = await stocked(memory(), [{ id: "a", title: "O’Brien" }]);
+  expect(jobs.count({ where: { title: { contains: "O'Brien" } } })).toBe(1);
 });

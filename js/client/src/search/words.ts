@@ -17,17 +17,23 @@ const UNSPACED = /[\u0e00-\u0eff\u1780-\u17ff\u3005-\u3007\u3040-\u9fff]+/g;
 const UNTYPED = /[\u0591-\u05bd\u05c1\u05c2\u064b-\u065f]|\u00ad|\u200c|\u200d/g;
 /** These hold together a name or a code, as in O'Brien and PV-104, which people type with or without them. In 1.5 and 1/2 they matter. */
 const JOINERS = /(\d[./](?=\d))|['./_-]/g;
-/** Ends where a later part of a word begins: after joiners, or after letters that a number follows. */
-const PART = /[a-z]+(?=\d)|[^'./_-]*['./_-]+|.+/g;
+/** Ends where a later part of a word begins: after joiners, or between letters and a number. */
+const PART = /[a-z]+(?=\d)|\d+(?=[a-z]+$)|[^'./_-]*['./_-]+|.+/g;
 
 /** Returns the words of a search. Each must begin one of a record's terms. */
 export function wordsOf(text: string): string[] {
   return [...new Set(split(text).map(join))].filter(Boolean);
 }
 
-/** Gives each word of a text, and the rest of it from each later part on. So "PV-104" has "pv104" and "104". */
+/**
+ * Gives each word of a text, and the rest of it from each later part on. So "PV-104" has "pv104" and "104".
+ * A number after a short word may be a code that is written apart, so "PV 104" has "pv104" too.
+ */
 export function eachTerm(text: string, take: (term: string) => void): void {
+  let previous = "";
   for (const word of split(text)) {
+    if (/^\d/.test(word) && /^[a-z]{1,4}$/.test(previous)) take(join(previous + word));
+    previous = word;
     if (/^([a-z]+|\d+)$/.test(word)) {
       take(word.slice(0, MAX_LENGTH));
       continue;
@@ -46,7 +52,7 @@ function split(text: string): string[] {
   if (/[^ -~]/.test(plain)) {
     plain = plain
       .replace(UNTYPED, "")
-      .replace(/[\u02bc\u2010-\u2013\u2018\u2019\u2212]/g, "-")
+      .replace(/[\u2010-\u2013\u2212]/g, "-")
       .replace(/\u2044/g, "/")
       .replace(UNSPACED, (run) => ` ${Array.from(run, (_, i) => run.slice(i, i + 2)).join(" ")} `);
   }
