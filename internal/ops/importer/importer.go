@@ -116,7 +116,7 @@ type item struct {
 	exists  bool
 	differs []string // the fields in which the record is not as the row has it
 	seen    model.Cursor
-	itemOps []lens.NamedOp // follow op in an upsert
+	listOps []lens.NamedOp // are sent in place of op if an upsert changes a list
 	err     error
 }
 

@@ -138,7 +138,10 @@ func (r *run) submit(ctx context.Context, space *spaceState, items []*item) erro
 	for len(items) > 0 {
 		request, bytes := model.Edits{Version: r.Version, Fingerprint: r.version.Fingerprint, Writer: r.writer, OnlyNew: !items[0].exists}, 0
 		for i, it := range items {
-			edit := model.Edit{Seq: space.edits + uint64(i) + 1, Seen: it.seen, Ops: append([]lens.NamedOp{it.op}, it.itemOps...)}
+			edit := model.Edit{Seq: space.edits + uint64(i) + 1, Seen: it.seen, Ops: it.listOps}
+			if len(edit.Ops) == 0 {
+				edit.Ops = []lens.NamedOp{it.op}
+			}
 			encoded, _ := json.Marshal(edit) // it holds only JSON values
 			if bytes += len(encoded); i > 0 && (bytes > admin.BodyBytes || it.exists != items[0].exists) {
 				break

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -52,7 +53,7 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 	stored, live := space.records[it.op.ID]
 	var record map[string]any
 	if delete(space.records, it.op.ID); !live {
-		return nil
+		return r.failIfReverted(ctx, it)
 	} else if err := json.Unmarshal(stored.data, &record); err != nil {
 		return err
 	}
@@ -70,12 +71,80 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 		it.op.Op = lens.Update.String()
 		return nil
 	}
-	for _, path := range it.differs {
-		have, _ := valueAt(record, path)
-		it.itemOps = append(it.itemOps, r.itemOps(path, have, changed[path])...)
-	}
 	it.op.Base = record // only a create may hold a whole list, and it writes no field that equals its base
-	r.fillFrom(record, changed)
+	op := it.op
+	op.Set, op.Base = maps.Clone(changed), maps.Clone(record)
+	for _, path := range it.differs {
+		if !r.isList(path) {
+			continue
+		}
+		have, _ := valueAt(record, path)
+		it.listOps = slices.Concat(it.listOps, r.takeItemUpdates(op.Set, op.Base, path, have), r.itemOps(path, have, changed[path]))
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Keys(op.Set)), r.isList) {
+		r.fillFrom(record, op.Set)
+	} else {
+		op.Op, op.Base = lens.Update.String(), nil
+	}
+	if len(op.Set) > 0 {
+		it.listOps = slices.Insert(it.listOps, 0, op)
+	}
+	return nil
+}
+
+// takeItemUpdates takes the stored items out of a set's list and its base, and returns updates of just the fields in which they differ.
+// It leaves those whose own lists differ, and all of a list in which some item has no id.
+func (r *run) takeItemUpdates(set, base map[string]any, path string, have any) (ops []lens.NamedOp) {
+	wanted, stored := idsOf(set[path]), idsOf(have)
+	if len(wanted) == 0 || slices.Contains(wanted, "") {
+		return nil
+	}
+	var rest []any
+	restBefore := []any{} // an item that only the base has would be deleted
+	for i, want := range set[path].([]any) {
+		at := slices.Index(stored, wanted[i])
+		if at < 0 {
+			rest = append(rest, want)
+			continue
+		}
+		old, changed := have.([]any)[at].(map[string]any), maps.Clone(want.(map[string]any))
+		maps.DeleteFunc(changed, func(name string, v any) bool { return reflect.DeepEqual(onlyLike(old[name], v), v) })
+		if slices.ContainsFunc(r.version.Tables, func(t schema.Table) bool {
+			inner, isInner := strings.CutPrefix(t.Name, r.Collection+"."+path+".")
+			_, differs := valueAt(changed, inner)
+			return isInner && differs
+		}) {
+			rest, restBefore = append(rest, want), append(restBefore, old)
+		} else if len(changed) > 0 {
+			ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: r.Collection + "." + path, ID: wanted[i], Set: changed})
+		}
+	}
+	if set[path], base[path] = rest, restBefore; rest == nil {
+		delete(set, path)
+	}
+	return ops
+}
+
+// failIfReverted makes a row bad if a revert has deleted its record, since whoever imports it again expects the record back.
+func (r *run) failIfReverted(ctx context.Context, it *item) error {
+	isReverted := false
+	for after := new(model.Cursor); after != nil; {
+		page, err := r.Client.History(ctx, it.space, r.Collection, it.op.ID, r.Version, after.Position)
+		if admin.Is(err, model.NoRecord) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, event := range page.History {
+			if event.Written.Op == lens.Delete.String() && event.Written.ID == it.op.ID {
+				_, isReverted = model.SelectionOf(event.Author)
+			}
+		}
+		after = page.Next
+	}
+	if isReverted {
+		it.err = fmt.Errorf("a revert has deleted the record %.60q: undo that revert and import with --upsert, or give the row a new id", it.op.ID)
+	}
 	return nil
 }
 
