@@ -12,7 +12,7 @@ import (
 const largeLimit = 5 * time.Minute
 
 // RunLarge founds a cluster with most of so many nodes, adds the rest, and then loses one in fifty for good. After each
-// stage the cluster must be whole and even, and have lost no write. It reports what each stage cost.
+// stage the cluster must be whole and even, and have lost no write. It reports what each stage cost, and the traffic at rest.
 func RunLarge(seed uint64, nodes, shards int, report io.Writer) error {
 	w := newWorld(Config{
 		Seed: seed, Nodes: nodes, Founders: nodes - nodes/20, Shards: shards, Replicas: 3,
@@ -46,6 +46,7 @@ func RunLarge(seed uint64, nodes, shards int, report io.Writer) error {
 				w.nodes[3*i].crash(false)
 			}
 		})
+		fmt.Fprintf(report, "at rest, %v\n", w.trafficAtRest())
 	})
 }
 

@@ -74,6 +74,8 @@ type world struct {
 	// of members into its log, and when it has answered the fence.
 	onChange func(n *node, group uint64)
 	onReport func(*node)
+	// onSend, if set, is told of each message that sets out for a running node.
+	onSend func(from, to *node, bytes int)
 	// interrupted ends the present call of run.
 	interrupted bool
 }
@@ -218,6 +220,9 @@ func (w *world) send(from *node, e *replica.Envelope) {
 		delay = l.lastOrdered - w.now
 	}
 	encoded, start := e.Append(nil), from.starts
+	if w.onSend != nil {
+		w.onSend(from, to, len(encoded))
+	}
 	to.process.after(delay, func() {
 		if start < l.newest || l.cut {
 			return
