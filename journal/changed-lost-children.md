@@ -8,3 +8,12 @@
 
 `TestALateEditAttachesNothingToARecordOfTheNewSpace` expected `forbidden` for two edits, and now expects `record_missing`. Both are still rejected and kept.
 The lifecycle check met this when a restore had lost a job, and another with its id had moved in. It rightly found no ground for `forbidden`, since the author had access. The check is unchanged.
+
+## Second reading
+
+A model that wrote neither change accepts both. The first test expects more than it did. In the failed run the parent really was missing: the backup lacked it, and its returning create was rejected as `id_taken`.
+
+## An erased record in another space
+
+`TestACreateBelowAnErasedParentErasesNoRecordThatHasMovedAway` expected `parted` for an edit that names an erased record, and now expects `record_erased`, which comes first in [the specification's table](../spec/verdicts.md).
+The deciding space [did not know of the erasure](erasing-by-address.md#what-the-tests-found) before. The living record must still be whole. Nobody else has checked this change.

@@ -54,6 +54,7 @@ The code is about 1,900 lines, which is less of a saving than was hoped. About a
 | A ported test of unions | After an email `a` was erased, a late HTTP edit to it reached the call `a`. It is now rejected |
 | The ported stories of gifts, on 5 seeds of 40 | The search for an item's givers stopped at the first that was alive, so spaces further back never heard of the erasure |
 | The test with failing nodes, on a busy machine | A record arrived and was erased while the space was being searched for another. That search blanked the arrival, but had to leave its note, the record's history, for a fold. The record's own search then saw nothing to blank, so every replica kept the note. A change now loses values and notes in one step, after a fold if need be. The test names only the first node that has a value, so the first guesses were wrong: a restart, a split, or a missed compaction |
+| The lifecycle check, in 1 of 33 short runs | An edit was kept as `parted` in a space that had never had its second record. That space wrote its row only in the next background search. So an erasure could return while the values were still there, and a later edit stored them for ten seconds. The row is now written with the rejection, and the carrier says which seats it found erased. We first suspected that day's changes to lost children, but the gap was in the design above |
 | Reading | `lens.Install` dropped whichever record had the key of an erased address. A space can now announce a stranger's erasure, so that would have lost a namesake |
 | Reading, and then a test | The SDK forgot a field's erasure if a download told of it in one transaction and ended in the next |
 

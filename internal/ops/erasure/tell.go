@@ -19,7 +19,8 @@ import (
 )
 
 // A space that holds values of an address whose seat is elsewhere has a row for that seat. A move leaves one. A kept edit that names
-// such an address gets one from [site.watch]. So to ask every shard for those rows finds every space that has anything to erase.
+// such an address gets one as it is rejected, or else from [site.watch]. So to ask every shard for those rows finds every space that has
+// anything to erase.
 
 const (
 	// addressesAtOnce bounds one question to a shard, and one notice.

@@ -5,10 +5,47 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
+
+// An ErasedSeat is a record of an edit that a carrier has found to be erased. Its address names its home.
+type ErasedSeat struct {
+	lens.Address
+	Origin erase.Origin
+}
+
+func (s *ErasedSeat) append(b []byte) []byte {
+	return s.Origin.Append(wire.AppendAddress(&s.Address, b))
+}
+
+func (s *ErasedSeat) read(r *wire.Reader) {
+	s.Address = wire.ReadAddress(r)
+	s.Origin.Read(r)
+}
+
+// foundErased returns what the edit's carrier has found of a record's erasure, or nil. A space that never had the record has not heard of that.
+func (w *work) foundErased(a lens.Address) *ErasedSeat {
+	if visit := w.request.Visit; visit != nil {
+		a = seat.Rebase(a, w.tx.Name(), "")
+		if i := slices.IndexFunc(visit.Erased, func(s ErasedSeat) bool { return s.Address == a }); i >= 0 {
+			return &visit.Erased[i]
+		}
+	}
+	return nil
+}
+
+func (w *work) isErased(a lens.Address) bool { return w.seatOf(a).Erased || w.foundErased(a) != nil }
+
+func (w *work) originOf(a lens.Address) erase.Origin {
+	if found := w.foundErased(a); found != nil {
+		return found.Origin
+	}
+	return erase.OriginOf(w.tx.View, a)
+}
 
 // blankErased takes the values out of each op that names an erased record, and returns the edit's rejection for that, or nil.
 //
@@ -21,7 +58,7 @@ func (w *work) blankErased(e *edit) *lens.Error {
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		named := w.named(op)
-		at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased })
+		at := slices.IndexFunc(named, w.isErased)
 		if at < 0 || w.resolver.OnlyPlaces(op) || at > 0 && w.hadLeft(op, named[at]) {
 			continue
 		}
@@ -32,7 +69,7 @@ func (w *work) blankErased(e *edit) *lens.Error {
 			if at > 0 { // a restore may have lost the record, and only this op says that it goes with its parent
 				erase.Search(w.tx, w.tx.Head())
 			}
-			isInferred := at > 0 && !w.openMarks().Exists(op.Key) || erase.OriginOf(w.tx.View, op.Address).IsInferred
+			isInferred := at > 0 && !w.openMarks().Exists(op.Key) || w.originOf(op.Address).IsInferred
 			if isInferred && !w.isRetry(e, op) {
 				erased = cmp.Or(erased, problem)
 			}
@@ -59,7 +96,7 @@ func (w *work) isRetry(e *edit, op *lens.Op) bool {
 func (w *work) hadLeft(op *lens.Op, erased lens.Address) bool {
 	parent, _ := w.parentOf(op)
 	wasBelow := resolve.WasApplied(op) || slices.ContainsFunc(op.Ties, func(t lens.Tie) bool { return t.Child == op.Address && t.Parent == erased })
-	epoch := erase.OriginOf(w.tx.View, erased).Epoch
+	epoch := w.originOf(erased).Epoch
 	return parent.Address == erased && wasBelow && epoch != 0 && slices.Contains(op.EpochsSeen(), epoch)
 }
 
@@ -69,7 +106,7 @@ func (w *work) givesLivingParent(op *lens.Op) bool {
 	if parent, _ := w.parentOf(op); op.Text(parent.Slot) != "" {
 		parents = append(parents, parent)
 	}
-	return !op.Create && slices.ContainsFunc(parents, func(p lens.Parent) bool { return !w.seatOf(p.Address).Erased })
+	return !op.Create && slices.ContainsFunc(parents, func(p lens.Parent) bool { return !w.isErased(p.Address) })
 }
 
 // leaveErasedParents replaces each erased parent that an op names with the one that its device has since seen the record below.
@@ -81,7 +118,7 @@ func (w *work) leaveErasedParents(e *edit) (isApart bool) {
 		for _, tie := range op.Ties {
 			former, _ := w.parentOf(op)
 			if tie.Child != op.Address || tie.Slot != former.Slot || tie.Parent.Table != former.Table ||
-				!w.seatOf(former.Address).Erased || w.seatOf(tie.Parent).Erased {
+				!w.isErased(former.Address) || w.isErased(tie.Parent) {
 				continue
 			}
 			if write := op.Find(tie.Slot); write != nil {

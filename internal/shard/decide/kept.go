@@ -236,6 +236,9 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 	if kept.save(w.tx); e.hasForeign || !w.seats.IsEmpty() { // it may have values of an erased record that no seat could tell of
 		erase.Search(w.tx, kept.Position-1)
 	}
+	if e.hasForeign {
+		w.watch(w.search().Named)
+	}
 	w.addToLog(e, kept.Code, nil, nil)
 	w.standing, w.written = standing{w.standing.kept + kept.size(), kept.Position, w.standing.met}, w.written+kept.size()
 	e.verdict = w.verdictAt(e, kept.Position)

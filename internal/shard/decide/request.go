@@ -169,6 +169,8 @@ type Visit struct {
 	Named []lens.Address
 	// Held is empty unless the edit is a program's.
 	Held []HeldElsewhere
+	// Erased are those of Named whose seats were found to be erased.
+	Erased []ErasedSeat
 }
 
 // Encode returns the request for [Method].
@@ -184,7 +186,7 @@ func (q *Request) Encode() []byte {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
 		b = wire.AppendBool(b, v.IsTurnedAway)
 		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
-		b = wire.AppendList(b, v.Held, (*HeldElsewhere).append)
+		b = wire.AppendList(wire.AppendList(b, v.Held, (*HeldElsewhere).append), v.Erased, (*ErasedSeat).append)
 	}
 	return b
 }
@@ -197,6 +199,7 @@ func (q *Request) decode(encoded []byte) error {
 		q.Visit = &Visit{
 			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), IsTurnedAway: r.Bool(),
 			Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress), Held: wire.ReadList(&r, (*HeldElsewhere).read),
+			Erased: wire.ReadList(&r, (*ErasedSeat).read),
 		}
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()

@@ -201,8 +201,8 @@ func (w *work) sendElsewhere(e *edit) Stop {
 	return Elsewhere
 }
 
-// watch makes sure that the space hears when any of some records is erased, since its log tells the device that has edited them.
-// It lacks a row for one only if that has never been here, as when a restore has undone its move.
+// watch makes sure that the space hears when any of some records is erased, since it keeps an edit to them, or its log tells the
+// device that has edited them. It lacks a row for one only if that has never been here, as when a restore has undone its move.
 func (w *work) watch(named []lens.Address) {
 	for _, a := range named {
 		if a = seat.Rebase(a, "", w.tx.Name()); a.Home != "" && !w.seats.Read(w.tx.View, a.Key).Has(a.Home) && seat.IsSound(w.tx.View, a) {

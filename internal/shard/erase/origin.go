@@ -18,13 +18,21 @@ type Origin struct {
 	IsInferred bool
 }
 
+// Append appends the origin's bytes.
+func (o Origin) Append(b []byte) []byte {
+	return wire.AppendBool(wire.AppendUint(b, o.Epoch), o.IsInferred)
+}
+
+// Read reads what Append has written.
+func (o *Origin) Read(r *wire.Reader) { *o = Origin{r.Uint(), r.Bool()} }
+
 // Put stores the origin of an address's erasure.
 func (o Origin) Put(tx *lead.Tx, a lens.Address) {
-	tx.Put(originRows, rowOf(a), wire.Freeze(wire.AppendBool(wire.AppendUint(nil, o.Epoch), o.IsInferred)))
+	tx.Put(originRows, rowOf(a), wire.Freeze(o.Append(nil)))
 }
 
 // OriginOf returns what Put has stored, or a zero.
 func OriginOf(v *space.View, a lens.Address) (o Origin) {
-	v.Decode(originRows, rowOf(a), func(r *wire.Reader) { o = Origin{r.Uint(), r.Bool()} })
+	v.Decode(originRows, rowOf(a), o.Read)
 	return o
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -31,6 +32,8 @@ type Place struct {
 	seat.Seat
 	// Exists says that the address has a record, deleted or not.
 	Exists bool
+	// Origin is that of its erasure, if it is erased.
+	Origin erase.Origin `json:",omitzero"`
 	// IsCutOff says that some move on the way there has cut off the writers of the space that it left, or that the first
 	// was before that space met the subject who is looking.
 	IsCutOff bool `json:",omitempty"`
@@ -71,6 +74,9 @@ var readSeats = query.Read[seatQuestion, []Place]{
 			if place.IsHere() {
 				record := v.Record(a.Table, a.ID)
 				place.Exists = record.Exists() && record.Home == a.Home
+				if place.Erased {
+					place.Origin = erase.OriginOf(v, a)
+				}
 				if q.Program != 0 {
 					place.Holders = seat.PastOf(v, a).Holders(q.Program)
 				}
@@ -138,6 +144,7 @@ type finding struct {
 	allowed bool
 	places  map[lens.Address]Place
 	held    []decide.HeldElsewhere
+	erased  []decide.ErasedSeat
 	named   []lens.Address // those of the search, as their seats have them
 }
 
@@ -159,13 +166,13 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	}
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: found.allowed, Named: found.named, Held: found.held,
+		Allowed: found.allowed, Named: found.named, Held: found.held, Erased: found.erased,
 	})
 	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
 		// Its author may have had the record, in a history that a restore has lost.
 		if v := reply.Outcomes[0].Verdicts[0]; v.Code == lens.Forbidden && v.At.Position == 0 {
 			found.Space = run.Space
-			reply, err = k.send(ctx, run.Space, []Run{run}, &decide.Visit{Space: run.Space, IsTurnedAway: true})
+			reply, err = k.send(ctx, run.Space, []Run{run}, &decide.Visit{Space: run.Space, IsTurnedAway: true, Erased: found.erased})
 		}
 	}
 	if err != nil || reply.Stop != decide.NotStopped {
@@ -235,6 +242,9 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
 		if found.named = append(found.named, places[i].addressOf(a.Key)); len(places[i].Held) > 0 {
 			found.held = append(found.held, decide.HeldElsewhere{Key: a.Key, Writes: string(places[i].Held)})
+		}
+		if places[i].Erased {
+			found.erased = append(found.erased, decide.ErasedSeat{Address: found.named[i], Origin: places[i].Origin})
 		}
 	}
 	if found.allowed && !run.Forbidden {
