@@ -11,3 +11,7 @@ These rules of the resolver's laws changed with [whom a keep tells](keeping-a-si
 A move must now also be a conflict with a guess at its item that it had not seen. That was needless before.
 
 The third rule was overlooked at first, since the usual seeds passed. It failed on 7 of the 3,000 seeds from 700001. One of them, 701011, still fails, and is among the known issues.
+
+## Second reading
+
+A model that wrote none of these accepts them, since each requires more conflicts than before. But the third had stopped calling a conflict needless if it told the winner again of the work that the keep chose against. It does so again.

@@ -8,3 +8,8 @@ Only the last of these was seen to fail. The others were found by reading, after
 | "edits go first, then the download, then photos" | The verdict had to beat a download of about 1.5 s | The device sends nothing after its first flight until the verdict has come. The order that it expects is the same | A slow commit would have lost that race. An edit that misses the first flight now fails the test |
 | The property tests of `value`, `wire`, `auth` and `store` | New cases on each run | `make test` uses seed 1. A plain `go test` still draws new cases | The same commit must give the same result |
 | `TestAComputationThatYieldsLetsAReaderOnItsCoreGoFirst` | The first 1,000 messages had to be taken in 250 reads | Some 1,000 in a row, of at most 500,000, must have a read for every four | It lasted a few milliseconds, so one thread that the system held up could fail it, which we infer and did not trace. It failed 133 of 2,400 runs on two busy cores, and now none. With `Gosched` in place of the yield it fails 5 of 5 |
+
+## Second reading
+
+A model that wrote none of these accepts all four. The first two expect what they did. The third still runs as many cases, but `make test` no longer finds new ones.
+The fourth is looser in that one good stretch is enough, so it would miss a yield that works only most of the time. It is stricter within that stretch. A share of the whole run would assert a speed again.

@@ -80,3 +80,7 @@ A mark cannot tell a store from its copy. Each node would have to prove at every
 | Three files and one query with times, in the two `import_test.go` | They were read as UTC | They give `--time-zone UTC`, and expect the same. A new case covers the default |
 | `TestAnUpsertChangesWhatDiffersAndNothingElse` | Changed rows without `--upsert` exited with 0 | They fail, with the same notice |
 | `errors-steps`: a sum on an extracted item | The general error about items | An error about merge rules. A new case keeps the general one |
+| Two tests of `erase again` in `internal/node` | Their list lay beside the backup | It lies elsewhere, since a restore would now apply it. They expect the same |
+| `TestANodeOnACopyOfTheStoreDoesNotPassWhileOthersUseTheOriginal` | It was a known bug, and either node could have been refused | The node on the copy must be refused, and the others must pass |
+
+A model that wrote none of these has read the last four, and finds each at least as strict. No test had a restore find a list that spares a child, so `TestErasingAgainTakesNoChildThatTheListLacks` now does.

@@ -237,6 +237,14 @@ func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
 	second.check(second.edit(crew, "bo", "", photo("update", "spared", "right", nil)))
 	must.Get(run(second, "erase", "again", list))
 	second.holdOnly([]string{"kept-photo.", "kept-right."})
+
+	// Nor does a restore that finds the list.
+	must.Do(t, os.Rename(list, filepath.Join(dir, "erasures.ndjson")))
+	third := start(t, local.Config{Shards: 1})
+	out, err := run(third, "restore", filepath.Join(dir, "backup"))
+	if left := must.Get(run(third, "export")); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(left, "kept-photo.") || strings.Contains(left, "gone-photo.") {
+		t.Errorf("got %v: %s\nwhich left %s", err, out, left)
+	}
 }
 
 func TestErasingAgainTakesNoItemThatWasGivenAway(t *testing.T) {

@@ -61,7 +61,9 @@ func (c *crew) judge() {
 	for pair, conflict := range court.hid {
 		lost, won := c.deeds[pair[0]], court.deleteOf(c.deeds[pair[1]])
 		wasSeen := conflict.Lost.Position < conflict.Won.Position && won.screens[lost.id] != nil && won.screens[lost.id].sure[lost.key]
-		law(!c.isCalm || !wasSeen, conflictsAreReal, "a delete", pair)
+		keep := c.deeds[pair[1]]
+		isWinner := keep.settle != nil && conflict.Lost.Position < conflict.Won.Position && keep.settle.Conflict.Won == lost.key
+		law(!c.isCalm || !wasSeen && !isWinner, conflictsAreReal, "a delete", pair)
 	}
 }
 
