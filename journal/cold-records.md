@@ -50,3 +50,18 @@ We packed 400 of that slice's pages again in small blocks, without their ledgers
 ## Also in the profile
 
 With rules, each push that creates a record searches the store for held edits, although there nearly never are any. That was 1.4% of the real storm's CPU, and 4% of the slice's.
+
+## The plan
+
+**None of this is built.** A bug that gives a wrong answer was still open, and that comes before any work on speed. We would take the last option.
+
+1. **Keep blocks in `space.Directory`,** which is part of a leader's marks and is already emptied whenever pages are rewritten. The first read of a page packs its bodies and ledgers into S2 blocks, with an index and no pointers.
+   `Page.Whole`, `Page.WithoutConflicts` and the marks' `Cells` then unpack one block. They get the page's own bytes, so no verdict can change. A body or a ledger over 8 KB is left out, and is read as it is today.
+2. **Give blocks only the memory that marks leave.** Over the bound, drop the oldest space's blocks before any marks. Near the bound, build no more until some space has been quiet for a minute, since to replace blocks would make each miss dearer.
+   Count the spaces that are at work too. Today they are not counted: on the overloaded node `shapeshift_marks_bytes` showed 0.2 GB, while the heap had about 2 GB of marks.
+3. **Remember that a space holds no edits,** from one push to the next, until one is held.
+
+Those three nodes would need about 6.5 GB for marks and blocks, within their bound of 8 GB. A node of the whole fleet leads twice as many records, so about half of its reads would still miss.
+It needs a larger bound, or blocks without the large cells that neither a rule nor a delicate field uses.
+
+This would not meet the storm's target by itself. Pages and their garbage are at most half of the real profile.
