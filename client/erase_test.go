@@ -98,6 +98,7 @@ func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
 func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing.T) {
 	t.Parallel()
 	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.API.Wait = 2 * time.Minute // its large edits can outlast the default on a busy machine
 		config.LogBytes, config.Migrations = 1, must.Get(migration.Load(migrations))
 	})[0]
 	w := &world{t, t.Context(), n.URL, "north:crew"}

@@ -13,3 +13,12 @@ Only the last of these was seen to fail. The others were found by reading, after
 
 A model that wrote none of these accepts all four. The first two expect what they did. The third still runs as many cases, but `make test` no longer finds new ones.
 The fourth is looser in that one good stretch is enough, so it would miss a yield that works only most of the time. It is stricter within that stretch. A share of the whole run would assert a speed again.
+
+## Three more
+
+Each failed once on cores that were about ten times overloaded. They expect what they did. Nobody else has checked these changes.
+
+| Test | It got | Now |
+|---|---|---|
+| `TestJSONThatNoEditCouldHoldIsNotDecoded`, `TestManyMergesIntoALargeValueAreAppliedOnlyAsSeparateEdits` | 429, since slow work had used up the subject's time | The API's tests send edits again after that answer, and after no other |
+| `TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo` | 503, after the node's default wait | The node waits two minutes |

@@ -58,8 +58,8 @@ func (d *desk) send(version int, edits ...string) answer {
 		all = append(all, fmt.Sprintf(`{"seq": %d, "seen": %q, "ops": [%s]}`, d.seq, d.seen, ops))
 	}
 	body := fmt.Sprintf(`{"version": %d, "writer": %q, "onlyNew": %v, "edits": [%s]}`, version, d.name, d.onlyNew, strings.Join(all, ","))
-	first := d.do("POST", "/v1/spaces/"+d.space+"/edits", body)
-	if again := d.do("POST", "/v1/spaces/"+d.space+"/edits", body); string(again.body) != string(first.body) {
+	first := d.postEdits("/v1/spaces/"+d.space, body)
+	if again := d.postEdits("/v1/spaces/"+d.space, body); string(again.body) != string(first.body) {
 		d.t.Fatalf("the first answer was %s, and the second %s", first.body, again.body)
 	}
 	return first

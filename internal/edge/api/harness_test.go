@@ -18,6 +18,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
@@ -131,7 +132,17 @@ func (s *server) write(version int, writer string, seq int, ops ...string) answe
 		edits = append(edits, fmt.Sprintf(`{"seq": %d, "ops": [%s]}`, seq+i, ops[i]))
 	}
 	body := fmt.Sprintf(`{"version": %d, "writer": %q, "edits": [%s]}`, version, writer, strings.Join(edits, ","))
-	return s.do("POST", crew+"/edits", body)
+	return s.postEdits(crew, body)
+}
+
+// postEdits asks again while the subject owes time, as a client would. Whether it does depends on the machine's speed.
+func (s *server) postEdits(spacePath, body string) answer {
+	s.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(time.Second) {
+		if a := s.do("POST", spacePath+"/edits", body); !strings.Contains(string(a.body), budget.ErrNoTime.Error()) || time.Now().After(deadline) {
+			return a
+		}
+	}
 }
 
 func (s *server) submit(space string, edits model.Edits) answer {
