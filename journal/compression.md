@@ -64,6 +64,6 @@ The library then keeps a 4 KB buffer for each connection.
 - **Bombs.** Every limit and budget reads from the inflater, so it counts inflated bytes. A test sends 64 MiB of zeros, with a token and without.
   But no limit is on bytes a second, so a writer on a thin link can now load a node as one on a wide link always could.
 - **Secrets beside an attacker's bytes.** The TypeScript SDK already sent each token in a message of its own. The Go client did not, and now does
-  when it compresses. Two spaces' changes can still share a message: [security.md](../docs/security.md#what-does-not) says what that allows.
+  when it compresses. Two spaces' changes can still share a message: [security.md](../docs/security.md#what-is-not-protected) says what that allows.
 
 The SDK in Node is tested against a node with `--compress`, and the fleet ran the Go client against one. No browser was tried.
