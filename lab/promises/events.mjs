@@ -1,4 +1,4 @@
-// The three events of the brief, on three nodes, of which one is killed in the middle of each.
+// The three required events, on three nodes, of which one is killed in the middle of each.
 // B11 has its full size. B9 and B10 have as many devices as one process holds with ease, and their clocks jump in place of waiting.
 //   tsx lab/promises/events.mjs [B9 B10 B11]
 import assert from "node:assert/strict";
