@@ -100,7 +100,7 @@ func (c *Client) Keep(conflict Conflict, side Side) (*Edit, error) {
 		}
 	}
 	if err == nil {
-		_ = c.update(func() error { c.endNotice(name); return nil }) // the edit is safe, and a notice that stays can be dismissed
+		_ = c.update(func() error { c.endNotice(name, conflict.digest); return nil }) // the edit is safe, and a notice that stays can be dismissed
 	}
 	return edit, err
 }

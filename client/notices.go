@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
@@ -18,8 +19,9 @@ type notice struct {
 	replica.Notice
 }
 
-// ended begins the names, among the dismissed, of the conflicts about which no notice is wanted. One may still be on its way.
-const ended = "ended-"
+// endedName names, among the dismissed, a conflict about which no notice is wanted. One may still be on its way.
+// It has the digest, since a conflict that an amendment has reopened is news.
+func endedName(name string, digest uint32) string { return fmt.Sprintf("ended-%s-%d", name, digest) }
 
 // setNotice stores a notice under its conflict's name. Nil deletes it.
 func (c *Client) setNotice(name string, n *notice) {
@@ -42,23 +44,24 @@ func (c *Client) loadNotice(name string, data []byte) error {
 func (c *Client) takeNotices(space string, news *replica.News) {
 	for _, n := range news.Notices {
 		name := conflictName(n.Record.Key, n.ID())
-		if known := c.notices[name]; known != nil {
+		if known := c.notices[name]; known != nil && known.Digest == n.Digest {
 			if n.Settled = n.Settled || known.Settled; n.Lost.Omitted {
 				n.Lost, n.Won = known.Lost, known.Won
 			}
 		}
-		if n.Record.Home = cmp.Or(n.Record.Home, space); !c.dismissed[name] && !c.dismissed[ended+name] && !c.wasDismissed(&n.Conflict) {
+		if n.Record.Home = cmp.Or(n.Record.Home, space); !c.dismissed[name] && !c.dismissed[endedName(name, n.Digest)] && !c.wasDismissed(&n.Conflict) {
 			c.setNotice(name, &notice{space, n})
 		}
 	}
 	for _, n := range news.Ended {
-		c.endNotice(conflictName(n.Record.Key, n.ID()))
+		c.endNotice(conflictName(n.Record.Key, n.ID()), n.Digest)
 	}
 }
 
-func (c *Client) endNotice(name string) {
+func (c *Client) endNotice(name string, digest uint32) {
 	c.setNotice(name, nil)
-	c.dismissed[ended+name], c.unsaved[kindDismissed+"/"+ended+name] = true, []byte{1}
+	ended := endedName(name, digest)
+	c.dismissed[ended], c.unsaved[kindDismissed+"/"+ended] = true, []byte{1}
 }
 
 func (c *Client) dropNotices(space string) {

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
 func TestALoserIsToldOfAConflictThatHerSpaceNoLongerHas(t *testing.T) {
@@ -65,5 +68,31 @@ func TestAWinnerListsAConflictWhoseRecordHasLeft(t *testing.T) {
 	w.sync(bo)
 	if told := bo.Conflicts(); len(told) != 1 || told[0].Lost.Value != "unsafe" {
 		t.Fatalf("Bo is told %v", told)
+	}
+}
+
+func TestALoserIsToldOfAConflictThatAnAmendmentHasReopened(t *testing.T) {
+	t.Parallel()
+	const split = "{split: jobs.address, into: [street, city], separator: %q}"
+	w := worldOf(t, "{create: jobs, fields: {status: string, address: string}}", fmt.Sprintf(split, ", "))
+	ana, here := w.open(w.config(1, client.NewMemory()))
+	bo, there := w.open(w.config(1, client.NewMemory()))
+	must.Get(here.Create("jobs", "j", fields{"status": "open", "address": "Oak, Hull"}))
+	w.sync(ana, bo)
+	must.Get(here.Update("jobs", "j", fields{"status": "unsafe", "address": "Oak, York"}))
+	must.Get(there.Update("jobs", "j", fields{"status": "done", "address": "Ash, Hull"}))
+	w.sync(ana, bo, ana)
+	must.Get(ana.Keep(ana.Conflicts()[0], client.Lost))
+	w.sync(ana, bo)
+	must.Get(admin.New(w.url, "").Amend(w.ctx, model.File{Name: "2.yaml", Source: fmt.Sprintf("{version: 2, steps: ["+split+"]}", ";")}))
+	bo.Connect()
+	for changed := bo.Changed(); len(bo.Conflicts()) == 0; changed = bo.Changed() {
+		<-changed
+	}
+	must.Get(bo.Keep(bo.Conflicts()[0], client.Won))
+	w.sync(bo, ana)
+	w.holds(here, "jobs", "j", fields{"status": "done", "address": "Ash, Hull"})
+	if told := ana.Conflicts(); len(told) != 1 || !told[0].Settled || len(bo.Conflicts()) > 0 {
+		t.Fatalf("Ana is told %v, and Bo %v", told, bo.Conflicts())
 	}
 }

@@ -122,7 +122,7 @@ func (r *Replica) takeNotices(step *lens.Step, news *News) {
 		} else if notice.Settled && notice.Lost.Author != r.Author {
 			news.Ended = append(news.Ended, Notice{address, notice})
 			continue
-		} else if i := slices.IndexFunc(record.Conflicts, func(c lens.Conflict) bool { return c.ID() == notice.ID() }); i >= 0 {
+		} else if i := slices.IndexFunc(record.Conflicts, func(c lens.Conflict) bool { return c.ID() == notice.ID() && c.Digest == notice.Digest }); i >= 0 {
 			notice.Lost, notice.Won = record.Conflicts[i].Lost, record.Conflicts[i].Won
 		}
 		news.Notices = append(news.Notices, Notice{address, notice})

@@ -1,9 +1,11 @@
 // Cases in which a user is not told of what became of her work, or cannot have it back.
 
 import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { describe, expect, test } from "vitest";
 import { crew, items, texts } from "./support/crew.js";
-import { SPACE, until } from "./support/device.js";
+import { scratchDir, SPACE, until } from "./support/device.js";
 
 type Device = Awaited<ReturnType<typeof crew>>["ana"];
 
@@ -244,4 +246,25 @@ test("a program can read that it lost, even if the winner has kept her own side"
   await ana.db.synced();
   const { conflicts } = await (await fetch(`${at}/conflicts?version=1&writer=office`)).json();
   expect(conflicts).toMatchObject([{ id: "j", settled: true, lost: { author: "office" } }]);
+});
+
+test("a loser is told if an amendment undoes her keep, and the winner then keeps his side", async () => {
+  const split = (separator: string) =>
+    `{split: jobs.status, into: [valve, seal], separator: "${separator}"}`;
+  const { cluster, ana, bo } = await crew({ status: "open, open" }, split(", "));
+  bo.db.disconnect();
+  await bo.jobs.update("j", { status: "done, open" });
+  await ana.jobs.update("j", { status: "unsafe, worn" });
+  for (const device of [ana, bo, ana]) await reconnect(device);
+  await ana.db.conflicts[0].keep("lost");
+  for (const { db } of [ana, bo]) await db.synced();
+  ana.db.disconnect();
+  const amendment = join(scratchDir(), "002.yaml");
+  writeFileSync(amendment, `{version: 2, steps: [${split(";")}]}`);
+  await cluster.migrate("amend", amendment);
+  await until(bo.db, () => bo.db.conflicts.length > 0);
+  await bo.db.conflicts[0].keep("won");
+  for (const device of [bo, ana]) await reconnect(device);
+  expect([ana.jobs.get("j").status, bo.db.conflicts]).toEqual(["done, open", []]);
+  expect(ana.db.conflicts).toMatchObject([{ id: "j", outcome: "lost", settled: true }]);
 });

@@ -73,6 +73,9 @@ export function closeConflict(
 
 const noticeKey = (conflict: StoredConflict) => `notice ${lastingName(conflict)}`;
 
+/** It has the digest, since a conflict that an amendment has reopened is news. */
+const endedName = (conflict: StoredConflict) => noticeKey(conflict) + (conflict.digest ?? 0);
+
 /** Keeps a notice that is for this device. It comes just before its conflict goes, whose values it takes if the device has them. */
 export function takeNotice(
   tx: Transaction,
@@ -83,10 +86,11 @@ export function takeNotice(
   const hasLost = madeSide(tx, notice.lost);
   if (!hasLost && !madeSide(tx, notice.won)) return;
   const bare = { ...decodedConflict(notice), space, table, id, home: home || space };
-  if (isHidden(tx, bare) || tx.get(HIDDEN_CONFLICTS, noticeKey(bare))) return;
-  const [open, known] = [rowKey(space, bare, idOfConflict(bare)), noticeKey(bare)].map((key) =>
-    tx.get(CONFLICTS, key),
-  );
+  if (isHidden(tx, bare) || tx.get(HIDDEN_CONFLICTS, endedName(bare))) return;
+  const [open, known] = [rowKey(space, bare, idOfConflict(bare)), noticeKey(bare)].map((key) => {
+    const row = tx.get(CONFLICTS, key);
+    return (row?.digest ?? 0) === (bare.digest ?? 0) ? row : undefined;
+  });
   if (notice.settled && !hasLost) return known && endNotice(tx, bare);
   const settled = !!(notice.settled || known?.settled);
   tx.put(CONFLICTS, noticeKey(bare), { ...(open ?? known ?? bare), space, notice: true, settled });
@@ -94,7 +98,7 @@ export function takeNotice(
 
 /** Drops any notice of a conflict, even one that is still on its way. */
 export function endNotice(tx: Transaction, conflict: StoredConflict): void {
-  hideConflict(tx, conflict, noticeKey(conflict));
+  hideConflict(tx, conflict, endedName(conflict));
 }
 
 /** Drops the conflicts of some of a space's records, or else all that it has given, with its notices. */
