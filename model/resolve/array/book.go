@@ -95,15 +95,17 @@ const (
 	guessed                       // that an item in a deep copy was this one
 	guessedPlace                  // the same, in a write that also added, removed or reordered
 	overruled                     // a removal that its author chose, and that was undone with a conflict
+	displaced                     // a reordering in a plain list that was undone with a conflict
 )
 
 // A claim is a change that still stands. It has no value, since it is dropped when the value changes.
 type claim struct {
-	by    *field.Actor
-	slot  schema.Slot // the form of field or shown
-	field string      // in a claim of kind wrote
-	shown any         // in one of kind removed: the item as its author had it, or nil
-	kind  claimKind
+	by     *field.Actor
+	slot   schema.Slot // the form of field or shown
+	field  string      // in a claim of kind wrote
+	shown  any         // in one of kind removed: the item as its author had it, or nil
+	passed []string    // in one of kind displaced: the item and those that it was taken past, as its author left them
+	kind   claimKind
 	// vague says that the op may only have repeated what was there, or that several creates share the item.
 	vague bool
 	// atBirth says that the op added the item.

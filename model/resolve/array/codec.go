@@ -249,6 +249,8 @@ func (e encoder) claim(c claim) {
 	} else if c.kind == removed {
 		e.Uint(uint64(c.slot))
 		e.value(c.shown)
+	} else if c.kind == displaced {
+		writeEach(e, c.passed, e.Text)
 	}
 }
 
@@ -260,6 +262,8 @@ func (d decoder) claim() claim {
 		c.slot, c.field = d.slot(), d.Text()
 	} else if c.kind == removed {
 		c.slot, c.shown = d.slot(), d.value()
+	} else if c.kind == displaced {
+		c.passed = readEach(d, d.Text)
 	}
 	return c
 }

@@ -72,6 +72,9 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		if l.former != nil {
 			l.wanted = among(l.wanted, l.former)
 		}
+		if (len(parent) > 0 || !l.merges()) && st.ghost == nil {
+			l.displace(order)
+		}
 		var unmet []loss
 		if order, unmet = l.arrangement().honour(order, l.placed, keysOf(base), l.wanted); st.ghost == nil {
 			r.losses = append(r.losses, unmet...)

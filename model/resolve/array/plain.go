@@ -116,3 +116,57 @@ func (l *listing) overrule(order []string) []string {
 	isGone := func(id string) bool { return l.item(id) == nil }
 	return items.Place(slices.DeleteFunc(slices.Clone(order), isGone), slices.DeleteFunc(slices.Clone(placing), isGone), l.wanted)
 }
+
+// displace remembers each reordering that an order undoes with a conflict. A colleague's list may bring that back,
+// and its author may then dismiss the conflict. So she is told again unless it is next undone on purpose.
+func (l *listing) displace(order []string) {
+	stayed := among(l.earlier, order)
+	if slices.Equal(stayed, among(order, stayed)) {
+		return
+	}
+	var losers []*field.Actor
+	for _, loss := range l.losses {
+		if loss.relist != nil && loss.won == l.by && slices.Equal(loss.path, l.path("")) {
+			losers = append(losers, loss.lost)
+		}
+	}
+	before, after := indexesOf(stayed), indexesOf(order)
+	for _, id := range stayed {
+		if l.peek(l.form, l.path(id)) == nil {
+			continue
+		}
+		n := l.node(l.form, l.path(id))
+		n.claims = slices.DeleteFunc(n.claims, func(c claim) bool {
+			if c.kind != displaced {
+				return false
+			} else if !reverses(before, after, id, c.passed) {
+				return !c.by.IsColleague(l.by) && slices.Contains(l.reordered, id) // she has chosen anew
+			}
+			isLost := c.by.IsColleague(l.by) && (len(losers) > 0 || l.isBystander(&c))
+			if isLost {
+				l.losePlace(c.by, l.by, id, l.earlier)
+			}
+			return !isLost
+		})
+		if p := l.arrangement().placementOf(id); p.moves(id) && slices.Contains(losers, p.by) {
+			shown, wanted := indexesOf(p.shown), indexesOf(p.wanted)
+			passed := slices.DeleteFunc(among(p.wanted, p.shown), func(other string) bool {
+				return other != id && (shown[other] < shown[id]) == (wanted[other] < wanted[id])
+			})
+			if reverses(before, after, id, passed) {
+				n.add(claim{by: p.by, kind: displaced, passed: passed})
+			}
+		}
+	}
+}
+
+// reverses reports whether an item stood to any other as wanted has them, and does so no longer. Each item of before is in after.
+func reverses(before, after map[string]int, id string, wanted []string) bool {
+	own := slices.Index(wanted, id)
+	for i, other := range wanted {
+		if at, ok := before[other]; ok && own >= 0 && (at < before[id]) == (i < own) && (after[other] < after[id]) != (i < own) {
+			return true
+		}
+	}
+	return false
+}

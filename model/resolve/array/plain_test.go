@@ -81,3 +81,37 @@ func TestALateListBringsItemsBackInTheOrderOfALaterOne(t *testing.T) {
 	bo.keepOwn()
 	w.expect(w.list("j"))("Valve, Seal")
 }
+
+// Cy puts Meter first. Bo's stale list undoes that, and Ana's brings it back, so Cy has no more reason to keep her side.
+func TestAUserIsToldEachTimeThatHerOrderIsUndone(t *testing.T) {
+	repeated := func(w *world, change func(object)) (bo, cy *tablet) {
+		bo = w.tablet(1).edit(add(task("Fan")))
+		cy = w.tablet(1).edit(shift(2, 0)).sync()
+		ana := w.tablet(1).edit(change)
+		w.sync(bo, ana)
+		w.expect(cy.lost())(1)
+		return bo, cy
+	}
+	tell(t, "by a stale list", plain, func(w *world) {
+		bo, cy := repeated(w, add(task("Vent")))
+		bo.edit(add(task("Pump"))).sync()
+		w.expect(w.list("j"), cy.lost())("Valve, Seal, Meter, Fan, Pump", 2)
+		cy.keepOwn()
+		w.expect(indexOf(w.job(), "Meter"))(0)
+	})
+	tell(t, "by a keep", plain, func(w *world) {
+		bo, cy := repeated(w, add(task("Vent")))
+		bo.keepOwn()
+		w.expect(indexOf(w.job(), "Valve"), cy.lost())(0, 2)
+	})
+	tell(t, "unless it is undone on purpose", plain, func(w *world) {
+		bo, cy := repeated(w, add(task("Vent")))
+		bo.sync().edit(shift(0, 2)).sync()
+		w.expect(w.list("j"), cy.lost())("Valve, Seal, Meter, Vent", 1)
+	})
+	tell(t, "unless it had not come back", plain, func(w *world) {
+		bo, cy := repeated(w, func(job object) { shift(0, 2)(job); shift(0, 1)(job) })
+		bo.edit(add(task("Pump"))).sync()
+		w.expect(w.list("j"), cy.lost())("Valve, Seal, Meter, Fan, Pump", 1)
+	})
+}
