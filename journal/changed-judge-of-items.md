@@ -47,7 +47,11 @@ It plants four errors, which are all found: the conflict has closed, it offers a
 
 ## Work that is undone twice, and keeps out of sight
 
+<<<<<<< ours
 These changes are to the arrays' laws and to the judge of ordinary use. A model that did not write them has read the code of the last five, and accepts them: the second is stricter, and each of the others excuses only the case that it names. It did not check the first. [What the product got wrong](bugs/items-that-come-back.md) is told apart.
+=======
+These changes are to the arrays' laws and to the judge of ordinary use. [What the product got wrong](bugs/items-that-come-back.md) is told apart.
+>>>>>>> theirs
 
 | Old | New | Why |
 |---|---|---|
@@ -59,3 +63,18 @@ These changes are to the arrays' laws and to the judge of ordinary use. A model 
 | A conflict that was dismissed while the job was deleted counts if it is against the item's remover | It also counts if it is a stray of her own that has the item, whose addition was rejected | In 70008.6 she was told of her stray tick at once |
 
 `returns.test.ts` has each of the last four, with its nearest true error.
+
+### The second reading of those six
+
+Another model read each change against the code. Five stand, and one was too loose. It planted a new error only for that one.
+
+| Row | Verdict |
+|---|---|
+| 1, former removers | It stands. The law allows the second conflict and never demands it, so only the story in `plain_test.go` guards that. It counts a remover as told if she lost anything to that op |
+| 2, a returning move | As strict: it demands a stray where it demanded the move |
+| 3, reversed neighbours | It stands. While the reversal is on show, the addition may be anywhere, as with any other rival |
+| 4, a repeated change | It stands, since the first change must have the same author and value, and must have raced |
+| 5, the winner's removal | Too loose. The lost side of a plain list has all of its items, so a `keep` could undo in silence a removal that the winner made after the conflict. The old rule found that, and the new one did not |
+| 6, a dismissed stray | It stands, since the conflict must be her own and have the item, and no addition of the item may have been applied |
+
+The fifth now holds only for a conflict with a removal or a delete, and the last test of `returns.test.ts` has the error that it let through. The reader made that change, and nobody else has checked it.

@@ -23,3 +23,6 @@ The cost is a second conflict for a user who still has the first.
 **An amendment undid a `keep`** (72001.4, and probably the `conflict_closed` of 70009.1). A digest covers the parts of a slot only if that has a lens, and the repair asked today's catalog. So every conflict from before the amended lens seemed to have changed. It now asks the catalog of the op's own time.
 
 We also tried to make a cut phrase follow each of its words to wherever a colleague has it. That passes law seed 702124, but it removes a word that may have been typed anew, which `TestCorners` forbids. To keep the word and open a conflict loses less.
+
+**A lost order left no trace either** (season 70005.3). An item has one wish, which the winner's replaced. So a reordering that is undone with a conflict now stays as a claim, with the items that it had passed.
+A bare claim, as for a removal, would not do: an item has many places, so its author would be told even if her order had never come back.

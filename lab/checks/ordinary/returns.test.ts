@@ -89,3 +89,23 @@ test("a user may dismiss the conflict about a stray tick while the job is delete
   story("k5").finds();
   story("k3").finds("untold");
 });
+
+test("a keep in a deleted job may not undo a removal that is later than its conflict", () => {
+  const lists = conflict("ana", "bo", "checks", { markers: ["k2", "k3", "k4"] });
+  const s = hide(
+    new Story()
+      .save("ana", add("k4"), plain)
+      .save("bo", add("k5"), plain)
+      .sync("ana", list("k2", "k3", "k4"))
+      .sync("bo", list("k2", "k3", "k5"))
+      .sync("ana", {}, told(lists))
+      .save("bo", [remove("k3")], plain)
+      .sync("bo", list("k2", "k5"))
+      .sync("ana", {}, told(lists)),
+    told(lists),
+  )
+    .sync("ana", {}, told(lists))
+    .add(keep("ana", lists))
+    .sync("ana");
+  reveal(s, "k2", "k3", "k4").sync("bo").finds("untold");
+});

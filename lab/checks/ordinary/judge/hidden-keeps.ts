@@ -58,7 +58,10 @@ export class HiddenKeep {
       (areUnaware(own, entry) || own.delivery.hasFailed || entry.delivery.save.whole === true);
     const isRemoval = entry.fact === fact.holder(entry.item ?? "") && entry.value === null;
     // A `keep` can lose to a removal that its user had seen, and the lost side then has the item.
-    const isOffered = this.keep.side === "lost" && conflict.markers.includes(entry.item ?? "");
+    const isOffered =
+      this.keep.side === "lost" &&
+      conflict.kind === "delete" &&
+      conflict.markers.includes(entry.item ?? "");
     if (isRemoval && (isOffered || this.ledger.on(entry.item).some(isRival))) return true;
     // To undo a delete does nothing else.
     if (conflict.kind === "delete") return false;
