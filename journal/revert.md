@@ -65,6 +65,30 @@ Two people who both correct a sum get the same wrong figure with no revert. Thei
 Six tests expected a merge, and now expect the colleague's whole field and a line in the list: a part of an address, a sum after a second script, words and members, two about items, and the race with a revert.
 The test of later additions to a sum now uses a device's increment. The test of edits from offline expects one more conflict, over the text.
 
+### A second reading of those eight
+
+A model that had not written the change compared each old test with its new form. All eight new expectations follow from the rule, and in none is a colleague's work lost or a script's left unlisted. Two tests had become weaker.
+
+| Test | Verdict |
+|---|---|
+| A part of an address; words and members; an item that somebody worked on; the race | As strict. Each checks exact values and the whole list |
+| A sum after a second script | As strict, and it still ends at 29 |
+| Edits from offline | As strict. Its values are unchanged, and it counts the conflicts as it did before |
+| Items with the fields of newer versions | **Weaker.** Contrary to the paragraph above, the colleague's edit was taken out. It is back as a story of its own, which expects her array and a line in the list |
+| Later additions to a sum | **Weaker.** It lost the additions over HTTP, and the revert of a revert under an addition. Both are back. The first now leaves 14 and lists it, where it gave 43 |
+
+## An amendment after a revert
+
+A sum of 300 g gains 1 hg through a lens that makes that 10 g. A script writes 900 g, and the revert takes away 59 hg. The amendment then makes that 5,900 g, which gave -5,000 in silence, where 400 is right.
+
+| Option | What speaks for or against it |
+|---|---|
+| Plan the revert again inside the repair | It would come out right, but puts the planner in the resolver. Not built |
+| Leave and list every field that was written on both sides of a lens | Nobody yet knows which lens is wrong, so ordinary reverts would pay. Not built |
+| Add the record to the amendment's list of what it cannot repair | No decision changes, and a second revert mends the value. **Chosen** |
+
+The list errs towards too many: it has any record in which a revert wrote the field after a write in another version's form. It also now reads every record of the collection, where it skipped spaces with whole histories. That cost was not measured.
+
 ## Measured
 
 `BenchmarkMillionEdits` makes one edit to each of a million records in ten spaces, which all fell on one shard. Each changes a part of an address, and a sum in coarser units.

@@ -65,6 +65,11 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 	for slot, revision := range r.Outlived() {
 		resolved = append(resolved, use{slot, revision})
 	}
+	for slot, revision := range r.RevertedAcross(res.t) { // the shorter history may no longer show it
+		if u := (use{slot, revision}); !slices.Contains(resolved, u) {
+			resolved = append(resolved, u)
+		}
+	}
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
 			return e.kind != outlivedEntry && e.kind != trimmedEntry
@@ -112,7 +117,7 @@ func (res *Resolver) resolvedSlots(e *entry, before []lens.Cell) []schema.Slot {
 }
 
 // Outlived ranges over the slots with lenses in which expired ops were resolved, once with each revision of the catalog that was used.
-// An amendment after such a revision cannot repair them.
+// An amendment after such a revision cannot repair them. It also has what [Record.RevertedAcross] gave when any op expired.
 func (r *Record) Outlived() iter.Seq2[schema.Slot, uint64] {
 	return func(yield func(schema.Slot, uint64) bool) {
 		for _, raw := range r.entries(0) {

@@ -1,9 +1,11 @@
 package resolve
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // At returns the record as it was at a position, without its conflicts. It is missing if it was not yet created, or had yet to
@@ -70,4 +72,42 @@ func (r *Record) Past() Past {
 		}
 	}
 	return past
+}
+
+// RevertedAcross ranges over the slots that a revert wrote after their fields had been written in another version's form, each with
+// the catalog's revision at the time. Lenses gave such a write its value or its base, so a repair cannot make it right.
+func (r *Record) RevertedAcross(t *lens.Translator) iter.Seq2[schema.Slot, uint64] {
+	return func(yield func(schema.Slot, uint64) bool) {
+		if !r.hasRevert() {
+			return
+		}
+		written := map[schema.Slot]bool{}
+		for _, c := range r.start() {
+			for set := range c.All {
+				written[set.Slot] = true
+			}
+		}
+		for _, raw := range r.entries(0) {
+			if raw.kind() != stepEntry {
+				continue
+			}
+			e := raw.decode()
+			for _, slot := range e.written() {
+				written[slot] = true
+				isAcross := func(form *lens.Slot) bool { return written[form.ID] && form.ID.Version() != slot.Version() }
+				if s := t.Slot(slot); s != nil && e.stamp.IsRevert() && slices.ContainsFunc(s.Field(), isAcross) && !yield(slot, e.revision) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Record) hasRevert() bool {
+	for _, raw := range r.entries(0) {
+		if e, _ := raw.head(); e.stamp.IsRevert() {
+			return true
+		}
+	}
+	return false
 }

@@ -8,9 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -31,7 +29,8 @@ type Listed struct {
 }
 
 // Unrepaired lists the records with a write that was decided with a wrong lens of a version, and that has since left the record's
-// history. [Review] says which lenses are wrong. No clock can rule that out, since a busy space drops its histories early.
+// history. No clock can rule that out, since a busy space drops its histories early. It also lists those in which a revert may have
+// worked out a write with such a lens. [Review] says which lenses are wrong.
 var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *space.Reader, q Inquiry) (page Listed, _ error) {
 	in, catalog, deadline := incidentOf(r.Translator(), q.Version), r.Translator().Catalog(), time.Now().Add(maxSweep)
 	var tables []schema.Slot
@@ -46,7 +45,7 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 			after = lens.Key{Table: q.After.Table, ID: q.After.ID}
 		}
 		v := r.Space(name)
-		for key := range mayLackHistory(v, after) {
+		for key := range v.Keys(after) {
 			if slices.Contains(tables, key.Table) && in.hasDecided(v.Whole(key)) {
 				collection := catalog.Version(key.Table.Version()).TableBySlot(key.Table).Name
 				page.Records = append(page.Records, model.Unrepaired{Space: name, Collection: collection, ID: strings.Clone(key.ID)})
@@ -60,30 +59,14 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 	return page, nil
 }}
 
-// mayLackHistory ranges in order over the records after one that may have lost part of their history. Unless a space has dropped any,
-// or comes from release 0.1, those are the records that have come from another.
-func mayLackHistory(v *space.View, after lens.Key) iter.Seq[lens.Key] {
-	if upkeep.HistoryFloor(v) > 0 || v.Layout().Converted > 0 {
-		return func(yield func(lens.Key) bool) {
-			v.Keys(after)(func(key lens.Key, _ *space.Page) bool { return yield(key) })
-		}
-	}
-	var moved []lens.Key
-	for key := range seat.All(v) {
-		if key.Compare(after) > 0 {
-			moved = append(moved, key)
-		}
-	}
-	slices.SortFunc(moved, lens.Key.Compare)
-	return slices.Values(moved)
+// hasDecided reports whether a wrong lens may have had a part in a live record's expired ops, or in a revert of it.
+func (in *incident) hasDecided(record *resolve.Record) bool {
+	return record.Public().IsLive() && (in.wasWrongFor(record.Outlived()) || in.wasWrongFor(record.RevertedAcross(in.t)))
 }
 
-// hasDecided reports whether ops that a live record's history no longer has may have been resolved with a wrong lens.
-func (in *incident) hasDecided(record *resolve.Record) bool {
-	if !record.Public().IsLive() {
-		return false
-	}
-	for slot, revision := range record.Outlived() {
+// wasWrongFor reports whether the field of any of some slots had a wrong lens at the revision that comes with it.
+func (in *incident) wasWrongFor(uses iter.Seq2[schema.Slot, uint64]) bool {
+	for slot, revision := range uses {
 		sharesField := func(f function) bool { return slices.Contains(in.t.Slot(slot).Field(), in.t.Slot(f.slots[0])) }
 		if revision >= in.published && revision < in.amended && slices.ContainsFunc(in.wrong, sharesField) {
 			return true

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -14,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/revert"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -105,4 +107,14 @@ func TestARecordWhoseWritesNeverRacedIsNotListed(t *testing.T) {
 	if listed := must.Get(s.operator.Impact(t.Context(), 2)).Unrepaired; len(listed) > 0 {
 		t.Errorf("%d jobs are listed", len(listed))
 	}
+}
+
+func TestARecordThatWasRevertedAcrossTheWrongLensIsListedWithOrWithoutItsHistory(t *testing.T) {
+	s := newBusySpace(t, " ")
+	s.write("script", 2, lens.NamedOp{Op: "update", Set: map[string]any{"city": "York"}})
+	job := revert.Job{Client: s.operator, Revert: model.Revert{Writer: "script", Since: time.Unix(1, 0)}}
+	must.Get(job.Run(t.Context()))
+	s.expectAllListed()
+	s.dropHistories()
+	s.expectAllListed()
 }

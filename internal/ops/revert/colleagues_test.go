@@ -48,6 +48,21 @@ func TestADevicesIncrementStaysOnTopOfTheFormerFigure(t *testing.T) {
 	must.Get(tablet.Space(s.space).Increment("jobs", "j", "boxes", 1))
 	must.Do(t, tablet.Sync(t.Context()))
 	s.do("revert bot\n" + `ana v1 sees jobs/j {"parts": 41}`)
+	s.do("revert admin\n" + `ana v1 sees jobs/j {"parts": 141}`)
+	s.do("revert bot\n" + `ana v1 sees jobs/j {"parts": 41}`)
+}
+
+// With no revert, two corrections are the same edits as two withdrawals: see "Conflicts" in docs/limits.md.
+func TestTwoTypedCorrectionsOfASumAddUpWithNoConflict(t *testing.T) {
+	s := start(t)
+	s.do(`ana v1 create jobs/j {"parts": 500}`)
+	sendAna, sendBo := s.offline(`ana v1 update jobs/j {"parts": 12}`), s.offline(`bo v1 update jobs/j {"parts": 12}`)
+	sendAna()
+	sendBo()
+	s.do(`ana v1 sees jobs/j {"parts": -476}`)
+	s.hasConflicts(0)
+	s.offline(`bo v1 update jobs/j {"parts": 12}`)()
+	s.do(`ana v1 sees jobs/j {"parts": 12}`)
 }
 
 func TestARepairThatArrivesAfterTheRevertIsAConflict(t *testing.T) {

@@ -86,6 +86,17 @@ var stories = [][2]string{
 		bot v1 update jobs/j {"checks": [{"name": "bolt", "result": "x"}]}
 		revert bot
 		ana v2 sees jobs/j {"checks": [{"name": "seal", "result": "ok", "by": "Ana"}, {"name": "bolt", "result": "worn"}]}`},
+	{"an array stays whole if a newer app has changed and added items", `
+		bot v1 update jobs/j {"checks": [{"name": "bolt", "result": "x"}]}
+		bo v2 update jobs/j {"checks": [{"name": "bolt", "result": "x", "by": "Bo"}, {"name": "pipe"}]}
+		revert bot j.checks:changed
+		ana v2 sees jobs/j {"checks": [{"name": "bolt", "result": "x", "by": "Bo"}, {"name": "pipe"}]}`},
+	{"a sum stays if a program has added to the wrong figure", `
+		bot v2 update jobs/j {"boxes": 0}
+		bo v2 update jobs/j {"boxes": 1} {"boxes": 0}
+		bo v1 update jobs/j {"parts": 14} {"parts": 12}
+		revert bot j.boxes:changed
+		ana v1 sees jobs/j {"parts": 14}`},
 	{"an array stays whole if somebody has worked on an item", `
 		ana v3 create checks/old {"job": "j", "name": "old", "remark": "mind"}
 		bot v3 delete checks/old

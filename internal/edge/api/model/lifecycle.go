@@ -53,7 +53,7 @@ type UnrepairedRecords struct {
 	Next       *string      `json:"next"`
 }
 
-// Unrepaired names a record with a write that was decided with a wrong lens, and that its history no longer has.
+// Unrepaired names a record with a write that was decided with a wrong lens, and that its history no longer has or a revert made.
 type Unrepaired struct {
 	Space      string `json:"space"`
 	Collection string `json:"collection"`
