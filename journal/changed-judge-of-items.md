@@ -47,11 +47,7 @@ It plants four errors, which are all found: the conflict has closed, it offers a
 
 ## Work that is undone twice, and keeps out of sight
 
-<<<<<<< ours
 These changes are to the arrays' laws and to the judge of ordinary use. A model that did not write them has read the code of the last five, and accepts them: the second is stricter, and each of the others excuses only the case that it names. It did not check the first. [What the product got wrong](bugs/items-that-come-back.md) is told apart.
-=======
-These changes are to the arrays' laws and to the judge of ordinary use. [What the product got wrong](bugs/items-that-come-back.md) is told apart.
->>>>>>> theirs
 
 | Old | New | Why |
 |---|---|---|
