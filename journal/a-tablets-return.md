@@ -2,7 +2,7 @@
 
 **Problem.** [Records on disk](records-on-disk.md) made a return [dearer](first-speed-results.md), and the causes had not been separated. Nor had that design been timed in a browser or on Hermes.
 
-**Result.** The regression is far larger than we knew. **On SQLite, a return with 2,000 edits that has missed 20,000 takes over a minute,** where Chromium, which keeps its records in memory, takes 6 s.
+**Result.** The regression is far larger than we knew. **On SQLite, a return with 2,000 edits that has missed 20,000 takes 48 to 115 s,** where Chromium, which keeps its records in memory, takes 6 s.
 Nothing here is fixed, because a bug that gives a wrong answer was still open. The plan below is reasoned from profiles, and none of its gains has been measured.
 
 All figures are single runs of `ffb777ee` on one to three cores of a shared machine, whose load average was between 8 and over 120 on 32 cores. They can be off by a factor of two. Every run that finished passed its script's checks.

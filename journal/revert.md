@@ -97,3 +97,8 @@ The revert took **153 s**, with its second pass, and every record was then right
 It made two million edits, since it wrote the city in the newest version, and only the first can write the sum exactly. That was the first design, and the run has not been repeated.
 
 A hundred random scripts of 20 edits in three versions were each reverted, restored by reverting that, and reverted again. After each step, every version showed exactly what it had shown before.
+
+## Arrays that a lens builds anew
+
+A test of amendments showed that a revert could empty an array, or drop one of its items, if a `convert` rebuilt the items with `map`. That needed no wrong lens, and the second case was silent.
+Such an array is now listed as `unwritable`, and stays whole. The array left `TestAnAmendmentListsWhatWasRevertedAcrossItsLens`, which had expected it to come back, and has a test of its own. No second reader has checked that change.

@@ -11,11 +11,9 @@ import (
 
 func TestAnAmendmentListsWhatWasRevertedAcrossItsLens(t *testing.T) {
 	first := model.File{Name: "001.yaml", Source: `{version: 1, steps: [{create: jobs, fields: {title: string, address: string,
-  g: {type: number, merge: sum}, notes: {type: string, merge: text}, pipes: {type: array, of: {name: string, cm: number}}}}]}`}
+  g: {type: number, merge: sum}, notes: {type: string, merge: text}}}]}`}
 	right := model.File{Name: "002.yaml", Source: `{version: 2, steps: [
   {convert: jobs.g, to: {hg: number}, up: g / 100.0, down: hg * 100.0},
-  {convert: jobs.pipes, to: {tubes: {type: array, of: {name: string, m: number}}},
-   up: 'pipes.map(p, {"name": p.name, "m": p.cm / 100.0})', down: 'tubes.map(p, {"name": p.name, "cm": p.m * 100.0})'},
   {convert: jobs.notes, to: {remarks: string}, up: 'notes.replace("tap", "faucet")', down: 'remarks.replace("faucet", "tap")'},
   {split: jobs.address, into: [street, city], separator: "; "}]}`}
 	wrong := model.File{Name: right.Name, Source: strings.NewReplacer("100.0", "10.0", "faucet", "spigot", `"; "`, `" "`).Replace(right.Source)}
@@ -32,10 +30,6 @@ func TestAnAmendmentListsWhatWasRevertedAcrossItsLens(t *testing.T) {
 		bo v2 update jobs/text {"remarks": "It leaks faucet"} {"remarks": "It leaks"}
 		ana v1 update jobs/text {"notes": "Urgent It leaks"} {"notes": "It leaks"}
 		bot v1 update jobs/text {"notes": "x"}
-		ana v1 create jobs/array {"pipes": [{"name": "a", "cm": 120}]}
-		bo v2 update jobs/array {"tubes": [{"name": "a", "m": 12}, {"name": "b", "m": 3}]} {"tubes": [{"name": "a", "m": 12}]}
-		ana v1 update jobs/array {"pipes": [{"name": "a", "cm": 150}]} {"pipes": [{"name": "a", "cm": 120}]}
-		bot v1 update jobs/array {"pipes": [{"name": "a", "cm": 1}, {"name": "b", "cm": 1}]}
 		ana v1 create jobs/oneSide {"g": 300}
 		bot v1 update jobs/oneSide {"g": 900}
 		ana v1 create jobs/otherField {"g": 300}
@@ -55,7 +49,7 @@ func TestAnAmendmentListsWhatWasRevertedAcrossItsLens(t *testing.T) {
 	for _, record := range must.Get(operator.Unrepaired(t.Context(), 2)) {
 		listed = append(listed, record.ID)
 	}
-	if want := []string{"added", "array", "sum", "text"}; !slices.Equal(listed, want) {
+	if want := []string{"added", "sum", "text"}; !slices.Equal(listed, want) {
 		t.Errorf("listed %q, want %q", listed, want)
 	}
 	s.do(`ana v1 sees jobs/oneSide {"g": 300}
@@ -63,12 +57,10 @@ func TestAnAmendmentListsWhatWasRevertedAcrossItsLens(t *testing.T) {
 		revert bot
 		ana v1 sees jobs/sum {"g": 400}
 		ana v1 sees jobs/added {"g": 300}
-		ana v1 sees jobs/text {"notes": "Urgent It leaks tap"}
-		ana v1 sees jobs/array {"pipes": [{"name": "a", "cm": 150}, {"name": "b", "cm": 300}]}`)
+		ana v1 sees jobs/text {"notes": "Urgent It leaks tap"}`)
 }
 
-// This is expected to fail: see docs/known-issues.md. Until it is fixed, the record must be listed.
-func TestAChangedItemComesBackBehindALensOverItsArray(t *testing.T) {
+func TestAnArrayThatALensRebuildsIsListedAndLeftWhole(t *testing.T) {
 	s := start(t, withoutMigrations)
 	must.Get(s.as("admin").Publish(t.Context(),
 		model.File{Name: "001.yaml", Source: `{version: 1, steps: [{create: jobs, fields: {pipes: {type: array, of: {name: string, cm: number}}}}]}`},
@@ -76,10 +68,7 @@ func TestAChangedItemComesBackBehindALensOverItsArray(t *testing.T) {
   up: 'pipes.map(p, {"name": p.name, "m": p.cm / 100.0})', down: 'tubes.map(p, {"name": p.name, "cm": p.m * 100.0})'}]}`}))
 	s.do(`ana v1 create jobs/j {"pipes": [{"name": "a", "cm": 120}]}
 		bo v2 update jobs/j {"tubes": [{"name": "a", "m": 1.2}, {"name": "b", "m": 3}]} {"tubes": [{"name": "a", "m": 1.2}]}
-		bot v1 update jobs/j {"pipes": [{"name": "a", "cm": 1}, {"name": "b", "cm": 1}]}`)
-	if must.Get(s.job("bot").Run(t.Context())).Left[model.LeftUnsettled] == 1 {
-		must.KnownBug(t, "the revert leaves %v", must.Get(s.as("admin").AllRecords(t.Context(), s.space, "jobs", 1)))
-		return
-	}
-	s.do(`ana v1 sees jobs/j {"pipes": [{"name": "a", "cm": 120}, {"name": "b", "cm": 300}]}`)
+		bot v1 update jobs/j {"pipes": [{"name": "a", "cm": 1}, {"name": "b", "cm": 1}]}
+		revert bot j.pipes:unwritable
+		ana v1 sees jobs/j {"pipes": [{"name": "a", "cm": 1}, {"name": "b", "cm": 1}]}`)
 }

@@ -30,7 +30,7 @@ func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
 			y.wanted.Put(slot, lens.BornKey(r.now.Born))
 		}
 		writes, ok := y.writes()
-		if !ok {
+		if !ok || len(writes) > 0 && y.mayRebuildItems() {
 			y.left = model.LeftUnwritable
 		} else if len(writes) > 0 && y.refersToErased() {
 			y.left = model.LeftErased
@@ -42,6 +42,15 @@ func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
 		}
 	}
 	return p.edits(r.ID, all)
+}
+
+// mayRebuildItems reports whether a lens makes the field's items anew. They then have other ids on each side of it, and to write
+// former items under their ids could remove them.
+func (y *replay) mayRebuildItems() bool {
+	rebuilds := func(h *lens.Hop) bool {
+		return h.Items == nil && slices.ContainsFunc(h.From, (*lens.Slot).HasItems) && slices.ContainsFunc(h.To, (*lens.Slot).HasItems)
+	}
+	return slices.ContainsFunc(y.slots, func(s *lens.Slot) bool { return slices.ContainsFunc(s.Route(), rebuilds) })
 }
 
 // selectedFields returns one slot of each field that the selected ops have written.
