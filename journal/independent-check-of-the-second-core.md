@@ -2,7 +2,21 @@
 
 Does the second core pass its checks on seeds that its authors have not tried? A tester who wrote none of the code ran them, and eased no rule, limit or workload.
 
-## The latest runs, at `8fffc75f`
+## The latest runs, at `5a8b1d16`
+
+**Not yet.** These were run by a model that had joined others' changes and changed one error code, so they are less independent than those below. They shared 32 cores, and none was repeated. Only `revert` has changed since.
+
+| Check | Seeds | Result |
+|---|---|---|
+| Ordinary use on 3 and 5 nodes, 200,960 saves | Ten, from 80001 to 80042 | **One silent loss (80012) and one untold loser (80001),** 96 needless conflicts and one needless rejection |
+| The promise check on 3 and 5 nodes, and on faulty hardware | 80101, 80104, 80109 | Passed |
+| Clashes on 3 and 5 nodes | 80105, 80102 | Passed |
+| Restores on 3 and 5 nodes | 80103, 80106 | Passed |
+| A record's life on 3 and 5 nodes | 80107, 80108 | Passed |
+
+`make faults`, the whole audits, `make bench-contain`, and the promise check's stories, drills and events were not run.
+
+## The runs at `8fffc75f`
 
 **Not yet.** Ordinary use failed on 2 of 20 seeds. One failure is the product's: a tick was lost, and its author was not told. The other is probably the judge's mistake.
 P17 does not hold either. All else passed, and no run was repeated on this commit. [The known issues](../docs/known-issues.md) list what is open.
