@@ -37,11 +37,16 @@ async function moveAway(w) {
 const read = async (w, path, space) =>
   show(await w.http(`${path}?version=2`, undefined, { space }));
 
-knownBug("a late HTTP edit follows its item to another record of the new space", async () => {
-  const w = await start();
-  await moveAway(w);
-  assert.equal((await w.post(2, change)).status, "applied");
-});
+knownBug(
+  "a late HTTP edit follows its item to another record of the new space",
+  /"parted"/,
+  async () => {
+    const w = await start();
+    await moveAway(w);
+    const verdict = await w.post(2, change);
+    assert.equal(verdict.status, "applied", show(verdict));
+  },
+);
 
 story("that edit is kept, and is applied if it is sent to the new space", async () => {
   const w = await start();

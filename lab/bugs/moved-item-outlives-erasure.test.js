@@ -27,9 +27,13 @@ async function play(meanwhile) {
   assert.ok(!log.includes("secret"), `the log has ${log}`);
 }
 
-knownBug("an erased record's item leaves no value where it was before", () => play());
+knownBug(
+  "an erased record's item leaves no value where it was before",
+  /^the log has .*secret/,
+  () => play(),
+);
 
-knownBug("nor does it in an old app's write, which has no ids", () =>
+knownBug("nor does it in an old app's write, which has no ids", /^the log has .*secret/, () =>
   play(async (w) => {
     const old = await w.device(1);
     await old.s.jobs.update("first", (job) => void job.photos.push({ url: "b.jpg" }));
