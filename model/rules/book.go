@@ -135,7 +135,7 @@ func (b *Book) Concerns(op *lens.Op) bool {
 	case tb.list != nil:
 		return true
 	}
-	isRead := func(w lens.Write) bool { return tb.index(w.Slot) >= 0 }
+	isRead := func(w lens.Write) bool { return tb.index(w.Slot) >= 0 || tb.parent != nil && w.Slot == tb.link }
 	return slices.ContainsFunc(tb.rules, func(r *rule) bool {
 		return op.Kind() != lens.Update || r.misfit != "" ||
 			len(r.fields) == 0 && slices.Contains(r.On, schema.OnUpdate) || slices.ContainsFunc(op.Writes, isRead)

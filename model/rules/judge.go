@@ -76,6 +76,8 @@ type change struct {
 	moves bool
 	// unborn says that the record does not exist yet, so that a rule has none of its values to read.
 	unborn bool
+	// belowParent says that the record stays in its collection, and comes or goes only for the rules that read its parent.
+	belowParent bool
 }
 
 // An orphan is an item whose parent does not exist. An app that shows the list as a collection can make one.
@@ -160,16 +162,18 @@ func (j *Judge) step(tb *table, step *lens.Step) {
 	j.judgeParents(&c)
 }
 
-// judgeRelink judges an item as deleted if it leaves a live parent for none, and as created if it does the reverse.
+// judgeRelink judges a record that changes parents as deleted from the one that it leaves, and as created in the one that it enters.
 func (j *Judge) judgeRelink(c change) {
-	if c.table.list == nil || !c.before.live || !c.after.live || c.before.parent == c.after.parent {
+	if !c.before.live || !c.after.live || c.before.parent == c.after.parent {
 		return
 	}
-	c.before.live, c.after.live = j.current(c.table.parent, c.before.parent).live, j.current(c.table.parent, c.after.parent).live
-	if c.before.live {
-		c.after.parent = c.before.parent // a delete has only the one parent
+	c.belowParent = c.table.list == nil
+	if left := c; j.current(c.table.parent, c.before.parent).live {
+		left.after.live, left.after.parent = false, c.before.parent // a delete has only the one parent
+		j.judge(&left)
 	}
-	if c.before.live != c.after.live {
+	if j.current(c.table.parent, c.after.parent).live {
+		c.before.live = false
 		j.judge(&c)
 	}
 }

@@ -26,11 +26,11 @@ func isFailure(v any) bool {
 
 func (j *Judge) judge(c *change) {
 	for _, r := range c.table.rules {
-		if j.steps -= ruleSteps; j.Admin && !r.Valid || j.verdict.Code == lens.RuleRefused {
+		if j.steps -= ruleSteps; j.Admin && !r.Valid || c.belowParent && !r.usesParent || j.verdict.Code == lens.RuleRefused {
 			continue
 		}
-		action := schema.OnUpdate
-		switch was, is := j.shows(r, c.table, c.before), j.shows(r, c.table, c.after); {
+		action, was, is := schema.OnUpdate, j.shows(r, c.table, c.before), j.shows(r, c.table, c.after)
+		switch {
 		case !was && !is:
 			continue
 		case !was:
@@ -42,19 +42,42 @@ func (j *Judge) judge(c *change) {
 		case r.part != nil && c.list == 0 && !slices.Contains(r.On, schema.OnUpdate):
 			action = j.actionOnPart(r, c)
 		}
-		switch {
-		case !slices.Contains(r.On, action) || !j.concerns(r, c, action):
-		case r.misfit != "":
-			j.fail(r, c, action, lens.RuleUndecided, "it does not fit the schema, since "+r.misfit)
-		case j.steps < 0:
-			j.fail(r, c, action, lens.RuleUndecided, expr.ErrBudget.Error())
-		case r.usesParent:
-			for _, id := range c.parents() {
-				j.test(r, c, action, j.current(c.table.parent, id))
-			}
-		default:
-			j.test(r, c, action, version{})
+		if j.concernsAction(r, c, action) {
+			j.apply(r, c, action)
 		}
+		if was && !is && j.updatesAsItLeaves(r, c) {
+			j.apply(r, c, schema.OnUpdate)
+		}
+	}
+}
+
+func (j *Judge) concernsAction(r *rule, c *change, action schema.Action) bool {
+	return slices.Contains(r.On, action) && j.concerns(r, c, action)
+}
+
+// updatesAsItLeaves reports whether an op that takes a live record out of a rule's collection also changes what the rule guards there.
+func (j *Judge) updatesAsItLeaves(r *rule, c *change) bool {
+	isBesideConditions := func(set lens.Set) bool {
+		return !slices.ContainsFunc(r.conditions, func(on schema.Condition) bool {
+			return slices.Contains(c.table.sources[c.table.index(on.Slot)], set.Slot)
+		})
+	}
+	return c.after.live && !r.Valid && (len(r.fields) > 0 || slices.ContainsFunc(c.sets, isBesideConditions)) && j.concernsAction(r, c, schema.OnUpdate)
+}
+
+// apply has a rule judge a change that concerns it.
+func (j *Judge) apply(r *rule, c *change, action schema.Action) {
+	switch {
+	case r.misfit != "":
+		j.fail(r, c, action, lens.RuleUndecided, "it does not fit the schema, since "+r.misfit)
+	case j.steps < 0:
+		j.fail(r, c, action, lens.RuleUndecided, expr.ErrBudget.Error())
+	case r.usesParent:
+		for _, id := range c.parents() {
+			j.test(r, c, action, j.current(c.table.parent, id))
+		}
+	default:
+		j.test(r, c, action, version{})
 	}
 }
 

@@ -134,7 +134,8 @@
     - [tom, 6, [{op: create, collection: readings, id: r, set: {of: i}}], allowed]
     - [tom, 6, [{op: update, collection: readings, id: r, set: {of: null}}], refused keep]
     - [tom, 6, [{op: update, collection: readings, id: r, set: {of: nowhere}}], refused keep]
-    - [bob, 6, [{op: update, collection: readings, id: r, set: {of: k}}], allowed]
+    - [tom, 6, [{op: update, collection: readings, id: r, set: {of: k}}], refused keep]
+    - [sue, 6, [{op: update, collection: readings, id: r, set: {of: k}}], allowed]
     - [sue, 6, [{op: update, collection: readings, id: r, set: {of: null}}], allowed]
     - [bob, 6, [{op: update, collection: readings, id: r, set: {of: i}}], refused add]
 
@@ -274,3 +275,46 @@
     - [tom, 6, [{op: create, set: {title: t, checks: [{label: a}]}}], allowed]
     - [tom, 7, [{op: create, collection: checks, id: x, set: {of: i, label: b}}], refused few]
     - [tom, 6, [{op: create, id: k, set: {title: t, checks: []}}], allowed]
+
+- about: what else an op changes as it takes a record across a partition is an update on the side that it leaves
+  further:
+    - "{version: 6, steps: [{create: jobs, fields: {kind: string, price: int, notes: string}}]}"
+    - '{version: 7, steps: [{partition: jobs, into: repairs, where: kind == "repair"}]}'
+  rules: |
+    version: 7
+    rules:
+      - {name: price, collection: jobs, fields: price, allow: auth.role == "supervisor"}
+      - {name: short, collection: jobs, valid: size(notes) < 3}
+      - {name: final, collection: repairs, on: update, allow: "false"}
+  edits:
+    - [sue, 6, [{op: create, collection: jobs, set: {kind: survey, price: 500}}], allowed]
+    - [tom, 6, [{op: update, collection: jobs, set: {kind: repair, price: null}}], refused price]
+    - [tom, 6, [{op: update, collection: jobs, set: {kind: repair, notes: sealed}}], allowed]
+    - [sue, 6, [{op: update, collection: jobs, set: {kind: survey, notes: n}}], refused final]
+    - [root, 6, [{op: update, collection: jobs, set: {notes: n}}], allowed]
+    - [sue, 6, [{op: update, collection: jobs, set: {kind: survey}}], allowed]
+
+- about: an item that changes parents leaves one list and enters another
+  rules: |
+    version: 1
+    rules:
+      - {name: sealed, collection: inspections.photos, on: [create, delete], allow: parent.title != "sealed"}
+  edits:
+    - [root, 1, [{op: create, set: {title: sealed, photos: [{id: p, url: u}]}}], allowed]
+    - [tom, 1, [{op: create, id: j, set: {title: t, photos: [{id: q, url: u}]}}, {op: create, id: k, set: {title: t}}], allowed]
+    - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: j}}], refused sealed]
+    - [tom, 4, [{op: update, collection: photos, id: q, set: {inspection_id: i}}], refused sealed]
+    - [tom, 4, [{op: update, collection: photos, id: q, set: {inspection_id: k}}], allowed]
+
+- about: so does a child in a collection of its own, but only for the rules that read its parent
+  rules: |
+    version: 5
+    rules:
+      - {name: keep, collection: photos, on: delete, allow: "false"}
+      - {name: sealed, collection: photos, on: delete, allow: parent.title != "sealed"}
+      - {name: named, collection: photos, valid: url != parent.title}
+  edits:
+    - [tom, 1, [{op: create, set: {title: t, photos: [{id: p, url: u}]}}, {op: create, id: j, set: {title: u}}, {op: create, id: k, set: {title: sealed}}], allowed]
+    - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: j}}], refused named]
+    - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: k}}], allowed]
+    - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: i}}], refused sealed]

@@ -113,7 +113,7 @@ export class Book {
   }
 
   /** Returns some slots, and all that lenses or their formulas tie them to. */
-  private related(slots: Slot[]): Set<Slot> {
+  related(slots: Slot[]): Set<Slot> {
     const all = new Set(slots);
     for (const slot of all) {
       for (const { lenses, formulas = [] } of this.versions) {

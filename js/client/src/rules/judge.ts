@@ -47,6 +47,8 @@ interface Change {
   list?: Slot;
   /** The record does not exist yet, so that a rule has none of its values to read. */
   unborn?: boolean;
+  /** The record stays in its collection, and comes or goes only for the rules that read its parent. */
+  belowParent?: boolean;
 }
 
 const NOUNS = { create: "creation", update: "update", delete: "deletion" };
@@ -124,14 +126,16 @@ export class Judge {
     return [...new Set(ids)].map((id) => this.current(link!.table, id));
   }
 
-  /** Judges an item as deleted if it leaves a live parent for none, and as created if it does the reverse. */
+  /** Judges a record that changes parents as deleted from the one that it leaves, and as created in the one that it enters. */
   private judgeRelink(change: Change): void {
     const { table, before, after } = change;
     const shape = this.shape(table);
-    if (!shape?.list || !before.live || !after.live) return;
-    const [was, is = was] = this.parents(change, shape).map(({ live }) => live);
-    const left = { ...(is ? after : before), live: is }; // a delete has only the one parent
-    if (was !== is) this.judge({ ...change, before: { ...before, live: was }, after: left });
+    if (!shape?.link || !before.live || !after.live) return;
+    const [left, entered] = this.parents(change, shape);
+    const relink = { ...change, belowParent: !shape.list };
+    // A delete has only the one parent.
+    if (entered && left.live) this.judge({ ...relink, after: { ...before, live: false } });
+    if (entered?.live) this.judge({ ...relink, before: { ...before, live: false } });
   }
 
   /** Judges a change to an item as an update of the record whose list it is in, or leaves. */
@@ -169,17 +173,30 @@ export class Judge {
       let action: Action = !was ? "create" : !is ? "delete" : "update";
       if (was && is && rule.collection.part && !change.list && !rule.on.includes("update"))
         action = this.actionOnPart(rule, change);
-      if ((this.caller.admin && !rule.valid) || (!was && !is) || !rule.on.includes(action))
-        continue;
-      if (!this.concerns(rule, change, action)) continue;
-      if (rule.misfit) {
-        const why = `it does not fit the schema, since ${rule.misfit}`;
-        this.fail(rule, change, action, "rule_undecided", why);
-      } else if (rule.inputs.some(({ from }) => from === "parent")) {
-        for (const parent of this.parents(change, rule.collection))
-          this.test(rule, change, action, parent);
-      } else this.test(rule, change, action);
+      if ((this.caller.admin && !rule.valid) || (!was && !is)) continue;
+      this.apply(rule, change, action);
+      if (!is && this.updatesAsItLeaves(rule, change)) this.apply(rule, change, "update");
     }
+  }
+
+  /** Reports whether an op that takes a live record out of a rule's collection may also change what the rule guards there. */
+  private updatesAsItLeaves(rule: CompiledRule, { after, written }: Change): boolean {
+    if (!after.live || rule.valid) return false;
+    const conditions = this.book.related(rule.collection.conditions.map(({ slot }) => slot));
+    return rule.fields.length > 0 || written.some((slot) => !conditions.has(slot));
+  }
+
+  private apply(rule: CompiledRule, change: Change, action: Action): void {
+    const usesParent = rule.inputs.some(({ from }) => from === "parent");
+    if (change.belowParent && !usesParent) return;
+    if (!rule.on.includes(action) || !this.concerns(rule, change, action)) return;
+    if (rule.misfit) {
+      const why = `it does not fit the schema, since ${rule.misfit}`;
+      this.fail(rule, change, action, "rule_undecided", why);
+    } else if (usesParent) {
+      for (const parent of this.parents(change, rule.collection))
+        this.test(rule, change, action, parent);
+    } else this.test(rule, change, action);
   }
 
   /** Says what an update does to a part. To create a part is to fill it in, and to delete one is to clear it. */
