@@ -21,7 +21,7 @@ const revertPatience = time.Minute
 
 var leftBecause = map[string]string{
 	model.LeftChanged:     "somebody has since written it, or another part of the same value",
-	model.LeftDeleted:     "it is deleted, or is below a deleted record",
+	model.LeftDeleted:     "it is deleted, or is or would be below a deleted record",
 	model.LeftInUse:       "somebody else has worked on it, or refers to it",
 	model.LeftNoHistory:   "its history no longer reaches back so far",
 	model.LeftErased:      "it referred to a record that has been erased",
@@ -108,8 +108,8 @@ func runRevert(cmd *cobra.Command, r *remote, job *revert.Job) error {
 				auth.ClaimedSubject(r.token), summary.Writer, job.Since.Format(time.RFC3339))
 		}
 	})
-	if failed := summary.Left[model.LeftRejected] + summary.Left[model.LeftQuarantined] + summary.Left[model.LeftUnsettled]; err == nil && failed > 0 {
-		return fmt.Errorf("%d of those were rejected, are in quarantine or kept changing: mend the cause, and run the same command again", failed)
+	if err == nil && !job.DryRun && summary.Remaining > 0 {
+		return fmt.Errorf("the revert is not complete: the subject's work may still show in %d of those, and docs/revert.md says what to do about each", summary.Remaining)
 	}
 	return err
 }

@@ -45,6 +45,8 @@ type Summary struct {
 	Edits  uint64 `json:"edits"`
 	// Left counts what has been left alone, by reason.
 	Left map[string]uint64 `json:"left"`
+	// Remaining counts those of them in which some of the subject's work may still show.
+	Remaining uint64 `json:"remaining"`
 	// Writer is the name by which this revert can itself be reverted.
 	Writer string `json:"writer"`
 }
@@ -81,7 +83,9 @@ func (j *Job) Run(ctx context.Context) (Summary, error) {
 	for _, name := range slices.Sorted(maps.Keys(r.spaces)) {
 		for _, record := range r.spaces[name].left {
 			for _, left := range record.Left {
-				r.summary.Left[left.Why]++
+				if r.summary.Left[left.Why]++; !left.Harmless {
+					r.summary.Remaining++
+				}
 			}
 			if j.OnLeft != nil {
 				j.OnLeft(name, record)

@@ -158,6 +158,58 @@ var stories = [][2]string{
 		ana v1 sees visits/v {}
 		revert admin
 		ana v1 sees jobs/junk {"photos": [{"id": "a"}]}`},
+	{"a child does not go back to a parent that has been deleted", `
+		ana v1 create jobs/k
+		ana v1 create visits/v {"job": "j"}
+		bot v1 update visits/v {"job": "k"}
+		bo v1 delete jobs/j
+		revert bot v.job:deleted
+		ana v1 sees visits/v {"job": "k"}
+		bo v1 restore jobs/j
+		revert bot
+		ana v1 sees visits/v {"job": "j"}`},
+	{"a child does not go back to a new parent that the revert deletes", `
+		bot v1 create jobs/k
+		ana v1 create visits/v {"job": "k"}
+		bot v1 update visits/v {"job": "j"}
+		revert bot v.job:deleted
+		ana v1 sees visits/v {"job": "j"}`},
+	{"a new record stays if it has been given an older item", `
+		ana v3 create checks/c {"job": "j", "name": "c"}
+		bot v3 create jobs/k
+		bot v3 update checks/c {"job": "k"}
+		revert bot j.items:item_moved k:in_use
+		ana v3 sees checks/c {"job": "k"}`},
+	{"a new record stays if a colleague's entry comes back to it", `
+		bot v1 create jobs/k
+		ana v1 create jobs.photos/r/k {"url": "r.jpg"}
+		bot v1 delete jobs.photos/r
+		revert bot k:in_use
+		ana v1 sees jobs/k {"photos": [{"id": "r", "url": "r.jpg"}]}`},
+	{"a new record stays if somebody refers to one below it", `
+		bot v1 create jobs/k
+		bot v1 create visits/v {"job": "k"}
+		ana v1 create bills/b {"visit": "v"}
+		revert bot k:in_use v:in_use
+		ana v1 sees visits/v {}`},
+	{"a new record stays if an array of references names it", `
+		ana v1 create visits/old {"job": "j"}
+		bot v1 create visits/v {"job": "j"}
+		ana v2 create bills/b {"visits": ["old", "v"]}
+		revert bot v:in_use
+		ana v1 sees visits/v {}`},
+	{"a restored record stays only if somebody has referred to it since", `
+		ana v1 create visits/v {"job": "j"}
+		ana v1 create visits/w {"job": "j"}
+		ana v1 create bills/early {"visit": "w"}
+		ana v1 delete visits/v
+		ana v1 delete visits/w
+		bot v1 restore visits/v
+		bot v1 restore visits/w
+		ana v1 create bills/b {"visit": "v"}
+		revert bot v:in_use
+		ana v1 sees visits/v {}
+		ana v1 sees visits/w`},
 	{"formulas, entities, partitions and unions", `
 		ana v1 create orders/o {"customer": "Cy", "address": "5 High St"}
 		ana v1 create calls/c {"text": "rang"}
@@ -172,6 +224,16 @@ var stories = [][2]string{
 		ana v1 sees extras/a
 		ana v1 sees calls/c {"text": "rang"}
 		ana v1 sees emails/e`},
+}
+
+func TestASummaryCountsWhatMayStillShowOfTheScriptsWork(t *testing.T) {
+	s := start(t)
+	s.do(valve + `
+		bot v1 update jobs/j {"title": "x", "address": "x, y", "notes": "x"}
+		bo v2 update jobs/j {"title": "Pump", "city": "Hull", "notes": "x leaks"}`)
+	if got := s.run(s.job("bot"), "j.title:changed", "j.address:changed", "j.notes:changed").Remaining; got != 2 {
+		t.Errorf("the address and the notes are still spoiled, and the summary counts %d", got)
+	}
 }
 
 func TestStories(t *testing.T) {

@@ -54,7 +54,7 @@ func (p *Planner) existenceOf(r *record) *existence {
 		}
 		shownFrom = stamps[last+undelete].Position
 	}
-	if p.hasWork(r, shownFrom, map[lens.Key]bool{}) || isUnborn && p.isReferredTo(r) {
+	if p.hasWork(r, shownFrom, map[lens.Key]bool{}) {
 		e.deleted, e.left = false, model.LeftInUse
 	} else if isUnborn && slices.ContainsFunc(p.parents(r), p.takesItsChildren) {
 		e.deleted = r.now.Deleted()
@@ -72,7 +72,7 @@ func (p *Planner) isEntity(table schema.Slot) bool {
 	return slices.ContainsFunc(p.versions, func(v *schema.Version) bool { return v.IsEntity(table) })
 }
 
-// hasWork reports whether to delete a record would hide an op that stands, and that came after a position.
+// hasWork reports whether to delete a record would hide an op that stands and that came after a position, or what such an op refers to.
 func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bool {
 	if visited[r.Key] {
 		return false
@@ -83,6 +83,9 @@ func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bo
 		stamps = append(stamps, &r.Start[i].Stamp)
 	}
 	for i := range r.Steps {
+		if step := &r.Steps[i]; step.Op == nil && step.Position > after {
+			return true // an item has come from another record, and no revert takes it back
+		}
 		stamps = append(stamps, &r.Steps[i].Stamp)
 	}
 	for i, role := range p.roles(stamps) {
@@ -93,7 +96,7 @@ func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bo
 	for _, link := range p.t.Below(r.Table) {
 		for id, child := range p.view.Children(link.Table, link.Slot, r.ID) {
 			below := p.load(lens.Key{Table: link.Table, ID: id})
-			if below == nil || child.Deleted() {
+			if below == nil || child.Deleted() && p.existenceOf(below).deleted {
 				continue
 			}
 			// A child that the selected ops have brought here must first go back. A later plan then deletes the record.
@@ -102,34 +105,7 @@ func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bo
 			}
 		}
 	}
-	return false
-}
-
-// isReferredTo reports whether somebody else has made a live record refer to this one, by a reference that does not cascade.
-func (p *Planner) isReferredTo(r *record) bool {
-	for _, v := range p.versions {
-		for i := range v.Tables {
-			for _, ref := range v.Tables[i].Refs {
-				if ref.Table == r.Table && !ref.Cascade && p.referredBy(p.t.Slot(ref.Slot))[r.ID] {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-func (p *Planner) referredBy(ref *lens.Slot) map[string]bool {
-	if p.referred[ref.ID] == nil {
-		p.referred[ref.ID] = map[string]bool{}
-		for _, r := range p.view.Scan(ref.Def.Table, "") {
-			others := slices.DeleteFunc(slices.Clone(r.Cells), func(c lens.Cell) bool { return p.selects(&c.Stamp) })
-			if id, ok := p.t.FoldField(ref, others)[ref.Index].Value.(string); ok && !r.Deleted() {
-				p.referred[ref.ID][id] = true
-			}
-		}
-	}
-	return p.referred[ref.ID]
+	return p.lastReference(r) > after
 }
 
 // parents returns the records whose deletes would hide one, in any version.
@@ -154,4 +130,14 @@ func (p *Planner) hidden(r *record, visited map[lens.Key]bool) (now, afterwards 
 		}
 	}
 	return now, afterwards
+}
+
+// wouldHide reports whether a record that was put below a parent would be out of sight once the revert is done.
+func (p *Planner) wouldHide(key lens.Key) bool {
+	parent := p.load(key)
+	if parent == nil {
+		return false
+	}
+	_, staysHidden := p.hidden(parent, map[lens.Key]bool{})
+	return staysHidden || p.existenceOf(parent).deleted
 }

@@ -26,8 +26,8 @@ type Planner struct {
 	// versions are in the order in which they are tried for a write: those in use first, and the newest first.
 	versions []*schema.Version
 	records  map[lens.Key]*record
-	// referred has, for each reference that has been searched, the ids that others have put in it.
-	referred map[schema.Slot]map[string]bool
+	// referred has, for each reference that has been searched, what [Planner.referredBy] found.
+	referred map[schema.Slot]map[string]uint64
 	// Work counts the bytes of the records and histories that have been loaded.
 	Work int
 }
@@ -36,7 +36,7 @@ type Planner struct {
 func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Record) *lens.Record) *Planner {
 	p := &Planner{
 		view: view, t: view.Translator(), selection: request.Selection(), dryRun: request.DryRun, redact: redact,
-		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string]bool{},
+		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string]uint64{},
 	}
 	catalog := p.t.Catalog()
 	var unused []*schema.Version
@@ -134,7 +134,7 @@ func (p *Planner) Plan(key lens.Key) (model.Reversal, bool) {
 	}
 	e := p.existenceOf(r)
 	if e.left != "" {
-		plan.Left = append(plan.Left, model.LeftAlone{Why: e.left})
+		plan.Left = append(plan.Left, model.LeftAlone{Why: e.left, Harmless: e.deleted})
 	}
 	var updates []model.Edit
 	if !e.isNew || !e.deleted && p.isEntity(r.Table) { // a new record goes or stays as a whole
@@ -143,7 +143,7 @@ func (p *Planner) Plan(key lens.Key) (model.Reversal, bool) {
 	isHidden, staysHidden := p.hidden(r, map[lens.Key]bool{})
 	if staysHidden || e.deleted && r.now.Deleted() {
 		if len(updates) > 0 || e.deleted != r.now.Deleted() && !e.isNew {
-			plan.Left = append(plan.Left, model.LeftAlone{Why: model.LeftDeleted})
+			plan.Left = append(plan.Left, model.LeftAlone{Why: model.LeftDeleted, Harmless: true})
 		}
 		return plan, len(plan.Left) > 0
 	}

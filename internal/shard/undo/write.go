@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -32,8 +31,10 @@ func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
 		writes, ok := y.writes()
 		if !ok || len(writes) > 0 && y.mayRebuildItems() {
 			y.left = model.LeftUnwritable
-		} else if len(writes) > 0 && y.refersToErased() {
+		} else if len(writes) > 0 && slices.ContainsFunc(y.wantedTargets(allLinks), p.isErased) {
 			y.left = model.LeftErased
+		} else if len(writes) > 0 && slices.ContainsFunc(y.wantedTargets((*schema.Table).Parents), p.wouldHide) {
+			y.left = model.LeftDeleted
 		} else {
 			all = append(all, writes...)
 		}
@@ -70,7 +71,7 @@ func (p *Planner) selectedFields(r *record) (slots []*lens.Slot) {
 
 // describeLeft names the field by the slot that was written, or else by any that a version shows.
 func (y *replay) describeLeft(written *lens.Slot) model.LeftAlone {
-	left := model.LeftAlone{Why: y.left}
+	left := model.LeftAlone{Why: y.left, Harmless: y.left == model.LeftChanged && y.isIndivisible(written)}
 	for _, s := range append([]*lens.Slot{written}, y.slots...) {
 		for _, table := range y.tables(y.table) {
 			if left.Field = pathIn(table, s); left.Field == "" {
@@ -82,6 +83,15 @@ func (y *replay) describeLeft(written *lens.Slot) model.LeftAlone {
 		}
 	}
 	return left
+}
+
+// isIndivisible reports whether any write to a slot's field replaces all of it, and so leaves nothing of an earlier one.
+func (y *replay) isIndivisible(written *lens.Slot) bool {
+	return !slices.ContainsFunc(y.slots, func(s *lens.Slot) bool {
+		hasPieces := slices.Contains([]schema.Kind{schema.Array, schema.Map, schema.Object, schema.JSON}, s.Def.Type.Kind)
+		merges := slices.ContainsFunc(y.versions, func(v *schema.Version) bool { return y.t.MergeRule(s, v.Number) != "" })
+		return !s.IsMemory() && (hasPieces || merges || !slices.Contains(written.Forms(), s))
+	})
 }
 
 // pathIn returns what a table calls a slot, or "" if it cannot write it.
@@ -101,24 +111,6 @@ func isListLink(table *schema.Table, s *lens.Slot) bool {
 
 func isListOrder(table *schema.Table, s *lens.Slot) bool {
 	return table.List != nil && table.List.Order == s.ID
-}
-
-// refersToErased reports whether the wanted value names an erased record. An entity would show again if anything referred to it.
-func (y *replay) refersToErased() bool {
-	for _, table := range y.tables(y.table) {
-		links := table.Parents()
-		for _, ref := range table.Refs {
-			links = append(links, schema.Link{Table: ref.Table, Slot: ref.Slot})
-		}
-		for _, link := range links {
-			if s := y.t.Slot(link.Slot); slices.Contains(y.slots, s) {
-				if owner, _ := seat.Read(y.view, lens.Key{Table: link.Table, ID: text(y.wanted[s.Index].Value)}).Owner(); owner.Erased {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }
 
 // writes returns the writes that lead from the actual values to the wanted ones in every version, and false if there are none.

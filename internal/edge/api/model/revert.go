@@ -67,6 +67,8 @@ type LeftAlone struct {
 	Was any `json:"was,omitempty"`
 	// Detail is the space to which the record has moved, or the reason for a rejection.
 	Detail string `json:"detail,omitempty"`
+	// Harmless says that nothing of the subject's work shows there any more.
+	Harmless bool `json:"harmless,omitempty"`
 }
 
 // The reasons for leaving something alone. docs/revert.md explains each.

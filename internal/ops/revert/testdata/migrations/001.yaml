@@ -17,3 +17,4 @@ steps:
   - {create: extras, fields: {kind: string, text: string}}
   - {create: calls, fields: {text: string}}
   - {create: emails, fields: {text: string}}
+  - {create: bills, fields: {visit: {type: ref, to: visits}}}

@@ -9,3 +9,4 @@ steps:
   - {add: customers.address, type: string, from: orders.address.last()}
   - {partition: extras, into: alarms, where: 'kind == "alarm"'}
   - {union: [calls, emails], into: contacts, by: kind}
+  - {wrap: bills.visit, into: visits}
