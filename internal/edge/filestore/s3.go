@@ -3,6 +3,9 @@ package filestore
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +24,12 @@ import (
 const (
 	// MaxFileBytes is the most that S3 takes in one request, and so the largest file that a node can allow.
 	MaxFileBytes = 5 << 30
-	// bucketTries is low because whoever asked will try again, perhaps at a node that can reach the bucket.
-	bucketTries = 2
+	// nodeTries is low because whoever asked will try again, perhaps at a node that can reach the bucket.
+	nodeTries = 2
+	// patientTries take about five seconds, with the library's pauses.
+	patientTries = 10
+	// errorBytes is how much is read of the body of a 404.
+	errorBytes = 64 << 10
 	// idleBucketConnections is how many connections to the bucket a node keeps for reuse.
 	idleBucketConnections = 128
 )
@@ -34,7 +41,7 @@ type bucket struct {
 }
 
 // openBucket takes https://HOST/BUCKET or https://HOST/BUCKET/PREFIX. It finds its keys where the AWS tools do.
-func openBucket(location string) (*bucket, error) {
+func openBucket(location string, tries int) (*bucket, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || strings.Trim(u.Path, "/") == "" {
 		return nil, errors.New("give a directory, or a URL such as https://s3.eu-west-2.amazonaws.com/BUCKET with no password in it")
@@ -50,17 +57,55 @@ func openBucket(location string) (*bucket, error) {
 		Creds: credentials.NewChainCredentials([]credentials.Provider{
 			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
 		}),
-		Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: transport, MaxRetries: bucketTries,
+		Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: strictTransport{transport}, MaxRetries: tries,
 	})
 	return b, err
+}
+
+// A strictTransport turns a 404 that S3 did not write into a failure that may pass. A gateway answers so while the service behind it
+// restarts, and the library would report that the object does not exist.
+type strictTransport struct{ http.RoundTripper }
+
+func (t strictTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusNotFound || request.Method == http.MethodHead {
+		return response, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, errorBytes))
+	if err != nil {
+		return nil, err
+	} else if xml.Unmarshal(body, new(minio.ErrorResponse)) != nil {
+		return nil, errors.New("something other than an S3 service answered 404")
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 // Put sends one request, which streams. A multipart upload would buffer its parts, and could leave some behind.
 // The request is signed with the hash, which the service checks. Without that, some keep a body that was cut short.
 func (b *bucket) Put(ctx context.Context, name string, r io.Reader, size int64, hash string) error {
+	sum, err := contentMD5(r)
+	if err != nil {
+		return err
+	}
 	options := minio.PutObjectOptions{DisableContentSha256: true} // which only stops the client from hashing again
-	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, path.Join(b.prefix, name), r, size, "", hash, options)
+	_, err = minio.Core{Client: b.client}.PutObject(ctx, b.name, path.Join(b.prefix, name), r, size, sum, hash, options)
 	return translate(err)
+}
+
+// contentMD5 returns the header that a bucket with Object Lock asks for, or nothing if r cannot be read twice.
+func contentMD5(r io.Reader) (string, error) {
+	seeker, ok := r.(io.Seeker)
+	if !ok {
+		return "", nil
+	}
+	sum := md5.New()
+	if _, err := io.Copy(sum, r); err != nil {
+		return "", err
+	}
+	_, err := seeker.Seek(0, io.SeekStart)
+	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
 }
 
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
@@ -70,7 +115,24 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	return translate(err)
 }
 
+// Open confirms with a GET that an object is missing, since the answer to a HEAD has no body to show who wrote it.
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+	if object, size, err := b.head(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+		return object, size, err
+	}
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, 0, translate(err)
+	}
+	_ = body.Close() // nothing was read
+	object, size, err := b.head(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("the bucket says by turns that it has %s and that it has not", name)
+	}
+	return object, size, err
+}
+
+func (b *bucket) head(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, 0, translate(err)

@@ -21,7 +21,7 @@ var ErrFull = errors.New("the file store is full")
 // the nodes of a cluster.
 type Store interface {
 	// Put stores size bytes from r, whose SHA-256 is hash unless r fails. The object appears whole and durable,
-	// or not at all.
+	// or not at all. A bucket tries a failed request again only if r can seek.
 	Put(ctx context.Context, name string, r io.Reader, size int64, hash string) error
 	// Create stores a small object as Put does, or fails with [fs.ErrExist] if the name is taken.
 	Create(ctx context.Context, name string, data []byte) error
@@ -36,9 +36,14 @@ type Store interface {
 }
 
 // OpenStore returns the store at a directory, or at the http or https URL of an S3 bucket.
-func OpenStore(location string) (Store, error) {
+func OpenStore(location string) (Store, error) { return open(location, nodeTries) }
+
+// OpenPatientStore is [OpenStore] for long work that one failed request would end.
+func OpenPatientStore(location string) (Store, error) { return open(location, patientTries) }
+
+func open(location string, tries int) (Store, error) {
 	if strings.Contains(location, "://") {
-		return openBucket(location)
+		return openBucket(location, tries)
 	}
 	return Dir{Path: location}, nil
 }

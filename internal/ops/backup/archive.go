@@ -25,6 +25,9 @@ const (
 	pointsFolder  = "points"
 	objectsFolder = "objects"
 
+	// downloadTries bounds the attempts at a download that breaks off.
+	downloadTries = 4
+
 	// TimeLayout shows a time precisely enough to name a restore point.
 	TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 )
@@ -94,7 +97,7 @@ func OpenArchive(location string) (*Archive, error) {
 	if location == "" {
 		return nil, errors.New("give a directory, or the URL of a bucket")
 	}
-	store, err := filestore.OpenStore(location)
+	store, err := filestore.OpenPatientStore(location)
 	return &Archive{location, store, func() {}}, err
 }
 
@@ -166,11 +169,21 @@ func (a *Archive) read(ctx context.Context, name string, value any) error {
 }
 
 // open calls read with the bytes of something in the archive. It tells damage, which is errDamaged, from a failure that may pass.
-func (a *Archive) open(ctx context.Context, name string, read func(io.Reader) error) error {
-	body, _, err := filestore.OpenWatched(ctx, a.store, name)
-	if err == nil {
-		defer body.Close()
-		err = read(io.TeeReader(body, progressWriter(a.progress)))
+// It calls read again, from the start, if a download breaks off.
+func (a *Archive) open(ctx context.Context, name string, read func(io.Reader) error) (err error) {
+	for range downloadTries {
+		var body io.ReadSeekCloser
+		var size int64
+		if body, size, err = filestore.OpenWatched(ctx, a.store, name); err != nil {
+			break
+		}
+		rest := &io.LimitedReader{R: progressReader{body, a.progress}, N: size}
+		err = read(rest)
+		if _ = body.Close(); err == nil || rest.N == 0 {
+			break
+		} else if errors.Is(err, filestore.ErrWrongHash) {
+			err = fmt.Errorf("reading %s/%s: %w", a.location, name, io.ErrUnexpectedEOF)
+		}
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, filestore.ErrWrongHash) {
 		return fmt.Errorf("%s/%s %w", a.location, name, errDamaged)
@@ -184,6 +197,17 @@ type progressWriter func()
 func (report progressWriter) Write(p []byte) (int, error) {
 	report()
 	return len(p), nil
+}
+
+// A progressReader reports each read. It can seek, without which an upload would not be tried again.
+type progressReader struct {
+	io.ReadSeeker
+	report func()
+}
+
+func (r progressReader) Read(p []byte) (int, error) {
+	r.report()
+	return r.ReadSeeker.Read(p)
 }
 
 func pointName(number uint64) string { return fmt.Sprintf("%012d", number) }

@@ -138,7 +138,7 @@ func (f *Follower) addPoint(ctx context.Context, report *Report) error {
 	return err
 }
 
-// refresh reads the points that are new, whoever has added them, and then lists the objects.
+// refresh reads the points that are new, whoever has added them, and those that seemed damaged. It then lists the objects.
 func (f *Follower) refresh(ctx context.Context) (objects []string, _ error) {
 	numbers, err := f.archive.numbers(ctx)
 	if err != nil {
@@ -150,11 +150,12 @@ func (f *Follower) refresh(ctx context.Context) (objects []string, _ error) {
 	})
 	for _, number := range numbers {
 		f.latest = max(f.latest, number)
-		if _, isKnown := f.points[number]; isKnown {
+		if p, isKnown := f.points[number]; p != nil {
 			continue
 		} else if err := f.load(ctx, number); errors.Is(err, errDamaged) {
-			f.points[number] = nil
-			f.warn(fmt.Errorf("restore point %d cannot be used: %w", number, err))
+			if f.points[number] = nil; !isKnown {
+				f.warn(fmt.Errorf("restore point %d cannot be used: %w", number, err))
+			}
 		} else if err != nil {
 			return nil, err
 		}
@@ -170,7 +171,7 @@ func (f *Follower) load(ctx context.Context, number uint64) error {
 	for _, name := range slices.Concat(p.Contents, slices.Concat(c.Parts...), slices.Collect(maps.Values(c.FileObjects))) {
 		f.lastUse[name] = max(f.lastUse[name], number)
 	}
-	if f.points[number] = &p; number == f.latest {
+	if f.points[number] = &p; number == f.lastPoint().Number {
 		f.last = *c
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -340,6 +341,14 @@ func TestWhichPointsAFollowerKeeps(t *testing.T) {
 	}
 	if got := (backup.Retention{Keep: 3 * time.Hour}).Kept(many, minute(240)); !reflect.DeepEqual(got, []uint64{60, 120, 180, 200, 220, 240}) {
 		t.Errorf("the points of these minutes are kept: %v", got)
+	}
+	for _, wrong := range []int{-1e6, 1e6} { // the clock is wrong for the sixth round alone
+		jumped := append(slices.Clone(many[:5]), backup.Point{Number: 100, Finished: minute(wrong)}, many[6])
+		for _, points := range [][]backup.Point{jumped[:6], jumped} {
+			if got := (backup.Retention{Keep: 3 * time.Hour}).Kept(points, points[len(points)-1].Finished); got[0] != 0 || !slices.Contains(got, 80) {
+				t.Errorf("after a round at minute %d, the points of these minutes are kept: %v", wrong, got)
+			}
+		}
 	}
 	if p := must.Get(backup.PointAt(points, minute(21).Add(-time.Second))); p.Number != 2 {
 		t.Errorf("point %d may hold what came after the time", p.Number)

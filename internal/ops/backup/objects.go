@@ -66,9 +66,9 @@ func (u *upload) find(key string) (name string, ok bool) {
 	return name, ok
 }
 
-func (u *upload) put(ctx context.Context, key string, r io.Reader, size int64, hash string) error {
+func (u *upload) put(ctx context.Context, key string, r io.ReadSeeker, size int64, hash string) error {
 	name := fmt.Sprintf("%d-%s", u.point, key)
-	if err := u.archive.store.Put(ctx, path.Join(objectsFolder, name), io.TeeReader(r, progressWriter(u.archive.progress)), size, hash); err != nil {
+	if err := u.archive.store.Put(ctx, path.Join(objectsFolder, name), progressReader{r, u.archive.progress}, size, hash); err != nil {
 		return fmt.Errorf("writing to %s: %w", u.archive.location, err)
 	}
 	u.usable.Store(key, name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,12 +26,12 @@ const thinTo = time.Hour
 
 // Kept returns the numbers of the points to keep, of at least one. Both are in order.
 func (r Retention) Kept(points []Point, now time.Time) (numbers []uint64) {
-	points = points[r.oldest(points, now):]
-	recent := points[len(points)-1].Finished.Add(-thinTo)
+	oldest := r.oldest(points, now)
+	points, ages := points[oldest:], agesOf(points)[oldest:]
 	for i, p := range points {
 		isFirstOfHour := i == 0 || points[i-1].Finished.Before(p.Finished.Truncate(thinTo))
 		// The last point before an erasure says when that was.
-		if isFirstOfHour || p.Finished.After(recent) || p.Erasures != points[i+1].Erasures {
+		if isFirstOfHour || ages[i] < thinTo || p.Erasures != points[i+1].Erasures {
 			numbers = append(numbers, p.Number)
 		}
 	}
@@ -39,15 +40,60 @@ func (r Retention) Kept(points []Point, now time.Time) (numbers []uint64) {
 
 // oldest returns the index of the oldest point to keep.
 func (r Retention) oldest(points []Point, now time.Time) int {
-	horizon := points[len(points)-1].Finished.Add(-r.Keep)
+	ages := agesOf(points)
 	for i := len(points) - 1; i > 0; i-- {
 		p, earlier := points[i], points[i-1]
 		// An erasure that the earlier point lacks cannot have come before that began.
-		if !p.Finished.After(horizon) || p.Erasures != earlier.Erasures && now.Sub(earlier.Began) >= r.EraseWithin {
+		if ages[i] >= r.Keep || p.Erasures != earlier.Erasures && now.Sub(earlier.Began) >= r.EraseWithin {
 			return i
 		}
 	}
 	return 0
+}
+
+// agesOf returns how long before the last point each had finished. A gap that runs backwards, or is far longer than the others, counts
+// as a usual one. It may come from a wrong clock, on whose word nothing is removed.
+func agesOf(points []Point) []time.Duration {
+	ages := make([]time.Duration, len(points))
+	gaps := ages[:len(points)-1]
+	if len(gaps) == 0 {
+		return ages
+	}
+	for i := range gaps {
+		gaps[i] = points[i+1].Finished.Sub(points[i].Finished)
+	}
+	usual := max(0, slices.Sorted(slices.Values(gaps))[(len(gaps)-1)/2])
+	for i, gap := range slices.Backward(gaps) {
+		if gap < 0 || gap > 2*max(usual, thinTo) {
+			gap = usual
+		}
+		ages[i] = ages[i+1] + gap
+	}
+	return ages
+}
+
+// keptPoints returns the numbers of the points to keep, in order. One that cannot be read today may be readable tomorrow, so it stays
+// until its neighbours show that it is too old, or that it may hold erased values. The latest point must be sound.
+func (f *Follower) keptPoints(sound []Point, now time.Time) []uint64 {
+	var all []Point
+	next := 0
+	for _, number := range slices.Sorted(maps.Keys(f.points)) {
+		if p := f.points[number]; p != nil {
+			all, next = append(all, *p), next+1
+		} else if next > 0 {
+			all = append(all, Point{Number: number, Began: sound[next-1].Began, Finished: sound[next].Began, Erasures: sound[next-1].Erasures})
+		} else {
+			all = append(all, Point{Number: number, Began: sound[0].Began, Finished: sound[0].Began})
+		}
+	}
+	kept := f.Kept(sound, now)
+	for _, p := range all[f.oldest(all, now):] {
+		if f.points[p.Number] == nil {
+			kept = append(kept, p.Number)
+		}
+	}
+	slices.Sort(kept)
+	return kept
 }
 
 // prune removes the points that are due, and then the objects that no point uses or can come to use.
@@ -56,7 +102,8 @@ func (f *Follower) prune(ctx context.Context) error {
 	if err != nil || f.points[f.latest] == nil { // only the latest point says what later ones may use
 		return err
 	}
-	kept := f.Kept(f.soundPoints(), time.Now())
+	sound := f.soundPoints()
+	kept := f.keptPoints(sound, time.Now())
 	var due, unused []string
 	for number := range f.points {
 		if _, isKept := slices.BinarySearch(kept, number); !isKept {
@@ -66,15 +113,16 @@ func (f *Follower) prune(ctx context.Context) error {
 	if err := f.archive.remove(ctx, pointsFolder, due); err != nil {
 		return err
 	}
-	maps.DeleteFunc(f.lastUse, func(_ string, point uint64) bool { return point < kept[0] })
 	for _, name := range objects {
-		// An object is used by every point from its own to the last that uses it.
+		// An object may be used by every point from its own on, until a sound one is known to do without it.
 		point, _, ok := parseObject(name)
-		if next, _ := slices.BinarySearch(kept, point); ok && next < len(kept) && kept[next] > f.lastUse[name] {
+		end := sort.Search(len(sound), func(i int) bool { return sound[i].Number >= max(point, f.lastUse[name]+1) })
+		if next, _ := slices.BinarySearch(kept, point); ok && end < len(sound) && kept[next] >= sound[end].Number {
 			unused = append(unused, name)
 			delete(f.lastUse, name)
 		}
 	}
+	maps.DeleteFunc(f.lastUse, func(_ string, point uint64) bool { return point < kept[0] })
 	return f.archive.remove(ctx, objectsFolder, unused)
 }
 
