@@ -6,8 +6,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 )
@@ -65,8 +67,7 @@ func parseJWKS(data []byte) (keys keySet, err error) {
 		set.Keys = []json.RawMessage{data}
 	}
 	for _, raw := range set.Keys {
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(raw) == nil && key.Use != "enc" {
+		if key, err := parseJWK(raw); err == nil && key.Use != "enc" {
 			keys = append(keys, key)
 		}
 	}
@@ -74,6 +75,25 @@ func parseJWKS(data []byte) (keys keySet, err error) {
 		return nil, errors.New("no signing key among the JWKs")
 	}
 	return keys, nil
+}
+
+// parseJWK reads only what checks a signature. The key's certificate and thumbprints play no part in that, so a fault in them
+// must not lock its users out. Nor must padding on its numbers, which some identity services add.
+func parseJWK(raw []byte) (key jose.JSONWebKey, err error) {
+	var members map[string]any
+	if err := json.Unmarshal(raw, &members); err != nil {
+		return key, err
+	}
+	maps.DeleteFunc(members, func(name string, _ any) bool { return strings.HasPrefix(name, "x5") })
+	for _, name := range [...]string{"n", "e", "x", "y"} {
+		if number, ok := members[name].(string); ok {
+			members[name] = strings.TrimRight(number, "=")
+		}
+	}
+	if raw, err = json.Marshal(members); err == nil {
+		err = key.UnmarshalJSON(raw)
+	}
+	return key, err
 }
 
 func parsePEM(data []byte) (keys keySet, err error) {

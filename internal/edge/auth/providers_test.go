@@ -215,3 +215,20 @@ func TestAKeyFileAloneTrustsNoTokenThatIsForAnotherApp(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWorksWhateverItsCertificateOrPadding(t *testing.T) {
+	key := rsaKey("rotated")
+	for name, more := range map[string]any{"x5c": []string{"MAA="}, "x5t": "AAAAAAAAAAAAAAAAAAAAAAAAAAA=", "n": "=="} {
+		var listed map[string]any
+		must.Do(t, json.Unmarshal(must.Get(json.Marshal(key.Public())), &listed))
+		if text, ok := listed[name].(string); ok {
+			more = fmt.Sprint(text, more)
+		}
+		listed[name] = more
+		p := newProvider(t, "id", "shapeshift")
+		p.serving.Store(new(string(must.Get(json.Marshal(map[string]any{"keys": []any{listed}})))))
+		if _, err := p.Verify(t.Context(), mint(key, time.Now(), "")); err != nil {
+			t.Errorf("with an odd %s: %v", name, err)
+		}
+	}
+}
