@@ -95,6 +95,8 @@ spec:
             - serve
             - --data=/data/node
             - --auth-key=/auth/shapeshift.key.pub
+            # The ingress provides TLS. Without one, give --tls-cert and --tls-key instead.
+            - --tls-proxy=true
             - --seeds=shapeshift-0.shapeshift-peers:7500,shapeshift-1.shapeshift-peers:7500,shapeshift-2.shapeshift-peers:7500
             - --advertise=$(POD).shapeshift-peers:7500
             - --peer-ca=/certs/ca.crt

@@ -54,12 +54,13 @@ func newServeCommand(start StartNode) *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node until SIGTERM, on which it hands over its shards and sends its devices elsewhere.
 
-A single node needs only to be told whose tokens to trust. For a cluster, give every node the same
+A node must be told whose tokens to trust. Beyond loopback it also needs --tls-cert or --tls-proxy.
+For a cluster, give every node the same
 --seeds. Unless it listens only on loopback, a new cluster also needs "shapeshift cluster found", once.
 Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
-		Example: `  shapeshift serve --auth-key shapeshift.key.pub
+		Example: `  shapeshift serve --auth-key shapeshift.key.pub --tls-cert public.crt --tls-key public.key
   shapeshift serve --auth-jwks https://id.example.com/jwks.json --auth-issuer https://id.example.com \
-      --auth-audience shapeshift --data /var/lib/shapeshift \
+      --auth-audience shapeshift --tls-proxy --data /var/lib/shapeshift \
       --advertise n1:7500 --seeds n1:7500,n2:7500,n3:7500 \
       --peer-ca ca.crt --peer-cert n1.crt --peer-key n1.key`,
 		Args: cobra.NoArgs,

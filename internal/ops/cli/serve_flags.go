@@ -48,6 +48,7 @@ func (s *settings) bindAccess(f *pflag.FlagSet) {
 		"web `origins` that may call the HTTP API (default any; with --no-auth, loopback)")
 	f.StringVar(&s.tlsCert, "tls-cert", "", "serve https with the certificate in this `file`, which may be renewed in place")
 	f.StringVar(&s.tlsKey, "tls-key", "", "the `file` of its key")
+	f.BoolVar(&s.tlsProxy, "tls-proxy", false, "serve plain http beyond loopback, because a proxy in front of this node provides TLS")
 }
 
 func (s *settings) bindCluster(f *pflag.FlagSet) {

@@ -44,7 +44,7 @@ type settings struct {
 	listen, publicBase, seeds, migrations, pidFile string
 	maxLifetime, stopDelay                         time.Duration
 	found                                          string
-	noAuth, peerInsecure, allowLoss                bool
+	noAuth, peerInsecure, tlsProxy, allowLoss      bool
 	tlsCert, tlsKey                                string
 	peerCA, peerCert, peerKey                      string
 	fileStore                                      string

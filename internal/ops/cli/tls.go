@@ -51,8 +51,11 @@ func (s *settings) peerTLS() (_ *tls.Config, err error) {
 
 // deviceTLS returns nil if devices are to be served in the plain, as behind a proxy that ends TLS.
 func (s *settings) deviceTLS() (*tls.Config, error) {
-	switch {
-	case s.tlsCert == "" && s.tlsKey == "":
+	switch none := s.tlsCert == "" && s.tlsKey == ""; {
+	case none && !s.tlsProxy && !isLoopback(s.listen):
+		return nil, fmt.Errorf("--listen: %s is not on loopback, so tokens and records would cross the network in the clear. "+
+			"Give --tls-cert and --tls-key, or --tls-proxy if a proxy in front of this node provides TLS", s.listen)
+	case none:
 		return nil, nil
 	case s.tlsCert == "" || s.tlsKey == "":
 		return nil, errors.New("--tls-cert and --tls-key go together: give both")
