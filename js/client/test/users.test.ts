@@ -211,3 +211,17 @@ test("an edit follows its record only if its author had used the old space befor
   });
   expect(await answer.json()).toMatchObject({ verdicts: [{ code: "forbidden" }] });
 });
+
+test.each(["", null])("a shared tablet has no user if its token is %j", async (none) => {
+  const { db, options, token } = await anasTablet();
+  for (const next of [await sign("bo", "south:*"), token]) {
+    db.setToken(next);
+    await db.synced();
+  }
+  await db.close();
+  const again = await launch(1, { ...options, token: async () => none as string });
+  await until(again.db, () => again.db.status === "needs-auth");
+  expect([again.db.user, again.inspections.count()]).toEqual(["", 0]);
+  again.db.setToken(token);
+  expect([again.db.user, again.inspections.count()]).toEqual(["ana", 1]);
+});

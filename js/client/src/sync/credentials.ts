@@ -30,7 +30,7 @@ export class Credentials {
   private recorded?: string;
   /** The last token that the present source has given. */
   private given?: string;
-  /** The function that `open` was given has neither answered nor failed, so it may yet name anybody. */
+  /** The function that `open` was given has given no token, and may yet name anybody. */
   private unsure: boolean;
 
   constructor(
@@ -112,7 +112,7 @@ export class Credentials {
     this.answered = true;
     this.given = token;
     this.learn(subject);
-    this.endDoubt();
+    if (token || !this.isShared) this.endDoubt(); // to have no token is to fail
     return token;
   }
 
