@@ -43,7 +43,7 @@ type Config struct {
 	// Spaces are followed, as are all that were followed before and not left.
 	Spaces []string
 	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
-	// user's tokens must have the same subject.
+	// user's tokens must have the same subject. A user sees a space only once the server has sent it to them.
 	User string
 	// Offline puts off connecting until [Client.Connect].
 	Offline bool
@@ -190,6 +190,7 @@ func (c *Client) Close() error {
 
 // Sync waits until every edit made so far has its verdict, and the device holds everything that
 // was acknowledged in its spaces by then. It does not connect a client that is offline.
+// It fails while the storage cannot be rid of erased values.
 func (c *Client) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -206,7 +207,7 @@ func (c *Client) Sync(ctx context.Context) error {
 		if err = cmp.Or(c.place(unplaced, err == nil), err); err != nil {
 			return err
 		} else if locked(c, &c.requeues) == requeues {
-			return c.askAboutErasures(ctx)
+			return cmp.Or(c.askAboutErasures(ctx), c.finishErasing())
 		}
 	}
 }

@@ -106,6 +106,9 @@ func (d *device) Welcome(welcome *wire.Welcome) error {
 		if known && subject == welcome.Subject && c.identity.Cluster == welcome.Cluster && c.identity.Epoch == welcome.Epoch {
 			return nil // so that it needs no room
 		}
+		if !known {
+			c.identity.Later = append(c.identity.Later, c.config.User)
+		}
 		c.identity.Cluster, c.identity.Epoch = welcome.Cluster, welcome.Epoch
 		c.identity.Subjects[c.config.User], c.shown.Subject = welcome.Subject, welcome.Subject
 		c.shown.SetEpoch(welcome.Epoch)
@@ -145,7 +148,9 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 			return nil
 		} else if err := c.makingRoom(c.commitEntries); err != nil {
 			return err
-		} else if err := handle(c, s); err != nil {
+		}
+		s.admit()
+		if err := handle(c, s); err != nil {
 			return fmt.Errorf("%s: %w", s.name, err)
 		}
 		c.saveSpace(s)
@@ -242,16 +247,6 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		s.showCopy()
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()
-		return nil
-	})
-}
-
-func (d *device) CaughtUp(*wire.CaughtUp) error { return nil }
-
-func (d *device) Denied(denied *wire.Denied) error {
-	c := (*Client)(d)
-	return c.update(func() error {
-		c.space(denied.Space).denied = denied.Reason
 		return nil
 	})
 }

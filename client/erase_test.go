@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -197,5 +198,30 @@ func TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces(t *testing.T) {
 	must.Get(operator.Quarantine(w.ctx, blocked, false))
 	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != "" {
 		t.Errorf("the verdict is %v", verdict)
+	}
+}
+
+// A crampedFile cannot be compacted.
+type crampedFile struct{ *client.File }
+
+func (crampedFile) Compact() error { return errors.New("no room") }
+
+func TestAFailureToCompactIsReportedAndOutlastsTheLaunch(t *testing.T) {
+	t.Parallel()
+	w, dir := &world{t, t.Context(), startNode(t), "north:crew"}, t.TempDir()
+	file := must.Get(client.OpenFile(filepath.Join(dir, "device.db")))
+	t.Cleanup(func() { file.Close() })
+	ana, hers := w.open(w.config(1, crampedFile{file}))
+	must.Get(hers.Create(inspections, "x", fields{"title": strings.Repeat("gone-title. ", 10_000)}))
+	w.sync(ana)
+	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, "x", 5, model.Erase{}))
+	if ana.Connect(); ana.Sync(w.ctx) == nil {
+		t.Error("Sync did not report that the values are still in the file")
+	}
+	must.Do(t, ana.Close())
+	ana, _ = w.open(w.config(1, file))
+	w.sync(ana)
+	if left := must.Get(nodetest.Marks(dir)); len(left) > 0 {
+		t.Errorf("after another launch the file holds %v", left)
 	}
 }

@@ -29,6 +29,7 @@ const (
 	kindNotice    = "notice"    // /name: the space that gave a notice, and its address and conflict as on the wire
 	kindDismissed = "dismissed" // /name: a conflict that has been dismissed
 	kindStaged    = "staged"    // /space/number: a step of an unfinished download, as on the wire
+	kindErasing   = "erasing"   // it is there until the storage has been rid of old copies of erased values
 	kindReserve   = "~reserve"  // /number: a part of the reserve. It sorts after all else
 )
 
@@ -39,6 +40,8 @@ type identity struct {
 	Cluster  uint64            `json:"cluster"`
 	Epoch    uint64            `json:"epoch"`
 	Subjects map[string]string `json:"subjects"` // of each user's tokens
+	// Later are the users who first connected under a release that notes each space's readers.
+	Later []string `json:"later,omitempty"`
 }
 
 // A place is how far the device has got in a space.
@@ -49,6 +52,8 @@ type place struct {
 	Left   bool    `json:"left,omitempty"` // the space is no longer followed
 	// Converted is how far release 0.1 had read the space.
 	Converted lens.Cursor `json:"converted,omitzero"`
+	// Readers are the users who may see the copy. Releases 0.1 and 0.2 noted none.
+	Readers []string `json:"readers,omitempty"`
 }
 
 type storedEdit struct {
@@ -99,7 +104,7 @@ func (c *Client) unsaveEdit(e *Edit) {
 func (c *Client) saveSpace(s *Space) {
 	switch key := kindSpace + "/" + s.name; {
 	case s.followed:
-		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Former: s.former, Converted: s.converted})
+		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Former: s.former, Converted: s.converted, Readers: s.readers})
 	case s.left != nil:
 		c.saveJSON(key, place{Cursor: s.left.Position, Time: s.left.Time, Left: true})
 	default:
@@ -188,13 +193,13 @@ func (c *Client) commitBesideReserve() error {
 	if len(c.unsaved) == 0 {
 		return nil
 	}
+	if _, ok := c.config.Storage.(Compactor); ok && c.erasing {
+		c.unsaved[kindErasing] = []byte{1}
+	}
 	if err := c.config.Storage.Commit(c.unsaved); err != nil {
 		return fmt.Errorf("save to the device's storage: %w", err)
 	}
 	c.unsaved, c.repairs, c.takesNothing = map[string][]byte{}, nil, false
-	// The commit stands even if this fails, and the next one tries again.
-	if storage, ok := c.config.Storage.(Compactor); ok && c.erasing {
-		c.erasing = storage.Compact() != nil
-	}
+	_ = c.scrub() // the commit stands, the next one tries again, and Sync reports a failure
 	return nil
 }

@@ -52,7 +52,7 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 	for _, s := range c.spaces {
 		s.held = held{replica: replica.New(translator, c.identity.Author)}
 	}
-	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindWhere, kindStaged, kindEdit, kindDismissed, kindNotice, kindReserve), l.each(keys, kindConflict)); err != nil {
+	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindWhere, kindStaged, kindEdit, kindDismissed, kindNotice, kindErasing, kindReserve), l.each(keys, kindConflict)); err != nil {
 		return err
 	}
 	for _, s := range c.spaces {
@@ -126,7 +126,10 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 			s.left = &wire.Cursor{Space: name, Position: at.Cursor, Time: at.Time}
 		} else {
 			s.followed, s.former, s.converted = true, at.Former, at.Converted
-			s.replica.Cursor, s.replica.Time = at.Cursor, at.Time
+			s.replica.Cursor, s.replica.Time, s.readers = at.Cursor, at.Time, at.Readers
+			if len(s.readers) == 0 && (s.cursor().Position > 0 || s.former != nil) {
+				s.readers = l.firstUsers()
+			}
 		}
 	case kindRecord:
 		return loadRecord(l.space(name).replica, within, data)
@@ -146,6 +149,8 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 		return l.loadNotice(rest, data)
 	case kindDismissed:
 		l.dismissed[rest] = true
+	case kindErasing:
+		l.erasing = true
 	case kindReserve:
 		l.reserved = true
 	}

@@ -31,6 +31,8 @@ type held struct {
 
 	followed bool
 	replica  *replica.Replica
+	// readers are the users who may see the replica: see readers.go. It has some unless it is empty.
+	readers []string
 	// former is nil unless the replica is from before a restore.
 	former *former
 	// left is how far the device had read the space when it left that with edits still to send, or nil.
@@ -141,7 +143,7 @@ func (s *Space) Cursor() uint64 {
 	return s.replica.Cursor
 }
 
-// Denied returns why the server refuses to send the space, or "" if it does not.
+// Denied returns why the server refuses to send the space, or "" if it does not. The user is then shown none of its records.
 func (s *Space) Denied() string { return locked(s.client, &s.denied) }
 
 // Follow keeps a copy of a space on the device, in this launch and later ones.
@@ -168,20 +170,27 @@ func (c *Client) Leave(name string) error {
 		if !s.followed {
 			return nil
 		}
-		c.shown.NotePlaces(func(_ lens.Key, in string) bool { return in == name })
-		c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
-		c.dropStaged(s)
-		c.dropNotices(name)
-		c.saveState(name, s.replica.State, false)
-		s.trimHistory(0)
 		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}
-		if s.held = (held{replica: replica.New(c.translator, c.identity.Author)}); left.Position > 0 && c.hasEditsTo(name) {
+		s.dropCopy()
+		s.trimHistory(0)
+		if s.followed = false; left.Position > 0 && c.hasEditsTo(name) {
 			s.left = left
 		}
 		c.saveSpace(s)
 		s.showCopy()
 		return nil
 	})
+}
+
+// dropCopy empties the replica.
+func (s *Space) dropCopy() {
+	c := s.client
+	c.shown.NotePlaces(func(_ lens.Key, in string) bool { return in == s.name })
+	c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
+	c.dropStaged(s)
+	c.dropNotices(s.name)
+	c.saveState(s.name, s.replica.State, false)
+	s.replica, s.readers, s.former, s.converted = replica.New(c.translator, c.identity.Author), nil, nil, lens.Cursor{}
 }
 
 func (c *Client) hasEditsTo(space string) bool {
@@ -201,7 +210,7 @@ func (s *Space) cursor() lens.Cursor {
 // showCopy puts the replica on show, after more than a change of its log has altered it.
 func (s *Space) showCopy() {
 	var shown pending.Copy
-	if s.followed {
+	if s.followed && !s.isHidden() {
 		shown = pending.Copy{Records: s.readableCells(), Cursor: s.cursor()}
 	}
 	s.shown().SetCopy(shown)

@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import BetterSqlite from "better-sqlite3";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { sqlite } from "../src/storage/sqlite.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
@@ -314,4 +315,24 @@ test("a new child of an erased record is rejected as erased, although the device
   db.connect();
   await db.synced();
   expect(db.rejected.map(({ code }) => code)).toEqual(["record_erased"]);
+});
+
+test("a sync fails until the erased values have left the file", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const ana = await device(1);
+  await ana.inspections.create({ id: "x", title: "gone-name" });
+  await ana.db.synced();
+  const { prototype } = BetterSqlite;
+  const { prepare } = prototype;
+  const cramped = vi.spyOn(prototype, "prepare").mockImplementation(function (this: unknown, sql) {
+    if (/VACUUM|checkpoint/.test(sql)) throw new Error("the disk is full");
+    return prepare.call(this, sql);
+  });
+  onTestFinished(() => cramped.mockRestore());
+  await erase("record", SPACE, "inspections", "x", "--version", "5");
+  await expect(ana.db.synced()).rejects.toMatchObject({ code: "storage" });
+  expect(ana.marks()).toEqual(["gone-name"]);
+  cramped.mockRestore();
+  await ana.db.synced();
+  expect(ana.marks()).toEqual([]);
 });

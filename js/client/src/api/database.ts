@@ -332,12 +332,12 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   /**
    * Resolves once every edit made before the call has its verdict, and the device holds all that
    * was acknowledged, to anyone, in its spaces before then. It waits through any time offline, and
-   * rejects only if the database is closed or the app needs an upgrade.
+   * rejects only if the database is closed, the app needs an upgrade, or erased values cannot be overwritten.
    */
   synced(): Promise<void> {
-    const done = this.milestones().then(({ hasVerdicts, hasReceived }) =>
-      this.until(() => hasVerdicts() && hasReceived()),
-    );
+    const done = this.milestones()
+      .then(({ hasVerdicts, hasReceived }) => this.until(() => hasVerdicts() && hasReceived()))
+      .then(() => this.store.swept());
     done.catch(() => {}); // a caller that has stopped waiting should not crash when the app closes
     return done;
   }

@@ -161,7 +161,7 @@ export class SqlStorage implements OpenStorage {
   async load(asked = false) {
     const onDemand = asked && !!this.read;
     this.isLoaded = !onDemand;
-    await this.sweep();
+    await this.sweep().catch(() => {}); // the next sync reports it
     return this.transaction("BEGIN", async () => {
       const revision = await this.revision();
       const [rows, dropped] = [[] as Row[], new Set<string>()];
@@ -207,7 +207,7 @@ export class SqlStorage implements OpenStorage {
       if (isFull({ cause }) && (await makeRoom())) return attempt();
       throw cause;
     });
-    if (erases && !writes.some((write) => this.isMarked(write))) await this.sweep();
+    if (erases && !writes.some((write) => this.isMarked(write))) await this.sweep().catch(() => {}); // the commit stands
     return found;
   }
 
@@ -256,21 +256,22 @@ export class SqlStorage implements OpenStorage {
     await this.commit(0, [...rows.values(), ["lost", "", UNREADABLE]], false, revision);
   }
 
-  /** Overwrites old copies of rows, if that is owed. If it fails, as on a full disk, the next launch tries again. */
-  sweep(): Promise<void> {
-    return this.vacuum().catch(() => {});
-  }
-
-  private async vacuum(): Promise<void> {
+  /** Overwrites old copies of rows, if that is owed. If it fails, as on a full disk, it is still owed. */
+  async sweep(): Promise<void> {
     if ((await inTurn(() => this.query(`SELECT id ${OWED_VACUUM}`))).length === 0) return;
     await this.transaction("BEGIN IMMEDIATE", () => this.purge());
     await inTurn(async () => {
       await this.query(EMPTY_JOURNAL);
       await this.query("VACUUM");
-      const [{ busy }] = await this.query<{ busy: number }>(EMPTY_JOURNAL);
+      await this.emptyJournal();
       // Another process may have erased more since the purge, and then one is still owed.
-      if (!busy) await this.query(`DELETE ${OWED_VACUUM} AND NOT EXISTS (${OLDER_MARKS})`, [1, 0]);
+      await this.query(`DELETE ${OWED_VACUUM} AND NOT EXISTS (${OLDER_MARKS})`, [1, 0]);
     });
+  }
+
+  private async emptyJournal(): Promise<void> {
+    const [{ busy }] = await this.query<{ busy: number }>(EMPTY_JOURNAL);
+    if (busy) throw new Error("another connection keeps erased values in the journal");
   }
 
   async close() {
@@ -292,8 +293,7 @@ export class SqlStorage implements OpenStorage {
       try {
         const value = await work();
         await this.query("COMMIT");
-        // The commit stands even if this fails, and the journal is then overwritten as it is used.
-        if (erases) await this.query(EMPTY_JOURNAL).catch(() => {});
+        if (erases) await this.emptyJournal().catch(() => this.query(OWE_VACUUM));
         return value;
       } catch (error) {
         // After some errors, a full disk among them, SQLite has already rolled back.

@@ -46,7 +46,7 @@ export interface OpenStorage {
    * The SDK goes on reading while it commits, so a row must stay readable until the commit after the one that deletes it.
    */
   read?(bucket: string, key: string): Uint8Array | number;
-  /** Finishes a commit that `erases`, once the SDK has stopped reading the rows that it deleted. It never fails. */
+  /** Finishes a commit that `erases`, once the SDK has stopped reading the rows that it deleted. If it fails, it is called again. */
   sweep?(): Promise<void>;
   /**
    * Returns the revision that it found. If that is the one expected, it has also made all of the

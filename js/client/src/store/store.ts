@@ -33,6 +33,7 @@ const WORD_TIMEOUT_MS = 250;
 const LOCK_TIMEOUT_MS = 1000;
 /** How often one transaction may lose a race to a writer that takes no locks. */
 const MAX_ATTEMPTS = 50;
+const SWEEP_RETRY_MS = 60_000;
 /** What the server cannot send again. */
 const PRECIOUS: string[] = [DEVICE, BUNDLES, QUEUE, REJECTED, UPLOADS, FILES];
 
@@ -68,6 +69,7 @@ export class Store {
   private readonly pace = new Pace();
   /** Holds back the next transaction, so that a run of them leaves time for the screen. */
   private pause?: Promise<void>;
+  private sweepAgain = Infinity;
   private onAdvance = () => {};
   private lastTask: Promise<unknown> = Promise.resolve();
   /** The revision that a read from the disk has found, if that was ahead of the mirror. */
@@ -219,7 +221,7 @@ export class Store {
             if (reading) await reading; // or `apply` would have to finish that work in one block
             committed?.(result);
             if (writes.length > 0) this.publish(found + 1, writes);
-            if (erases) await this.storage.sweep?.();
+            if (erases || start > this.sweepAgain) await this.sweep().catch(() => {});
             this.pause = this.pace.spend(start);
             return result;
           }
@@ -243,6 +245,18 @@ export class Store {
     });
     if (dropped.length === this.discarded.size) stored.push([WHOLE, "", {}]);
     return [stored, dropped];
+  }
+
+  /** Rejects while the storage cannot be rid of old copies of erased values. */
+  swept(): Promise<void> | undefined {
+    return this.storage.sweep && this.inTurn(() => this.sweep());
+  }
+
+  /** After a failure, later transactions try again. */
+  private async sweep(): Promise<void> {
+    this.sweepAgain = performance.now() + SWEEP_RETRY_MS;
+    await guard(async () => this.storage.sweep?.());
+    this.sweepAgain = Infinity;
   }
 
   get files() {

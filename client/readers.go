@@ -1,0 +1,58 @@
+package client
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// The users of a device share its copy of a space, but each sees that only once the server has sent them the space.
+
+func (s *Space) isHidden() bool {
+	return len(s.readers) > 0 && !slices.Contains(s.readers, s.client.config.User)
+}
+
+// admit notes that the server lets the user read the space.
+func (s *Space) admit() {
+	if slices.Contains(s.readers, s.client.config.User) {
+		return
+	}
+	wasHidden := s.isHidden()
+	if s.readers = append(s.readers, s.client.config.User); wasHidden {
+		s.showCopy()
+	}
+}
+
+func (d *device) CaughtUp(at *wire.CaughtUp) error {
+	c := (*Client)(d)
+	c.mu.Lock()
+	isNews := c.space(at.Space).isHidden()
+	c.mu.Unlock()
+	if !isNews { // so that it needs no room
+		return nil
+	}
+	return d.onFeed(at.Space, func(*Client, *Space) error { return nil })
+}
+
+// Denied hides a space from the user. If nobody else may read it, its copy leaves the device, which would hear of no erasure there.
+func (d *device) Denied(denied *wire.Denied) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		s := c.space(denied.Space)
+		if s.denied = denied.Reason; len(s.readers) == 0 || s.isHidden() {
+			return nil
+		}
+		if s.readers = slices.DeleteFunc(s.readers, func(user string) bool { return user == c.config.User }); len(s.readers) == 0 {
+			s.dropCopy()
+		}
+		c.saveSpace(s)
+		s.showCopy()
+		return nil
+	})
+}
+
+// firstUsers returns the readers of a copy that has none noted: all who had used the device before readers were.
+func (c *Client) firstUsers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.identity.Subjects)), func(user string) bool { return slices.Contains(c.identity.Later, user) })
+}

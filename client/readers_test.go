@@ -1,0 +1,53 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+func TestASpaceShowsOnlyToItsReadersAndGoesWithTheLast(t *testing.T) {
+	storage := NewMemory()
+	launch := func(user string) (*device, *Space) {
+		c := must.Get(Open(Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true, Bundle: bundle(t, 1), Storage: storage, Spaces: []string{here}, User: user}))
+		must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: user}))
+		return (*device)(c), c.Space(here)
+	}
+	denied, theirs := &wire.Denied{Space: here, Reason: "no"}, create(t, offline(t, NewMemory(), bundle(t, 1)).Space(here), fields{"title": "Secret"})
+	_, s := launch("ana")
+	echo(t, s.client, theirs)
+	s.readers, s.client.identity.Later = nil, nil // as release 0.2 stored it
+	s.client.saveSpace(s)
+	s.client.saveIdentity()
+	must.Do(t, s.client.Close())
+
+	bo, s := launch("bo")
+	shows(t, s, "title", nil)
+	must.Do(t, bo.Denied(denied))
+	bo, s = launch("bo")
+	shows(t, s, "title", nil)
+	must.Do(t, bo.CaughtUp(&wire.CaughtUp{Space: here}))
+	shows(t, s, "title", "Secret")
+
+	ana, s := launch("ana")
+	shows(t, s, "title", "Secret")
+	must.Do(t, ana.Denied(denied))
+	shows(t, s, "title", nil)
+
+	bo, s = launch("bo")
+	shows(t, s, "title", "Secret")
+	must.Get(s.Update("inspections", "i1", fields{"notes": "Unsent"}))
+	must.Do(t, bo.Denied(denied))
+	counts(t, s.client, "1 pending, 0 rejected, 0 aside, 0 conflicts")
+	for key, data := range must.Get(storage.Load()) {
+		if bytes.Contains(data, []byte("Secret")) {
+			t.Errorf("%s still has the record", key)
+		}
+	}
+	echo(t, s.client, theirs) // access has returned
+	shows(t, s, "title", "Secret")
+	shows(t, s, "notes", "Unsent")
+}

@@ -1,0 +1,23 @@
+package client
+
+import "fmt"
+
+// scrub rids the storage of old copies of erased values, if it has any. The debt is stored with the erasure, so it outlasts a launch.
+func (c *Client) scrub() error {
+	storage, ok := c.config.Storage.(Compactor)
+	if ok && c.erasing {
+		if err := storage.Compact(); err != nil {
+			return fmt.Errorf("erased values are still in the device's storage: %w", err)
+		}
+		_ = c.config.Storage.Commit(map[string][]byte{kindErasing: nil}) // or else the next launch compacts once more
+	}
+	c.erasing = false
+	return nil
+}
+
+// finishErasing is the last step of a sync.
+func (c *Client) finishErasing() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.scrub()
+}
