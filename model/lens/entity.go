@@ -100,10 +100,10 @@ func (t *Translator) Referrer(version uint32, collection, id string, src Space) 
 
 // LeftBehind returns a collection whose records may refer to an entity, and would not move with it, or else "".
 func (t *Translator) LeftBehind(version uint32, collection string) string {
-	c, binding := t.composite(version, collection), t.catalog.BindingLinks()
+	c := t.composite(version, collection)
 	for sh := range t.referrersInUse(version, collection) {
 		for _, ref := range sh.Refs {
-			goesAlong := ref.Cascade || c.referrers[sh] == nil && slices.Contains(binding[sh.Slot], schema.Link{Table: ref.Table, Slot: ref.Slot})
+			goesAlong := ref.Cascade || c.referrers[sh] == nil && slices.Contains(t.BoundAbove(sh.Slot), schema.Link{Table: ref.Table, Slot: ref.Slot})
 			if ref.Table == c.sources[0].Slot && !goesAlong {
 				return sh.Collection()
 			}

@@ -14,6 +14,7 @@ type Translator struct {
 	versions []*version
 	graphs   map[schema.Slot]*graph        // by stored table
 	below    map[schema.Slot][]schema.Link // see [Translator.Below]
+	bonds    bonds
 	head     uint32
 }
 
@@ -30,7 +31,7 @@ type version struct {
 // New compiles the routes and shapes of a catalog.
 func New(c *schema.Catalog) (*Translator, error) {
 	t := &Translator{
-		catalog: c, versions: make([]*version, c.Latest()+1), head: c.Head(),
+		catalog: c, versions: make([]*version, c.Latest()+1), head: c.Head(), bonds: bondsOf(c),
 		graphs: map[schema.Slot]*graph{}, below: map[schema.Slot][]schema.Link{},
 	}
 	for _, v := range c.Versions() {
@@ -71,7 +72,7 @@ func (t *Translator) IsStructure(id schema.Slot) bool {
 }
 
 // Below returns the ways in which any version puts records below those of a stored table. Each has the
-// children's table, and the slot that holds their parent's id.
+// children's table, and the slot that holds their parent's id. [Translator.BoundBelow] has those that still bind.
 func (t *Translator) Below(table schema.Slot) []schema.Link { return t.below[table] }
 
 // version returns a version, or nil if it is not published.

@@ -63,7 +63,7 @@ func (d *decision) check() *lens.Error {
 		if err := d.need(op.Address, op.Needs); err != nil {
 			return err
 		}
-	case r != nil && (r.Arrived != 0 || r.Home != op.Home):
+	case r != nil && (r.Arrived != 0 && !lens.IsFirstEntry(op.Key) || r.Home != op.Home):
 		return &lens.Error{Code: lens.IDTaken, Reason: d.name(op.Key) + " is the id of a record that has moved here from another space"}
 	case r != nil:
 		d.prune(op.Table, d.record(op.Key)) // or the answer would depend on when the record was last pruned

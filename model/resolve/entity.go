@@ -5,14 +5,18 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // An entity is made from values that records share, such as the customer of some orders. An old app has only the orders, so it can
 // neither know that a customer was deleted nor show a conflict about that. If the reference cascades, the order must therefore win.
 
+// IsEntity reports whether a table holds entities in any version.
+func (res *Resolver) IsEntity(table schema.Slot) bool { return res.entities[table] }
+
 // entitiesOf returns the entities to which an op gives its record a reference that cascades.
 func (res *Resolver) entitiesOf(op *lens.Op) (keys []lens.Key) {
-	for _, link := range res.parents[op.Table] {
+	for _, link := range res.t.BoundAbove(op.Table) {
 		if !res.entities[link.Table] {
 			continue
 		}

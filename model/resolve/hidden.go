@@ -24,7 +24,7 @@ func (d *decision) reportHidden(own *step) {
 	}
 	for _, s := range slices.Clone(d.steps) {
 		r := s.preview()
-		if !r.Deleted() && len(d.parents[s.key.Table]) == 0 {
+		if !r.Deleted() && len(d.t.BoundAbove(s.key.Table)) == 0 {
 			continue
 		}
 		work, isWork := s.work()
@@ -101,7 +101,7 @@ func hidden(worker, deleter *field.Actor, below lens.Key, work []lens.Set) lens.
 
 // deletedAbove returns the deleted records that a record is below, nearest first.
 func (d *decision) deletedAbove(key lens.Key, r *lens.Record) []lens.Key {
-	if len(d.parents[key.Table]) == 0 {
+	if len(d.t.BoundAbove(key.Table)) == 0 {
 		return nil
 	} else if d.inSight == nil && len(d.edit.Ops) > 1 {
 		d.inSight = map[lens.Key]bool{}
@@ -117,7 +117,7 @@ func (res *Resolver) deletedAncestors(key lens.Key, r *lens.Record, find func(le
 		if queue[0] != key {
 			r = find(queue[0]).Public()
 		}
-		for _, link := range res.parents[queue[0].Table] {
+		for _, link := range res.t.BoundAbove(queue[0].Table) {
 			parent := lens.Key{Table: link.Table, ID: r.Text(link.Slot)}
 			if isCircle = isCircle || parent == key; parent.ID == "" || visited[parent] || inSight[parent] {
 				continue
@@ -142,7 +142,7 @@ func (d *decision) reportBuried(own *step) {
 	for queue := []lens.Key{own.key}; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
 		own.effect.Opened = append(own.effect.Opened, own.buriedWork(key.Table, d.record(key), relative(key, own.key))...)
-		for _, link := range d.t.Below(key.Table) {
+		for _, link := range d.t.BoundBelow(key.Table) {
 			for _, id := range d.children(link.Table, link.Slot, key.ID) {
 				if child := (lens.Key{Table: link.Table, ID: id}); !visited[child] && !d.Record(link.Table, id).Deleted() {
 					visited[child], queue = true, append(queue, child)

@@ -21,7 +21,6 @@ type Resolver struct {
 	eras     []*era // by revision
 	// amendments are in order of revision.
 	amendments []amendment
-	parents    map[schema.Slot][]schema.Link
 	entities   map[schema.Slot]bool // the tables that hold them
 	// referrers has, for each table, the references to it in any version, each with the table that it is in.
 	referrers map[schema.Slot][]schema.Link
@@ -48,7 +47,7 @@ func New(t *lens.Translator, lineage Lineage) *Resolver {
 	catalog := t.Catalog()
 	res := &Resolver{
 		t: t, lineage: lineage, revision: catalog.Revision(), referrers: map[schema.Slot][]schema.Link{},
-		parents: map[schema.Slot][]schema.Link{}, entities: map[schema.Slot]bool{}, fields: map[fieldKey]*compiledField{},
+		entities: map[schema.Slot]bool{}, fields: map[fieldKey]*compiledField{},
 	}
 	res.findEras(catalog)
 	for _, v := range catalog.Versions() {
@@ -60,11 +59,6 @@ func New(t *lens.Translator, lineage Lineage) *Resolver {
 			for _, ref := range v.Tables[i].Refs {
 				if from := (schema.Link{Table: table, Slot: ref.Slot}); !slices.Contains(res.referrers[ref.Table], from) {
 					res.referrers[ref.Table] = append(res.referrers[ref.Table], from)
-				}
-			}
-			for _, link := range v.Tables[i].Parents() {
-				if !slices.Contains(res.parents[table], link) {
-					res.parents[table] = append(res.parents[table], link)
 				}
 			}
 		}
@@ -110,9 +104,6 @@ func (res *Resolver) translatorAt(entries []schema.Entry) func() *lens.Translato
 
 // Translator returns the translator of the resolver's catalog.
 func (res *Resolver) Translator() *lens.Translator { return res.t }
-
-// Parents returns the ways in which any version puts the records of a table below others.
-func (res *Resolver) Parents(table schema.Slot) []schema.Link { return res.parents[table] }
 
 // era returns the era of a revision.
 func (res *Resolver) era(revision uint64) *era { return res.eras[min(revision, res.revision)] }

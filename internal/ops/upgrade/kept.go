@@ -111,7 +111,8 @@ func (c *converter) keptBody(kept *oldspace.Kept, old *oldwire.Edit, asOf uint64
 		if again.Index = uint32(i); again.Seq == resolve.WholeTicketSeq || was.Repeats() != 0 {
 			op.Again = &lens.Again{Key: again}
 		}
-		for _, link := range c.resolver.Parents(key.Table) {
+		links, _ := c.resolver.Translator().LinksToFollow(kept.Version, key.Table)
+		for _, link := range links {
 			at := slices.IndexFunc(op.Writes, func(w lens.Write) bool { return w.Slot == link.Slot && w.Value.Check() == nil })
 			if at < 0 {
 				continue

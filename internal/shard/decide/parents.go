@@ -5,7 +5,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // checkGuestsParents rejects an edit that has followed its records here, if it would attach one to a record of this space's own.
@@ -15,10 +14,9 @@ func (w *work) checkGuestsParents() *lens.Error {
 	if w.run.Space == w.tx.Name() || w.request.Admin {
 		return nil
 	}
-	links := w.tx.Translator().Catalog().BindingLinks()
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
-		for _, link := range links[op.Table] {
+		for _, link := range w.tx.Translator().BoundAbove(op.Table) {
 			parent := lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
 			if parent.ID != "" && w.isOutOfReach(parent) && w.marks.Record(op.Table, op.ID).Public().Text(link.Slot) != parent.ID {
 				return rejection(lens.RecordMissing, "%s has moved to a space in which %s is another record", w.name(op.Key), w.name(parent))
@@ -32,8 +30,7 @@ func (w *work) checkGuestsParents() *lens.Error {
 // An entity is the same in every space.
 func (w *work) isOutOfReach(key lens.Key) bool {
 	record := w.marks.Record(key.Table, key.ID).Public()
-	isEntity := func(v *schema.Version) bool { return v.IsEntity(key.Table) }
-	if !record.Exists() || slices.ContainsFunc(w.tx.Translator().Catalog().Versions(), isEntity) {
+	if !record.Exists() || w.resolver.IsEntity(key.Table) {
 		return false
 	}
 	address := seat.Rebase(lens.Address{Key: key, Home: record.Home}, w.tx.Name(), "")

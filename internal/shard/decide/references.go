@@ -14,18 +14,15 @@ import (
 
 // referencesOf returns the records to which an op writes references that cascade. Every space has an entity of any id, so those are left out.
 func (w *work) referencesOf(op *lens.Op) (parents []lens.Parent) {
-	table := w.table(op.Table)
-	if table == nil || len(table.Refs) == 0 {
-		return nil
-	}
-	for _, link := range table.Parents() {
+	links, own := w.tx.Translator().LinksToFollow(w.run.Version, op.Table)
+	for i, link := range links {
 		id := op.Text(link.Slot)
-		if id == "" || w.tx.Translator().Catalog().Version(w.run.Version).IsEntity(link.Table) {
+		if id == "" || w.resolver.IsEntity(link.Table) || len(links) == 1 && w.table(op.Table).Link != nil {
 			continue
-		} else if i := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot && p.ID == id }); i >= 0 {
-			parents = append(parents, op.Parents[i])
+		} else if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot && p.ID == id }); at >= 0 {
+			parents = append(parents, op.Parents[at])
 		} else {
-			parents = append(parents, lens.Parent{Slot: link.Slot, Address: lens.Address{Key: lens.Key{Table: link.Table, ID: id}}})
+			parents = append(parents, w.writtenParent(op, link, i < own))
 		}
 	}
 	return parents
@@ -56,7 +53,8 @@ func (w *work) checkReferences(op *lens.Op) *lens.Error {
 			}
 			return w.marks.Exists(key) || slices.ContainsFunc(w.edit.Ops, func(other lens.Op) bool { return other.Create && other.Key == key })
 		}
-		if record.Text(parent.Slot) != parent.ID && (theirs.Left != 0 || w.marks.Exists(parent.Key) || !slices.ContainsFunc(w.table(op.Table).Parents(), isHere)) {
+		links, _ := w.tx.Translator().LinksToFollow(w.run.Version, op.Table)
+		if record.Text(parent.Slot) != parent.ID && (theirs.Left != 0 || w.marks.Exists(parent.Key) || !slices.ContainsFunc(links, isHere)) {
 			return rejection(lens.RecordMissing, "%s cannot be put below %s, which is in another space", w.name(op.Key), w.name(parent.Key))
 		}
 	}

@@ -43,25 +43,6 @@ func writtenBy(op *lens.Op) iter.Seq[lens.Address] {
 	}
 }
 
-// parentOf returns the parent that an op gives its record, or that the record's pending create did. Only a new record goes by a
-// reference that cascades, and then by its first: any other may name a record that the space does not have.
-func (w *work) parentOf(op *lens.Op) (parent lens.Parent, isSpelled bool) {
-	table := w.table(op.Table)
-	if table == nil || table.Link == nil && (len(table.Refs) == 0 || !op.Create && op.Needs.IsZero()) {
-		return parent, false
-	}
-	for _, link := range table.Parents() {
-		if i := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); i >= 0 {
-			return op.Parents[i], true
-		}
-		parent.Slot, parent.Key = link.Slot, lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
-		if parent.ID != "" || table.Link != nil {
-			break
-		}
-	}
-	return parent, false
-}
-
 // named returns the records that must be in one space for an op to be applied, beginning with its own.
 func (w *work) named(op *lens.Op) []lens.Address {
 	all := slices.Collect(writtenBy(op))
@@ -73,7 +54,7 @@ func (w *work) named(op *lens.Op) []lens.Address {
 
 // localize makes the edit's addresses relative to this space. It reports whether any has its home in another.
 func (w *work) localize(e *edit) (hasForeign bool, _ *lens.Error) {
-	changed := false
+	changed := w.shareFirstEntries()
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		if w.isGuest() {
@@ -106,14 +87,18 @@ func (w *work) localize(e *edit) (hasForeign bool, _ *lens.Error) {
 func (w *work) seatOf(a lens.Address) seat.Seat { return w.seats.Read(w.tx.View, a.Key).Of(a.Home) }
 
 // anchor returns the record whose seat decides the edit: that of its first op. A program's ops depend on the space in which they
-// are made, so for a visitor it is the one that they began with in its own.
+// are made, and so does the home of a list's first entry. So for such a visitor it is the one that its carrier has found.
 func (w *work) anchor() (_ lens.Address, ok bool) {
-	if visit := w.request.Visit; visit != nil && len(w.run.Drafts) > 0 && len(visit.Named) > 0 {
-		return seat.Rebase(visit.Named[0], "", w.tx.Name()), true
-	} else if len(w.edit.Ops) == 0 {
-		return lens.Address{}, false
+	var first lens.Address
+	if ok = len(w.edit.Ops) > 0; ok {
+		first = w.edit.Ops[0].Address
 	}
-	return w.edit.Ops[0].Address, true
+	if visit := w.request.Visit; visit != nil && len(visit.Named) > 0 {
+		if found := visit.Named[0]; len(w.run.Drafts) > 0 || found.Key == first.Key && lens.IsFirstEntry(first.Key) {
+			return seat.Rebase(found, "", w.tx.Name()), true
+		}
+	}
+	return first, ok
 }
 
 // checkSeats finds out whether the edit is this space's to decide now, and whether its seats have a verdict on it or an objection to it.

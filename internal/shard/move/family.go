@@ -1,7 +1,6 @@
 package move
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -21,12 +20,6 @@ func Below(v *space.View, root lens.Address) []lens.Address {
 
 // AllBelow is [Below] for several addresses, and another limit.
 func AllBelow(v *space.View, roots []lens.Address, most int) []lens.Address {
-	binding, below := v.Translator().Catalog().BindingLinks(), map[schema.Slot][]schema.Link{}
-	for _, table := range slices.Sorted(maps.Keys(binding)) {
-		for _, link := range binding[table] {
-			below[link.Table] = append(below[link.Table], schema.Link{Table: table, Slot: link.Slot})
-		}
-	}
 	children := map[schema.Link]map[string][]lens.Address{} // of the links that the space keeps no index of
 	childrenOf := func(link schema.Link, parent string) (found []lens.Address) {
 		if v.Translator().IsLink(link.Slot) {
@@ -48,7 +41,7 @@ func AllBelow(v *space.View, roots []lens.Address, most int) []lens.Address {
 		isListed[root.Key] = true
 	}
 	for i := 0; i < len(all) && len(all) <= most; i++ {
-		for _, link := range below[all[i].Table] {
+		for _, link := range v.Translator().BoundBelow(all[i].Table) {
 			for _, child := range childrenOf(link, all[i].ID) {
 				if !isListed[child.Key] {
 					all, isListed[child.Key] = append(all, child), true
@@ -59,9 +52,36 @@ func AllBelow(v *space.View, roots []lens.Address, most int) []lens.Address {
 	return all
 }
 
+// Stranded returns a table of a version that shows a live record below one, although it would not move with that, or else nil.
+// Only a version that has been rolled back or retired can have such a table.
+func Stranded(v *space.View, version *schema.Version, root lens.Key) *schema.Table {
+	var goes map[lens.Key]bool
+	for i := range version.Tables {
+		table := &version.Tables[i]
+		for _, link := range table.Parents() {
+			if slices.Contains(v.Translator().BoundAbove(table.Slot), link) {
+				continue
+			} else if goes == nil {
+				goes = newFamily(v, Below(v, lens.Address{Key: root})).goes
+			}
+			for parent := range goes {
+				if parent.Table != link.Table {
+					continue
+				}
+				for id, child := range v.Children(table.Slot, link.Slot, parent.ID) {
+					if !child.Deleted() && !goes[lens.Key{Table: table.Slot, ID: id}] {
+						return table
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // HasParent reports whether a record, which may be nil, goes with another that the space has.
 func HasParent(v *space.View, table schema.Slot, record *lens.Record) bool {
-	return slices.ContainsFunc(v.Translator().Catalog().BindingLinks()[table], func(link schema.Link) bool {
+	return slices.ContainsFunc(v.Translator().BoundAbove(table), func(link schema.Link) bool {
 		return v.Record(link.Table, record.Text(link.Slot)).Exists()
 	})
 }
@@ -69,14 +89,13 @@ func HasParent(v *space.View, table schema.Slot, record *lens.Record) bool {
 // A family is the records of one move, and the parents that they leave behind.
 type family struct {
 	*space.View
-	binding map[schema.Slot][]schema.Link
 	goes    map[lens.Key]bool
 	staying []lens.Address
 	stays   map[lens.Key]*lens.Record
 }
 
 func newFamily(v *space.View, addresses []lens.Address) *family {
-	f := &family{View: v, binding: v.Translator().Catalog().BindingLinks(), goes: map[lens.Key]bool{}, stays: map[lens.Key]*lens.Record{}}
+	f := &family{View: v, goes: map[lens.Key]bool{}, stays: map[lens.Key]*lens.Record{}}
 	for _, a := range addresses {
 		f.goes[a.Key] = true
 	}
@@ -86,7 +105,7 @@ func newFamily(v *space.View, addresses []lens.Address) *family {
 // leave notes the parents that a record leaves behind. Say that a reading belongs to a clinic and to a patient, whose delete hides it.
 // If the clinic moves, nothing in the new space would hide the reading. So it travels as deleted, under the stamp of that delete.
 func (f *family) leave(key lens.Key, record *resolve.Record) {
-	for _, link := range f.binding[key.Table] {
+	for _, link := range f.Translator().BoundAbove(key.Table) {
 		parent := lens.Key{Table: link.Table, ID: record.Public().Text(link.Slot)}
 		if _, isKnown := f.stays[parent]; !isKnown && parent.ID != "" && !f.goes[parent] {
 			seats := seat.Read(f.View, parent)
@@ -128,7 +147,7 @@ func (f *family) hides(above lens.Key, deletion *lens.Cell, key lens.Key, record
 func (f *family) ancestors(key lens.Key, record *lens.Record, version *schema.Version) []lens.Key {
 	found := []lens.Key{key}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
-		links := f.binding[found[i].Table]
+		links := f.Translator().BoundAbove(found[i].Table)
 		if version != nil && version.TableBySlot(found[i].Table) != nil {
 			links = version.TableBySlot(found[i].Table).Parents()
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -25,6 +26,8 @@ var Movable = define("movable", func(s *scene) (lens.Key, *model.Problem) {
 	key, record := lens.Key{Table: table.Slot, ID: id}, s.Record(table.Slot, id)
 	if table.Part != nil {
 		return lens.Key{}, model.Refused.With("%s are parts of other records: move one of those", s.Collection)
+	} else if left := move.Stranded(s.View, s.t.Catalog().Version(s.Version), key); left != nil {
+		return lens.Key{}, model.Refused.With("version %d is no longer in use, and the record's %s would stay behind: move it from a supported version", s.Version, left.Name)
 	} else if owner, _ := seat.Read(s.View, key).Owner(); !owner.IsHere() && !owner.Erased || s.t.Visible(s.Version, table.Identity(), id, record, s) {
 		return key, nil
 	} else if s.table == nil {
