@@ -22,7 +22,7 @@ start() {
   # buildah does not use an image's entry point unless it is told to.
   command=$(buildah inspect --format '{{range .OCIv1.Config.Entrypoint}}{{.}} {{end}}{{range .OCIv1.Config.Cmd}}{{.}} {{end}}' "$container")
   buildah run --isolation chroot -v "$work/data:/data" -v "$work/config:/config:ro" "$container" -- $command \
-    --listen "$address" --auth-key /config/key.pub --migrations /config/migrations --pid-file /data/pid 2>>"$work/log" &
+    --listen "$address" --found --auth-key /config/key.pub --migrations /config/migrations --pid-file /data/pid 2>>"$work/log" &
   curl -fs --retry 60 --retry-delay 1 --retry-all-errors "http://$address/readyz" >/dev/null
 }
 

@@ -221,3 +221,44 @@ func TestACreateDoesNotSilentlyReplaceARecordThatAnUnsafeRecoveryHasBroughtBack(
 		t.Errorf("the tablet shows %v with the conflicts %v", tablet.Space(crew).List("inspections"), tablet.Conflicts())
 	}
 }
+
+// publishAdding publishes a version 2 that adds a field.
+func (s *site) publishAdding(field string) {
+	s.t.Helper()
+	_, err := s.Publish(s.ctx, model.File{Name: "002.yaml", Source: "{version: 2, steps: [{add: inspections." + field + ", type: int}]}"})
+	s.check(err)
+}
+
+func TestADiskFromBeforeARecoveryDoesNotBringBackAVersionThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Config{Nodes: 3, Shards: 1})
+	all := s.local.Nodes
+	must.Get(s.Publish(s.ctx, must.Get(admin.LoadFiles(migrations))[0]))
+	s.await("every replica to have version 1", func(status cluster.Status) bool {
+		replicas := status.Placement[0].Replicas
+		return status.Settled && !slices.ContainsFunc(replicas, func(r cluster.ReplicaStatus) bool { return r.Applied != replicas[0].Applied })
+	})
+	s.check(all[2].Kill())
+	s.publishAdding("pressure")
+	s.eventually(func() error { // so that it is in this node's own replica
+		_, err := admin.New(all[0].URL, "").AllRecords(s.ctx, crew, "inspections", 2)
+		return err
+	})
+	s.check(s.only(all[0]).Stop())
+	putBack := s.copyDisks(all[0])
+	s.empty(all[:2]...)
+	s.override(all)
+	s.publishAdding("depth")
+	edits := creations("a", 1, func() string { return "t" })
+	edits.Version, edits.Edits[0].Ops[0].Set["depth"] = 2, 7
+	must.Get(s.Submit(s.ctx, crew, edits))
+	s.await("the cluster to settle", settled)
+
+	putBack()
+	s.up(all[0])
+	s.URLs = []string{all[0].URL}
+	s.await("the cluster to settle", settled)
+	if got := must.Get(s.AllRecords(s.ctx, crew, "inspections", 2)); len(got) != 1 || fmt.Sprint(got[0]["depth"]) != "7" {
+		t.Errorf("the node reads %v", got)
+	}
+}

@@ -201,11 +201,7 @@ func (s *settings) checkNumbers() error {
 // checkData makes sure that the data directory can be written, or else made.
 func (s *settings) checkData() error {
 	const writable = 0x2 // W_OK
-	dir := s.node.Cluster.Dir
-	info, err := os.Stat(dir)
-	for ; errors.Is(err, fs.ErrNotExist) && dir != filepath.Dir(dir); info, err = os.Stat(dir) {
-		dir = filepath.Dir(dir)
-	}
+	dir, info, err := statNearest(s.node.Cluster.Dir)
 	if err == nil && !info.IsDir() {
 		err = syscall.ENOTDIR
 	}
@@ -255,7 +251,7 @@ func (s *settings) checkPeers() error {
 func (s *settings) checkFound() error {
 	c := &s.node.Cluster
 	if s.found == foundOnLoopback {
-		c.NeverFound = !isLoopback(s.listen) || s.seeds != "" && !isLoopback(c.Listen)
+		c.NeverFound = !s.isTrial()
 		return nil
 	}
 	found, err := strconv.ParseBool(s.found)
@@ -264,6 +260,31 @@ func (s *settings) checkFound() error {
 	}
 	c.NeverFound = !found
 	return nil
+}
+
+// isTrial reports whether nothing suggests that anybody relies on the node. One on loopback may be behind a proxy. So if it checks
+// tokens, its data directory must not look like a volume that is not mounted, or has been replaced.
+func (s *settings) isTrial() bool {
+	c := &s.node.Cluster
+	public, err := url.Parse(cmp.Or(s.publicBase, "http://localhost"))
+	isLocal := isLoopback(s.listen) && (s.seeds == "" || isLoopback(c.Listen)) && err == nil && isLoopback(net.JoinHostPort(public.Hostname(), "80"))
+	return isLocal && (s.noAuth || !mayBeVolume(c.Dir))
+}
+
+// mayBeVolume reports whether somebody has made dir, or an empty directory above it.
+func mayBeVolume(dir string) bool {
+	nearest, _, _ := statNearest(dir)
+	entries, _ := os.ReadDir(nearest)
+	return nearest == dir || !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" })
+}
+
+// statNearest describes path, or else the nearest directory above it that exists.
+func statNearest(path string) (string, fs.FileInfo, error) {
+	info, err := os.Stat(path)
+	for ; errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path); info, err = os.Stat(path) {
+		path = filepath.Dir(path)
+	}
+	return path, info, err
 }
 
 // checkReplicas passes over a node that joins, which takes the number from its cluster.

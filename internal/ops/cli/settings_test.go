@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -10,7 +11,18 @@ import (
 )
 
 func TestByDefaultOnlyNodesOnLoopbackFoundACluster(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, dir := range []string{"unmounted", "refused/log", "replaced/lost+found"} {
+		must.Do(t, os.MkdirAll(dir, 0o700))
+	}
 	for flags, want := range map[string]bool{
+		"--listen 127.0.0.1:1 --data unmounted":                             false,
+		"--listen 127.0.0.1:1 --data unmounted/a/node":                      false,
+		"--listen 127.0.0.1:1 --data refused":                               false,
+		"--listen 127.0.0.1:1 --data replaced/node":                         false,
+		"--listen 127.0.0.1:1 --data unmounted --no-auth":                   true,
+		"--listen 127.0.0.1:1 --no-auth --public-url https://a.example.com": false,
+
 		"":                                   false,
 		"--listen 10.0.0.1:7400":             false,
 		"--found":                            true,

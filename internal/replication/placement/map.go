@@ -108,22 +108,6 @@ func (m *Map) Covers(older *Map) bool {
 	return true
 }
 
-// Crowds reports whether the zone of the node at addr has most of some group's replicas, although there may be enough
-// zones to spread it. A node that has not named its zone may be in a further one.
-func (m *Map) Crowds(addr string) bool {
-	zones := map[string]bool{}
-	for _, node := range m.Nodes {
-		zones[node.Zone] = true
-	}
-	self := m.Node(addr)
-	return self != nil && (len(zones) >= 3 || zones[""]) && slices.ContainsFunc(m.Groups, func(g Group) bool {
-		return len(g.where(func(member Member) bool {
-			node := m.Node(member.Address)
-			return node != nil && node.Zone == self.Zone
-		})) > m.Replicas/2
-	})
-}
-
 // Node returns the node at addr, or nil.
 func (m *Map) Node(addr string) *Node {
 	if i, found := m.place(addr); found {

@@ -72,7 +72,7 @@ func (m *Map) Split(shard uint32, nodes map[string]NodeView) error {
 	for range m.Replicas {
 		target := p.target(i, g.Members)
 		if target == "" {
-			return errors.New("too few nodes are up, and have room, to hold a new shard")
+			return errors.New("too few nodes are up, and have room, to hold a new shard and spread it over the zones")
 		}
 		p.add(g, target, true)
 	}

@@ -21,6 +21,8 @@ type planner struct {
 	zones []*zone
 	// copies counts the replicas that are being copied.
 	copies int
+	// spreads says that no zone is to be given most of a group.
+	spreads bool
 }
 
 // A site is a node as a planner sees it.
@@ -163,7 +165,7 @@ func newPlanner(m *Map, view View) *planner {
 		node.URL, node.Zone = seen.URL, seen.Zone
 	}
 	m.Protocol = max(m.Protocol, sharedProtocol(m, view))
-	p := &planner{Map: m, view: view, sites: make(map[string]*site, len(m.Nodes))}
+	p := &planner{Map: m, view: view, sites: make(map[string]*site, len(m.Nodes)), spreads: m.canSpread()}
 	zones := map[string]*zone{}
 	for _, node := range m.Nodes {
 		if zones[node.Zone] == nil {
@@ -233,13 +235,14 @@ func (p *planner) repair(group int) {
 	if slices.ContainsFunc(staying, func(m Member) bool { return !m.Voter }) {
 		return
 	}
-	if len(staying) < p.Replicas {
+	isShort := len(staying) < p.Replicas
+	if isShort {
 		if to := p.target(group, staying); to != "" {
 			p.add(g, to, false)
-		} else {
-			p.recall(g)
+			return
+		} else if p.recall(g) {
+			return
 		}
-		return
 	}
 	for i, member := range g.Members {
 		dead := p.view.Nodes[member.Address].Health == Dead
@@ -250,12 +253,13 @@ func (p *planner) repair(group int) {
 		}
 		if to := p.target(group, without(staying, member)); to != "" {
 			p.move(g, i, to)
-		} else if dead && len(g.Voters()) > p.Replicas {
+			return
+		} else if dead && !isShort && len(g.Voters()) > p.Replicas && !(p.Spreads(g) && p.isCrowded(without(g.Voters(), member))) {
 			// It holds up the removal of the spare voter. One that works must wait its turn: with
 			// two leaving, the second could never go, nor be replaced on its own node.
 			g.Members[i].Leaving = true
+			return
 		}
-		return
 	}
 }
 
@@ -264,18 +268,19 @@ func (p *planner) repair(group int) {
 //
 // With no voter to spare, Raft cannot have removed it. A leader with an older map still may, once
 // there is one to spare again. That is a move like any other, and the member is then replaced.
-func (p *planner) recall(g *Group) {
+func (p *planner) recall(g *Group) bool {
 	if len(g.Voters()) > p.Replicas {
-		return
+		return false
 	}
 	for i, member := range g.Members {
 		welcome := p.view.Nodes[member.Address].Health == Live && !p.Node(member.Address).Leaving
 		if member.Voter && member.Leaving && welcome {
 			g.Members[i].Leaving = false
 			p.addLoad(member.Address, 1)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // rebalance moves one member of a healthy group, if that spreads zones or load better.
@@ -320,6 +325,10 @@ func (p *planner) target(group int, others []Member) string {
 	var bestRank [4]int
 	for _, z := range p.zones {
 		crowding := p.crowding(z, others)
+		// A zone that has most of the group already may still replace one of its own.
+		if p.spreads && crowding >= p.Replicas/2 && crowding >= p.crowding(z, p.Groups[group].staying()) {
+			continue
+		}
 		for _, s := range z.open {
 			if best != nil && (crowding > bestRank[0] || crowding == bestRank[0] && s.load > bestRank[1]) {
 				continue

@@ -157,14 +157,38 @@ func TestOnlyADeadNodesReplicasMove(t *testing.T) {
 	w.settle(3)
 }
 
-func TestLostZoneIsRebuiltElsewhereAndUsedAgain(t *testing.T) {
-	w := found(t, 12, 64, 3)
-	for _, health := range []Health{Dead, Live} {
-		for i := 0; i < 12; i += 3 {
-			w.set(i, health)
+func TestNoZoneIsGivenAQuorumWhileAnotherIsDown(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		w := found(t, 12, 64, replicas)
+		for _, i := range []int{0, 3, 6, 9, 1} { // a zone, and one more
+			w.set(i, Dead)
 		}
-		w.settle(map[Health]int{Dead: 2, Live: 3}[health])
+		for w.step() {
+			for i, g := range w.Groups {
+				if w.isCrowded(g.staying()) {
+					t.Fatalf("with %d replicas, group %d is %+v", replicas, i, g)
+				}
+			}
+		}
+		for i, g := range w.Groups {
+			if member, ok := g.At(name(1)); ok && !member.Leaving {
+				t.Errorf("with %d replicas, group %d keeps a dead node whose zone is up: %+v", replicas, i, g)
+			}
+		}
+		for i := 0; i < 12; i += 3 {
+			w.set(i, Live)
+		}
+		w.settle(3)
 	}
+}
+
+func TestAZoneThatIsRemovedIsRebuiltElsewhere(t *testing.T) {
+	w := found(t, 12, 64, 3)
+	for i := 0; i < 12; i += 3 {
+		w.set(i, Dead)
+		w.Node(name(i)).Leaving = true
+	}
+	w.settle(2)
 }
 
 func TestGrowingAndShrinking(t *testing.T) {

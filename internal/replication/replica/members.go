@@ -290,10 +290,10 @@ func (r *Replica) nextRole(member Member) Role {
 				serving++
 			}
 		}
-		silent := r.core.silence(member.Address) >= silentTicks && r.core.now >= r.follower(member.ID).ackedUntil && len(voters) > fewestVoters(replicas)
+		silent := r.isSilent(member) && len(voters) > fewestVoters(replicas)
 		// One that works goes only when another has come, and enough others work.
-		replaced := leaving && len(voters) > replicas && (serving >= replicas || !r.keepsUp(member.ID))
-		if (silent || replaced) && acking > max(len(voters)-1, replicas-1)/2 {
+		replaced := leaving && len(voters) > replicas && (serving >= replicas || !r.keepsUp(member.ID) || r.keepsSilentVoter())
+		if (silent || replaced) && acking > max(len(voters)-1, replicas-1)/2 && !r.crowds(member, Interim) {
 			return Interim
 		}
 		return Voter
@@ -306,6 +306,7 @@ func (r *Replica) nextRole(member Member) Role {
 			return Learner // it may yet be needed to refuse a command from before its demotion
 		}
 		return member.Role - 1
+	case r.crowds(member, Voter):
 	// A vote needs only the log, so a member that has that need not have applied it. One that has stored nothing
 	// yet would look like a lost disk after a crash.
 	case planned.Voter && (r.keepsUp(member.ID) && r.follower(member.ID).acked.Index != 0 || r.hasLog(member.ID)):
@@ -314,6 +315,10 @@ func (r *Replica) nextRole(member Member) Role {
 		return Interim // its acknowledgement of that very change may be on its way
 	}
 	return Learner
+}
+
+func (r *Replica) isSilent(member Member) bool {
+	return r.core.silence(member.Address) >= silentTicks && r.core.now >= r.follower(member.ID).ackedUntil
 }
 
 func (r *Replica) changeRole(member Member) {

@@ -234,7 +234,7 @@ func (r *Replica) reachGoal() {
 		r.caughtUp = true
 		r.changed()
 	}
-	r.served = r.served || r.caughtUp && r.settled().role(r.ID) == Voter
+	r.served = r.served || r.caughtUp && (r.settled().role(r.ID) == Voter || r.crowds(Member{ID: r.ID}, Voter))
 }
 
 // lags reports whether the state is far behind the replica's own log, as when its store is stuck.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
@@ -47,7 +49,9 @@ func (m *machine) load() error {
 	snapshot := m.shard.Snapshot()
 	f, unreadable := decodeState(snapshot.Fact(factState))
 	var entries []schema.Entry
+	m.digest = 0
 	for stored := range snapshot.Facts(factCatalog) {
+		m.digest = xxh3.HashStringSeed(stored, m.digest)
 		entries = append(entries, schema.Entry{})
 		unreadable = cmp.Or(unreadable, json.Unmarshal([]byte(stored), &entries[len(entries)-1]))
 	}
@@ -66,12 +70,11 @@ func (m *machine) load() error {
 	if err != nil {
 		return err
 	}
-	if f.Translator, err = m.store.compile(catalog); err != nil {
+	if f.Translator, err = m.store.compile(catalog, m.digest); err != nil {
 		return err
 	}
 	f.Loading = loadings.Add(1)
 	m.adopt(f)
-	m.store.config.Observer.Evolved(f.Translator)
 	m.store.config.Observer.Skipped(m.id)
 	m.compactHandedOver()
 	return nil
@@ -99,7 +102,8 @@ func (m *machine) evolve(index uint64, c *command.Catalog) error {
 	if err != nil {
 		return err
 	}
-	if f.Translator, err = m.store.compile(catalog); err != nil {
+	m.digest = xxh3.HashStringSeed(c.JSON, m.digest)
+	if f.Translator, err = m.store.compile(catalog, m.digest); err != nil {
 		return err
 	}
 	m.adopt(f)

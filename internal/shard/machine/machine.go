@@ -18,6 +18,7 @@ type machine struct {
 	id      uint32
 	replica *space.Replica // nil until it is open
 	shard   *store.Shard
+	digest  uint64 // of its catalog
 }
 
 func (m *machine) Open() (applied uint64, err error) {
@@ -58,7 +59,11 @@ func (m *machine) Restore(r io.Reader) error {
 	if err := m.shard.Restore(r, m.unload); err != nil {
 		return err
 	}
-	return m.load()
+	if err := m.load(); err != nil {
+		return err
+	}
+	m.store.config.Observer.Evolved(m.replica.Facts().Translator)
+	return nil
 }
 
 func (m *machine) Apply(entries []cluster.Entry) error {

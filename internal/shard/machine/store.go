@@ -59,7 +59,7 @@ type Observer interface {
 	Appended(shard uint32, space string, frame []byte)
 	// Skipped reports that a shard's logs have moved on, or gone, without calls to Appended.
 	Skipped(shard uint32)
-	// Evolved reports a shard's new catalog.
+	// Evolved reports a shard's new catalog. It leaves out the one that a replica opens with, which the cluster may have given up.
 	Evolved(*lens.Translator)
 	// Corrupt reports damage to a shard's files.
 	Corrupt(shard uint32)
@@ -90,7 +90,7 @@ type Store struct {
 	background sync.WaitGroup
 
 	mu     sync.Mutex
-	newest *lens.Translator // shared by the shards that have its revision
+	newest compiled // shared by the shards that have its entries
 }
 
 // Open opens the store in config.Dir, creating it if need be. If the files are damaged, the error wraps [cluster.ErrCorrupt].
@@ -182,16 +182,23 @@ func (s *Store) Close() error {
 	return s.disk.Close()
 }
 
-// compile compiles a catalog. Shards get the same entries in the same order, so they can share one.
-func (s *Store) compile(catalog *schema.Catalog) (*lens.Translator, error) {
+// A compiled catalog is known by a digest of its stored entries. Its revision would not do, since a disk from before an unsafe
+// recovery may have others in the same places.
+type compiled struct {
+	*lens.Translator
+	digest uint64
+}
+
+// compile compiles a catalog, unless another shard has just had the same one compiled.
+func (s *Store) compile(catalog *schema.Catalog, digest uint64) (*lens.Translator, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.newest != nil && s.newest.Catalog().Revision() == catalog.Revision() {
-		return s.newest, nil
+	if s.newest.Translator != nil && s.newest.digest == digest {
+		return s.newest.Translator, nil
 	}
 	t, err := lens.New(catalog)
-	if err == nil && (s.newest == nil || s.newest.Catalog().Revision() < catalog.Revision()) {
-		s.newest = t
+	if err == nil && (s.newest.Translator == nil || s.newest.Catalog().Revision() <= catalog.Revision()) {
+		s.newest = compiled{t, digest}
 	}
 	return t, err
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,9 +30,12 @@ const (
 )
 
 // A Catalog is the newest catalog that a node has heard of, from the directory or from any shard.
-// All of them hold prefixes of one list, so the longer is always right.
+// All of them hold prefixes of one list, so the longer is always right. Only an unsafe recovery can
+// break that, so in each epoch the catalog is compared with the directory's before anybody is served.
 type Catalog struct {
 	newest atomic.Pointer[lens.Translator]
+	// confirmed is the last epoch in which the directory was seen to have all of it.
+	confirmed atomic.Uint64
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -107,9 +111,14 @@ func (c *Client) learn(ctx context.Context, shard uint32) (revision uint64, err 
 	return theirs.Revision, c.extend(theirs.Entries)
 }
 
-// Refresh brings the node's catalog up to the directory's.
+// Refresh brings the node's catalog up to the directory's. If the two differ, it stops the node.
 func (c *Client) Refresh(ctx context.Context) error {
-	items, err := c.node.List(ctx, catalogList, c.Revision())
+	epoch, ours := c.node.Identity().Epoch, c.Translator().Catalog().Entries()
+	var after uint64
+	if c.confirmed.Load() == epoch {
+		after, ours = uint64(len(ours)), nil
+	}
+	items, err := c.node.List(ctx, catalogList, after)
 	if err != nil {
 		return err
 	}
@@ -117,9 +126,30 @@ func (c *Client) Refresh(ctx context.Context) error {
 	for i, item := range items {
 		if err := json.Unmarshal(item, &entries[i]); err != nil {
 			return err
+		} else if i < len(ours) && !isSameEntry(ours[i], entries[i]) {
+			err = fmt.Errorf("an unsafe recovery has given up catalog entry %d, which this node has been using: start it again", i+1)
+			c.node.Fail(err)
+			return err
 		}
 	}
-	return c.extend(entries)
+	if err = c.extend(entries); err == nil && len(entries) >= len(ours) {
+		c.confirmed.Store(epoch)
+	}
+	return err
+}
+
+func isSameEntry(a, b schema.Entry) bool {
+	one, _ := json.Marshal(a) // both came from JSON
+	other, _ := json.Marshal(b)
+	return bytes.Equal(one, other)
+}
+
+// confirm is [Client.Refresh], unless that has confirmed the catalog in this epoch.
+func (c *Client) confirm(ctx context.Context) error {
+	if c.confirmed.Load() == c.node.Identity().Epoch {
+		return nil
+	}
+	return c.Refresh(ctx)
 }
 
 // Evolve appends the entry that next makes of the current catalog, asking again if somebody else
@@ -190,6 +220,9 @@ func (c *Client) gather(ctx context.Context) error {
 	if err := c.everyShard(ctx, c.Learn); err != nil {
 		return err
 	}
+	if err := c.confirm(ctx); err != nil {
+		return err
+	}
 	for after, entry := range c.Translator().Catalog().Entries() {
 		item, err := json.Marshal(entry)
 		if err == nil {
@@ -236,6 +269,11 @@ func (c *Client) inform(ctx context.Context, shard uint32, revision uint64) erro
 
 func (c *Client) sendEntries(ctx context.Context, shard uint32) error {
 	informed := c.now(shard)
+	if c.node.Overridden() { // otherwise no entry can have been given up, and the directory is not needed
+		if err := c.confirm(ctx); err != nil {
+			return err
+		}
+	}
 	revision, err := c.learn(ctx, shard)
 	if err != nil {
 		return err

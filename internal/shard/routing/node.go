@@ -13,6 +13,7 @@ type Node interface {
 	Identity() cluster.Identity
 	Overridden() bool
 	Peers() *peer.Network
+	Fail(why error)
 
 	Ranges() placement.Ranges
 	RefreshMap(ctx context.Context) error

@@ -121,6 +121,9 @@ func (c *Client) Restored(ctx context.Context) (Restore, error) {
 
 // CheckOpen returns nil if devices and programs may be served, and [space.ErrRestoring] during a restore.
 func (c *Client) CheckOpen(ctx context.Context) error {
+	if err := c.confirm(ctx); err != nil {
+		return err
+	}
 	r, err := c.Restored(ctx)
 	if err == nil && r.Backup != "" && !r.isOver() {
 		return space.ErrRestoring
