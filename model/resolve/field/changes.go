@@ -3,7 +3,6 @@ package field
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -19,6 +18,8 @@ type change struct {
 	carries bool
 	// ragged says that the change is a part of a base which can be cut in several ways.
 	ragged bool
+	// shifts says that the change is of a whole whose pieces may have moved between its parts.
+	shifts bool
 }
 
 // changes returns what an author changed by writing value over base, in the smallest terms that the lenses give exactly.
@@ -60,7 +61,8 @@ func (r *resolution) changes(slot int, base, value any) []change {
 		if !h.fansOut || len(h.from) > 1 || !g.isForm(slot, h.from[0]) {
 			continue
 		}
-		parts := r.parts(h, slot, slices.Clone(was), slices.Clone(is))
+		parts, shifts := r.parts(h, slot, slices.Clone(was), slices.Clone(is))
+		whole[0].shifts = whole[0].shifts || shifts
 		if len(parts) > 0 && (best[0].slot == slot || len(parts) > len(best) || len(parts) == len(best) && size(parts) < size(best)) {
 			best = parts
 		}
@@ -113,65 +115,6 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 		}
 	}
 	return c, next[slot].Value != nil && !next[slot].Untranslated && !r.isHiddenByClamp(slot, next)
-}
-
-// parts returns the changes of the parts into which a hop cuts a slot, or nil if the write must stay whole.
-func (r *resolution) parts(h *hop, slot int, from, to State) (parts []change) {
-	g, now := r.Graph, r.now
-	if g.cutLike(h, from, r.cutOf(h, from)); !g.cutLike(h, to, from) {
-		g.cutLike(h, to, now)
-	}
-	theirs, isBase := from, g.same(slot, from, now)
-	if !isBase {
-		theirs = g.alone(slot, now[slot].Value)
-		g.cutLike(h, theirs, now)
-	}
-	if !g.agree(h.to, theirs, now) || !g.rebuilds(h, slot, from) || !g.rebuilds(h, slot, to) || !isBase && !g.rebuilds(h, slot, now) {
-		return nil
-	}
-	for i, s := range h.to {
-		if g.same(s, from, to) {
-			continue
-		}
-		c := change{slot: s, base: from[s].Value, value: to[s].Value}
-		if to[s].Untranslated || r.clashes(c) && h.maySlide(i, c.base, now[s].Value) {
-			return nil
-		}
-		parts = append(parts, r.changes(s, c.base, c.value)...)
-	}
-	for i := range parts {
-		parts[i].ragged = parts[i].ragged || h.hasSurplus(from)
-	}
-	return parts
-}
-
-// rebuilds reports whether the parts of a state give back its slot exactly.
-func (g *Graph) rebuilds(h *hop, slot int, state State) bool {
-	rebuilt := slices.Clone(g.initial)
-	for _, s := range h.to {
-		rebuilt[s] = lens.Value{Value: state[s].Value}
-	}
-	for _, next := range h.rebuild {
-		if next.run(rebuilt); slices.Contains(next.to, slot) {
-			break
-		}
-	}
-	return g.same(slot, rebuilt, state)
-}
-
-// cutOf returns a state whose parts show where a base was cut when it was on show.
-func (r *resolution) cutOf(h *hop, base State) State {
-	whole := text(base[h.from[0]].Value)
-	for _, cut := range slices.Backward(r.book.cuts) {
-		if cut.whole == whole && cut.slot == r.slots[h.to[0]].ID && len(cut.parts) == len(h.to) && whole != text(r.now[h.from[0]].Value) {
-			like := slices.Clone(base)
-			for i, s := range h.to {
-				like[s].Value = cut.parts[i]
-			}
-			return like
-		}
-	}
-	return r.now
 }
 
 // clashes reports whether a change replaces a value that is neither its base nor its own.

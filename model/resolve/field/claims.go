@@ -121,6 +121,10 @@ func (r *resolution) updateBook() {
 			kept = text.appendMoved(kept, c)
 			continue
 		}
+		if r.losesWhole(c) {
+			r.lose(c.by, r.w.Slot, r.before.raw(r.w.Slot))
+			continue
+		}
 		isEnded := r.ends(c, &r.after, r.made)
 		if c.kind == words {
 			kept = text.appendMoved(kept, c)
@@ -147,6 +151,7 @@ func (r *resolution) updateBook() {
 	if len(r.losses) == reported && len(clashed) > 0 {
 		r.reportUncertainCuts(old, clashed)
 	}
+	r.reportShiftedRemoval()
 	r.book.claims = kept
 	r.addClaims()
 	r.remember()

@@ -75,6 +75,7 @@ const (
 	originalFlag = 1 << (3 + iota)
 	slidFlag
 	onRejectedFlag
+	ofWholeFlag
 	kindMask = originalFlag - 1
 )
 
@@ -87,6 +88,9 @@ func (e *Encoder) Book(b Book) {
 		}
 		if c.onRejected {
 			flags |= onRejectedFlag
+		}
+		if c.ofWhole {
+			flags |= ofWholeFlag
 		}
 		if c.slid {
 			flags |= slidFlag
@@ -129,7 +133,7 @@ func (d *Decoder) Book() (b Book) {
 	b.claims = readEach(d, func() claim {
 		by, flags := d.Actor(), d.Uint()
 		c := claim{by: by, kind: kind(flags & kindMask), original: flags&originalFlag != 0, slid: flags&slidFlag != 0, slot: d.Uint32(), from: int32(d.Uint32())}
-		c.onRejected = flags&onRejectedFlag != 0
+		c.onRejected, c.ofWhole = flags&onRejectedFlag != 0, flags&ofWholeFlag != 0
 		c.to, c.value = c.from+int32(d.Uint32()), value.Raw(d.Text())
 		return c
 	})

@@ -102,45 +102,96 @@ func (g *Graph) isOdd(h *hop, state State) bool {
 	return !g.agree(h.to, rerun, state)
 }
 
-// cutLike cuts the whole of a state where the parts of another are cut, and reports whether it has as many pieces.
-func (g *Graph) cutLike(h *hop, state, like State) bool {
-	whole := state[h.from[0]]
-	if h.literals == nil || whole.Untranslated || text(whole.Value) == "" {
-		return false
-	} else if h.def.Text.Pattern == nil && !h.hasSurplus(like) { // with as many pieces, the lens has cut it there already
-		return strings.Count(text(whole.Value), h.def.Text.Separator) == len(h.to)-1
+// pieces returns what each part of a state holds: the encoded items of an array, or the texts between separators.
+func (h *hop) pieces(state State) [][]string {
+	pieces := make([][]string, len(h.to))
+	for i, s := range h.to {
+		switch v := state[s].Value; {
+		case h.wraps() && i > 0:
+			pieces[i] = membersOf(v)
+		case h.wraps() && v != nil:
+			pieces[i] = []string{string(encode(v))}
+		case text(v) != "":
+			pieces[i] = strings.Split(text(v), h.literals[min(i+1, len(h.to)-1)])
+		}
 	}
-	cut, last := slices.Clone(state), len(h.to)-1
-	rest := strings.TrimSuffix(strings.TrimPrefix(text(whole.Value), h.literals[0]), h.literals[last+1])
+	return pieces
+}
+
+func count(pieces [][]string) (n int) {
+	for _, part := range pieces {
+		n += len(part)
+	}
+	return n
+}
+
+// inPlace counts the pieces that two cuts have in the same part.
+func inPlace(a, b [][]string) (n int) {
+	for i := range a {
+		n += len(a[i]) - len(surplus(a[i], b[i], true))
+	}
+	return n
+}
+
+// cutLike gives a state, whose whole its lens has cut, the cut that leaves the most pieces in the parts where another has them.
+// It reports whether the cut follows the other's.
+func (g *Graph) cutLike(h *hop, state, like State) bool {
+	whole := text(state[h.from[0]].Value)
+	if h.literals == nil || state[h.from[0]].Untranslated || whole == "" {
+		return false
+	}
+	gained := 0
+	if l := h.def.Text; l.Pattern == nil {
+		separators := strings.Count(whole, l.Separator)
+		if gained = separators - strings.Count(text(like[h.from[0]].Value), l.Separator); !h.hasSurplus(like) {
+			return gained == 0 || separators == len(h.to)-1 // the lens has cut it there already
+		}
+	}
+	former, best := h.pieces(like), State(nil)
+	most := inPlace(h.pieces(state), former)
+	for grown := len(h.to) - 1; grown >= 0; grown-- {
+		if cut := g.cutAt(h, state, like, grown, gained); cut != nil {
+			if n := inPlace(h.pieces(cut), former); n > most || n == most && gained == 0 {
+				best, most = cut, n
+			}
+		}
+		if gained == 0 {
+			break
+		}
+	}
+	for i := 0; best != nil && i < len(h.to); i++ {
+		state[h.to[i]] = best[h.to[i]]
+	}
+	return best != nil
+}
+
+// cutAt cuts the whole of a state into parts with as many pieces as those of another, but for one that has gained some.
+// It returns nil if those parts would not give the whole back.
+func (g *Graph) cutAt(h *hop, state, like State, grown, gained int) State {
+	whole, cut, last := state[h.from[0]].Value, slices.Clone(state), len(h.to)-1
+	rest := strings.TrimSuffix(strings.TrimPrefix(text(whole), h.literals[0]), h.literals[last+1])
 	for i, s := range h.to {
 		part, count := rest, h.separators(i, like[s].Value)
-		if i < last {
-			pieces := strings.SplitN(rest, h.literals[i+1], count+2)
-			if len(pieces) < count+2 {
-				return false
+		if i == grown {
+			count = max(len(h.pieces(like)[i])+gained-1, 0)
+		}
+		if rest = ""; i < last {
+			if pieces := strings.SplitN(part, h.literals[i+1], count+2); len(pieces) == count+2 {
+				part, rest = strings.Join(pieces[:count+1], h.literals[i+1]), pieces[count+1]
 			}
-			part, rest = strings.Join(pieces[:count+1], h.literals[i+1]), pieces[count+1]
-		} else if h.separators(i, part) != count {
-			return false
+		} else if part != "" && h.separators(i, part) != count {
+			return nil
 		}
 		if cut[s] = (lens.Value{}); part != "" {
 			cut[s].Value = part
 		} else if cut[s].Value = g.initial[s].Value; cut[s].Value != nil {
-			return false // the part has a default, which only the lens may give it
+			return nil // the part has a default, which only the lens may give it
 		}
 	}
-	if h.back.run(cut); cut[h.from[0]].Value != whole.Value {
-		return false
+	if h.back.run(cut); cut[h.from[0]].Value != whole {
+		return nil
 	}
-	for _, s := range h.to {
-		state[s] = cut[s]
-	}
-	return true
-}
-
-// maySlide reports whether a part, in changing from one value to another, may have exchanged content with its neighbours.
-func (h *hop) maySlide(part int, from, to any) bool {
-	return h.wraps() || h.literals != nil && h.separators(part, from) != h.separators(part, to)
+	return cut
 }
 
 // text returns the string that v holds, or "" for anything else.

@@ -16,7 +16,7 @@ func (r *resolution) addClaims() {
 	for _, c := range r.made {
 		id := r.slots[c.slot].ID
 		if c.rule == "" {
-			r.addClaim(claim{slot: id, value: r.after.raw(c.slot)})
+			r.addClaim(claim{slot: id, value: r.after.raw(c.slot), ofWhole: c.slot != r.w.Slot})
 			continue
 		}
 		merges = true

@@ -210,3 +210,57 @@ vectors:
     - conflicts: [v3 interval over v1 count]
     - v3 reads: {interval: 0}
     - v1 flags: {count: [v3 interval: 0], unit: [v3 interval: 0]}
+---
+about: Parts that hold the separator stay as they are when others are empty, or pieces come and go.
+record: c/r
+migrations:
+  - {version: 1, steps: [{create: c, fields: {address: string}}]}
+  - {version: 2, steps: [{split: c.address, into: [street, city, postcode], separator: ", "}]}
+given:
+  - v2 creates: {street: "Flat 2, 5 High St", city: York}
+vectors:
+  an old app corrects the street:
+    - v1 updates: {address: "Flat 3, 5 High St, York"}
+    - v2 reads: {street: "Flat 3, 5 High St", city: York, postcode: null}
+  it adds a postcode, and takes that away:
+    - v1 updates: {address: "Flat 2, 5 High St, York, YO1"}
+    - v2 reads: {street: "Flat 2, 5 High St", city: York, postcode: YO1}
+    - v1 updates: {address: "Flat 2, 5 High St, York"}
+    - v2 reads: {street: "Flat 2, 5 High St", city: York, postcode: null}
+  it adds a piece to the street:
+    - v1 updates: {address: "Block A, Flat 2, 5 High St, York"}
+    - v2 reads: {street: "Block A, Flat 2, 5 High St", city: York, postcode: null}
+  it takes a piece from the street, and adds a postcode:
+    - v1 updates: {address: "5 High St, York, YO1"}
+    - v2 reads: {street: 5 High St, city: York, postcode: YO1}
+---
+about: Whoever changed one part of a whole gets the whole back, if all of it was replaced.
+record: c/r
+migrations:
+  - {version: 1, steps: [{create: c, fields: {location: string}}]}
+  - version: 2
+    steps:
+      - convert: c
+        from: [location]
+        to: {lat: number, lng: number}
+        up: {lat: 'double(location.split(",")[0])', lng: 'double(location.split(",")[1])'}
+        down: {location: 'string(lat) + "," + string(lng)'}
+given:
+  - v1 creates: {location: "53.1,-1.5"}
+  - bo goes offline
+vectors:
+  by a text that the lens cannot cut:
+    - ana v1 updates: {location: "53.2,-1.5"}
+    - bo v1 updates: {location: by the gate}
+    - ana keeps the lost side
+    - v1 reads: {location: "53.2,-1.5"}
+  by nothing:
+    - ana v1 updates: {location: "53.2,-1.5"}
+    - bo v1 updates: {location: null}
+    - ana keeps the lost side
+    - v1 reads: {location: "53.2,-1.5"}
+  so does the writer of a part that is nothing without the others:
+    - ana v2 updates: {lat: 53.2}
+    - bo v1 updates: {location: by the gate}
+    - ana keeps the lost side
+    - v1 reads: {location: "53.2,-1.5"}

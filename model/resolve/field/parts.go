@@ -1,0 +1,177 @@
+package field
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A lens cuts a whole by position, which says what an author changed only while each piece stays in its part. If Tom takes Ana
+// out of [Ana, Bo, Cy], he has not changed the first item to Bo and the rest to [Cy]. So such a write stays whole.
+
+// parts returns the changes of the parts into which a hop cuts a slot, or nil if the write must stay whole.
+// shifts says that it must because pieces may have moved between the parts.
+func (r *resolution) parts(h *hop, slot int, from, to State) (parts []change, shifts bool) {
+	g, now := r.Graph, r.now
+	if g.cutLike(h, from, r.cutOf(h, from)); !g.cutLike(h, to, from) {
+		g.cutLike(h, to, now)
+	}
+	theirs, isBase := from, g.same(slot, from, now)
+	if !isBase {
+		theirs = g.alone(slot, now[slot].Value)
+		g.cutLike(h, theirs, now)
+	}
+	if h.shifts(from, to) || !isBase && (h.shifts(from, now) || h.wraps() && h.shifts(to, now)) {
+		return nil, true
+	} else if !g.agree(h.to, theirs, now) || !g.rebuilds(h, slot, from) || !g.rebuilds(h, slot, to) || !isBase && !g.rebuilds(h, slot, now) {
+		return nil, false
+	}
+	for i, s := range h.to {
+		if g.same(s, from, to) {
+			continue
+		}
+		c := change{slot: s, base: from[s].Value, value: to[s].Value}
+		if to[s].Untranslated {
+			return nil, false
+		} else if r.clashes(c) && r.mayMeanAnotherPiece(h, i, from, to) {
+			return nil, true
+		}
+		parts = append(parts, r.changes(s, c.base, c.value)...)
+	}
+	for i := range parts {
+		parts[i].ragged = parts[i].ragged || h.hasSurplus(from)
+	}
+	return parts, false
+}
+
+// shifts reports whether a piece has gone from one part to another between two states. Two parts of a text may well be equal,
+// as two figures are, so there the number of pieces must have changed too.
+func (h *hop) shifts(from, to State) bool {
+	if !h.wraps() && h.literals == nil {
+		return false
+	}
+	was, is := h.pieces(from), h.pieces(to)
+	return (h.wraps() || count(was) != count(is)) && hasMoved(was, is)
+}
+
+// hasMoved reports whether one part has lost a piece that another has gained.
+func hasMoved(was, is [][]string) bool {
+	var lost, gained []string
+	for i := range was {
+		lost, gained = append(lost, surplus(was[i], is[i], true)...), append(gained, surplus(is[i], was[i], true)...)
+	}
+	return len(surplus(lost, gained, true)) < len(lost)
+}
+
+// mayMeanAnotherPiece reports whether a change that clashes in a part may not be about what that part now holds.
+func (r *resolution) mayMeanAnotherPiece(h *hop, part int, from, to State) bool {
+	return h.maySlide(part, from, r.now) ||
+		(h.maySlide(part, from, to) || h.reorders(from, to) || h.reorders(from, r.now) && r.missesAny()) && !r.missesAPart()
+}
+
+// reorders reports whether two states of a text have the same pieces in other parts. Mere figures often do so by chance.
+func (h *hop) reorders(from, to State) bool {
+	if h.literals == nil || !strings.ContainsFunc(text(from[h.from[0]].Value), unicode.IsLetter) {
+		return false
+	}
+	was, is := h.pieces(from), h.pieces(to)
+	return hasMoved(was, is) && len(surplus(slices.Concat(was...), slices.Concat(is...), true)) == 0
+}
+
+// maySlide reports whether a part that differs between two states may have exchanged content with its neighbours.
+func (h *hop) maySlide(part int, from, to State) bool {
+	if h.literals == nil {
+		return h.wraps()
+	}
+	was, is := h.pieces(from), h.pieces(to)
+	for _, step := range [...]int{-1, 1} {
+		for i := part; i >= 0 && i < len(was) && !slices.Equal(was[i], is[i]); i += step {
+			if len(was[i]) != len(is[i]) && (i != part || max(len(was[i]), len(is[i])) > 1) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// losesWhole reports whether the author of an unseen claim on a part has lost the whole, because the write replaces all of that.
+// The part alone, among the winner's others, would make a value that neither of them had.
+func (r *resolution) losesWhole(c *claim) bool {
+	if c.kind != exact || !r.slots[r.w.Slot].fansOut || len(r.made) == 0 {
+		return false
+	}
+	w, part := r.w, r.Index(c.slot)
+	isCut := r.made[0].slot != w.Slot
+	if isCut && w.Value != nil || r.made[0].rule != "" || !r.isPartOf(w.Slot, part) || r.now[w.Slot].Untranslated ||
+		!r.clashes(change{slot: w.Slot, base: w.Base, value: w.Value}) || !r.misses(c) {
+		return false
+	} else if !r.after.stands(c) {
+		return c.ofWhole || r.Plain(r.after.state, part, r.now[part].Value)[w.Slot].Value == nil && c.value != value.Null
+	}
+	// Once pieces have shifted, a part can hold the claimed value by chance, although what its author removed is back in another.
+	return r.made[0].shifts && w.Value != nil && (c.ofWhole || c.value == value.Null)
+}
+
+// isPartOf reports whether lenses cut a slot from a whole, and from nothing else.
+func (g *Graph) isPartOf(whole, slot int) bool {
+	within := append(make([]int, 0, 16), whole)
+	for _, h := range g.slots[whole].route {
+		if len(h.from) == 1 && slices.Contains(within, h.from[0]) {
+			within = append(within, h.to...)
+		}
+	}
+	return slices.Contains(within, slot) && !g.isForm(whole, slot)
+}
+
+// reportShiftedRemoval reports a write that clears a part which is empty already, because an unseen write of the whole has moved
+// its text into another.
+func (r *resolution) reportShiftedRemoval() {
+	w := r.w
+	for _, h := range r.cutters {
+		isWhole := func(c claim) bool { return c.kind == exact && r.isForm(h.from[0], r.Index(c.slot)) && r.misses(&c) }
+		if w.Value != nil || w.Base == nil || r.now[w.Slot].Value != nil || !slices.Contains(h.to, w.Slot) || !slices.ContainsFunc(r.book.claims, isWhole) {
+			continue
+		} else if i := slices.IndexFunc(h.to, func(s int) bool { return equal(r.now[s].Value, w.Base) }); i >= 0 {
+			r.report(Loss{Lost: Side{w.By, h.to[i], value.Null}, Won: Side{By: w.By, Slot: h.to[i]}})
+		}
+	}
+}
+
+// missesAPart reports whether the author had not seen a write that was made to one part alone.
+func (r *resolution) missesAPart() bool {
+	return slices.ContainsFunc(r.book.claims, func(c claim) bool {
+		return c.kind == exact && !c.ofWhole && !r.isForm(r.w.Slot, r.Index(c.slot)) && r.misses(&c)
+	})
+}
+
+// rebuilds reports whether the parts of a state give back its slot exactly.
+func (g *Graph) rebuilds(h *hop, slot int, state State) bool {
+	rebuilt := slices.Clone(g.initial)
+	for _, s := range h.to {
+		rebuilt[s] = lens.Value{Value: state[s].Value}
+	}
+	for _, next := range h.rebuild {
+		if next.run(rebuilt); slices.Contains(next.to, slot) {
+			break
+		}
+	}
+	return g.same(slot, rebuilt, state)
+}
+
+// cutOf returns a state whose parts show where a base was cut when it was on show.
+func (r *resolution) cutOf(h *hop, base State) State {
+	whole := text(base[h.from[0]].Value)
+	for _, cut := range slices.Backward(r.book.cuts) {
+		if cut.whole == whole && cut.slot == r.slots[h.to[0]].ID && len(cut.parts) == len(h.to) && whole != text(r.now[h.from[0]].Value) {
+			like := slices.Clone(base)
+			for i, s := range h.to {
+				like[s].Value = cut.parts[i]
+			}
+			return like
+		}
+	}
+	return r.now
+}
