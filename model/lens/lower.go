@@ -26,6 +26,8 @@ type Author struct {
 	Seed uint64
 	// Cursor becomes that of each op.
 	Cursor Cursor
+	// Past is nil unless the author is a program with a cursor.
+	Past *Past
 	// Program says that the author is not a device. It has seen only what its bases and its cursor say, and Space is read
 	// only for what cannot be lowered without it. Its write to a sum with a base is an increment, unless AfterRejection is set.
 	Program, AfterRejection bool
@@ -92,36 +94,9 @@ type draft struct {
 	saw   Space // the view of the named op at hand, or nil
 	seeds uint64
 
-	// listed has, once an entry has needed them, the ids in each whole list that the edit writes, by the list and its parent.
-	listed map[Key]map[string]bool
-
-	// overlay has, once an op has needed it, the space with so many of the ops laid on it.
-	overlay Overlay
-	laid    int
-}
-
-// draftPosition is the position of a draft's ops, which come after all pending ones.
-const draftPosition = 2 * PendingPosition
-
-// now returns the records as the edit's ops so far leave them, or nil if the author has none.
-func (d *draft) now() Space {
-	if d.Space == nil || len(d.ops) == 0 {
-		return d.Space
-	} else if d.overlay.Top == nil {
-		d.overlay = Overlay{d.Space, NewState(d.Translator)}
-	}
-	for ; d.laid < len(d.ops); d.laid++ {
-		d.overlay.Lay(&d.ops[d.laid], Stamp{Position: draftPosition, Version: d.Version, Op: OpKey{Index: uint32(d.laid)}})
-	}
-	return d.overlay
-}
-
-// seen returns the records as the author of the named op at hand saw them, as far as that is known, or nil.
-func (d *draft) seen() Space {
-	if d.saw != nil {
-		return d.saw
-	}
-	return d.now()
+	// These are made once an op needs them.
+	lists         *lists
+	present, past layer
 }
 
 // nextSeed returns another seed each time.
@@ -163,7 +138,7 @@ func (d *draft) add(n NamedOp, within *Op) error {
 	if err := b.build(); err != nil {
 		return err
 	}
-	if within != nil {
+	if within != nil && !d.Program {
 		b.op.WholeCopy = within.WholeCopy
 	}
 	entries, err := b.entries()

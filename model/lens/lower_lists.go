@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -27,6 +28,8 @@ type wholeList struct {
 	base []map[string]any
 	// creates says that the write is in a create of a record which turns out to exist.
 	creates bool
+	// isRecalled says that a program's cursor tells which entries it saw, and that its base does not say otherwise.
+	isRecalled bool
 }
 
 // An entryOp is an op on an entry of a whole list, with the path by which errors name it.
@@ -39,18 +42,18 @@ type entryOp struct {
 func (b *builder) entries() (ops []entryOp, err error) {
 	for _, list := range b.lists {
 		path := list.List.Path
-		if b.kind != Create && list.List.Form == "" {
+		if b.kind != Create && !b.name.inCreate && list.List.Form == "" {
 			return nil, fmt.Errorf("%s is a list, and replacing it could remove items that you have not seen: "+
 				"create, update or delete each item, with collection %q and parent %s", path, list.Name, quote(b.op.ID))
 		}
-		w := wholeList{shape: list.shape, parent: b.op.ID, creates: b.kind == Create}
+		w := wholeList{shape: list.shape, parent: b.op.ID, creates: b.kind == Create || b.name.inCreate}
 		if w.wanted, err = list.asEntries(list.value); err != nil {
 			return nil, err
 		}
-		if w.creates && !(b.Space != nil && b.seen().Record(b.op.Table, b.op.ID).IsLive()) {
-			for i, n := range b.createEntries(&w) {
-				ops = append(ops, entryOp{n, fmt.Sprint(path, ".", i)})
-			}
+		unnameRepeats(w.wanted)
+		w.isRecalled = b.knewOf(b.op.Key)
+		if b.kind == Create && !(b.Space != nil && (b.seen().Record(b.op.Table, b.op.ID).IsLive() || b.knew().Record(b.op.Table, b.op.ID).IsLive())) {
+			ops = append(ops, b.createEntries(&w)...)
 			continue
 		} else if b.Space == nil {
 			return nil, ErrNeedsRecords
@@ -70,6 +73,18 @@ func (b *builder) entries() (ops []entryOp, err error) {
 func isAnonymous(fields map[string]any) bool {
 	_, named := fields["id"].(string)
 	return !named
+}
+
+// unnameRepeats takes its id from each entry that repeats that of an earlier one, as a duplicated row does. It is another entry.
+func unnameRepeats(entries []map[string]any) {
+	met := map[string]bool{}
+	for _, fields := range entries {
+		if id, isNamed := fields["id"].(string); isNamed && met[id] {
+			delete(fields, "id")
+		} else if isNamed {
+			met[id] = true
+		}
+	}
 }
 
 // asEntries returns the entries of a whole list, each as an op's set.
@@ -98,22 +113,24 @@ func (sh *shape) asEntries(v any) ([]map[string]any, error) {
 
 // createEntries returns the creates for the list of a new record. A program may post one create twice, so its entries take their
 // ids from their content. A device never lowers an edit twice, so its entries are its own.
-func (d *draft) createEntries(w *wholeList) (ops []NamedOp) {
+func (d *draft) createEntries(w *wholeList) (ops []entryOp) {
 	equals, salt := map[string]int{}, ""
 	if !d.Program && d.Seed != 0 {
 		salt = fmt.Sprint("/", d.nextSeed())
 	}
-	for _, set := range w.wanted {
+	for i, set := range w.wanted {
 		id, named := set["id"].(string)
 		if !named && w.List.Form == schema.AsFirst {
 			id = firstID(w.shape, w.parent, func(string) bool { return false })
 		} else if content := expr.ToJSON(set); !named {
 			id = mintID(w.shape, w.parent+salt+content, equals[content])
 			equals[content]++
-		} else {
-			id, set = d.copyIfTaken(w, id, set)
 		}
-		ops = append(ops, NamedOp{Op: Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: set})
+		for _, n := range d.arrival(w, id, set) {
+			if n.Op != Restore.String() || d.now().Record(w.Slot, n.ID).Text(w.Link.Slot) != w.parent { // a repeated create brings nothing back
+				ops = append(ops, entryOp{n, fmt.Sprint(w.List.Path, ".", i)})
+			}
+		}
 	}
 	return ops
 }
@@ -123,132 +140,62 @@ func mintID(list *shape, parent string, index int) string {
 	return hex.EncodeToString(sum[:mintedIDBytes])
 }
 
-// A seenEntry is an entry as an author saw it.
-type seenEntry struct {
-	fields map[string]any
-	now    *entry // is nil if it has left the list
-}
-
-// seenEntries returns the entries that the author of a write saw.
-func (d *draft) seenEntries(w *wholeList) (seen []seenEntry) {
-	present := d.entries(w.shape, w.parent, d.seen())
-	if w.base == nil && w.List.Form != schema.AsFirst && d.Program && d.Cursor != (Cursor{}) {
-		present = slices.DeleteFunc(present, func(e entry) bool {
-			return e.Last(w.Link.Slot).Position > d.Cursor.Position && !d.hasPlaced(w, &e)
-		})
-	}
-	for i := range present {
-		fields, _ := d.document(w.shape, present[i].subject)
-		seen = append(seen, seenEntry{fields, &present[i]})
-	}
-	if w.base == nil || w.List.Form == schema.AsFirst {
-		return seen
-	}
-	said := make([]seenEntry, len(w.base))
-	for i, at := range pairEntries(w.base, seen) {
-		if said[i].fields = w.base[i]; at >= 0 {
-			said[i].now = seen[at].now
-		}
-	}
-	return said
-}
-
-// hasPlaced reports whether it was the author, a program, that put an entry in its list.
-func (d *draft) hasPlaced(w *wholeList, e *entry) bool {
-	placed := e.Last(w.Link.Slot)
-	return placed.Position == draftPosition || placed.Op.Writer == d.Writer
-}
-
-// pairEntries returns the index of the seen entry that each of some others is, or -1. An entry is that whose id it names,
-// or else one that is like it.
-func pairEntries(entries []map[string]any, seen []seenEntry) []int {
-	byID, taken := map[any]int{}, map[int]bool{}
-	for at, s := range seen {
-		if s.now != nil {
-			byID[s.now.id] = at
-		} else if id, named := s.fields["id"].(string); named {
-			byID[id] = at
-		}
-	}
-	found := slices.Repeat([]int{-1}, len(entries))
-	var anonymous, free []int
-	var given, shown []any
-	for i, fields := range entries {
-		if id, named := fields["id"].(string); !named {
-			anonymous, given = append(anonymous, i), append(given, fields)
-		} else if at, known := byID[id]; known {
-			found[i], taken[at] = at, true
-		}
-	}
-	for at, s := range seen {
-		if fields := maps.Clone(s.fields); !taken[at] {
-			delete(fields, "id")
-			free, shown = append(free, at), append(shown, fields)
-		}
-	}
-	for i, at := range expr.Align(given, shown, "") {
-		if at >= 0 {
-			found[anonymous[i]] = free[at]
-		}
-	}
-	return found
-}
-
 // replace returns the ops for a write of a whole list.
 func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 	seen := d.seenEntries(w)
 	if w.List.Form == schema.AsFirst {
 		ops = d.replaceFirst(w, seen)
 		for i := range ops {
-			ops[i].byBase = len(w.base) > 0 && isAnonymous(w.base[0])
+			ops[i].byBase = len(w.base) > 0 && isAnonymous(w.base[0]) && !w.isRecalled
 		}
 		return ops
 	}
-	found := pairEntries(w.wanted, seen)
+	found, doubted := w.pairEntries(w.wanted, seen, true)
 	for i, fields := range w.wanted { // another record's entry stands for the copy that an earlier write has made of it
 		if id, named := fields["id"].(string); named && found[i] < 0 {
 			if copied, set := d.copyIfTaken(w, id, fields); copied != id {
-				if at := slices.IndexFunc(seen, func(s seenEntry) bool { return s.now != nil && s.now.id == copied }); at >= 0 && !slices.Contains(found, at) {
+				if at := slices.IndexFunc(seen, func(s seenEntry) bool { return s.id == copied }); at >= 0 && !slices.Contains(found, at) {
 					found[i], w.wanted[i] = at, set
 				}
 			}
 		}
 	}
-	// Unplaced entries stand at the end, so positions are needed only if the order is not already right.
-	kept := slices.DeleteFunc(slices.Clone(found), func(at int) bool { return at < 0 })
-	inOrder := slices.IsSorted(kept) && slices.Equal(kept, found[:len(kept)])
-	stays := make([]bool, len(seen))
+	placed, stays, removed := positions(found, seen), make([]bool, len(seen)), map[string][]string{}
+	if d.Program && w.base == nil && slices.Contains(found, items.Unpaired) {
+		removed = d.unseenRemovals(w)
+	}
 	for i, fields := range w.wanted {
-		n, was := NamedOp{Op: Create.String(), Collection: w.Name, Parent: w.parent, Set: fields}, seenEntry{}
+		var was seenEntry
 		if found[i] >= 0 {
 			was, stays[found[i]] = seen[found[i]], true
 		}
-		switch n.ID, _ = fields["id"].(string); {
-		case was.now != nil && w.creates:
-			n.ID = was.now.id
-		case was.now != nil:
-			n = w.change(was.now.id, was.fields, fields)
-		case was.fields != nil && len(changes(was.fields, fields)) == 0:
+		isGuess := slices.Contains(doubted, found[i])
+		switch id := text(fields["id"]); {
+		case was.isListed() && w.creates && !isGuess && (!d.Program || w.base == nil && !w.isRecalled):
+			ops = append(ops, NamedOp{Op: Create.String(), Collection: w.Name, ID: was.id, Parent: w.parent, Set: fields})
+		case was.fields != nil && !was.isListed() && len(w.changes(was.fields, "", fields)) == 0:
 			continue // a colleague has removed it, and the author has not worked on it
-		case n.ID == "":
-			n.ID = mintID(w.shape, fmt.Sprint(w.parent, "/", d.nextSeed()), i)
-		case was.fields != nil:
-			n = w.change(n.ID, was.fields, fields) // out of sight, or where the entry now is
+		case was.id != "": // in the list, out of sight, or where the entry now is
+			ops = append(ops, w.change(was.id, was.fields, fields))
+		case id != "":
+			ops = append(ops, d.arrival(w, id, fields)...)
+		case len(removed[w.content(fields)]) > 0: // to restore it is a conflict with its remover
+			ids := removed[w.content(fields)]
+			ops, removed[w.content(fields)] = append(ops, d.arrival(w, ids[0], fields)...), ids[1:]
 		default:
-			n.ID, n.Set = d.copyIfTaken(w, n.ID, fields)
-			if d.now().Record(w.Slot, n.ID).Deleted() {
-				ops = append(ops, NamedOp{Op: Restore.String(), Collection: w.Name, ID: n.ID})
-			}
+			id = mintID(w.shape, fmt.Sprint(w.parent, "/", d.nextSeed()), i)
+			ops = append(ops, NamedOp{Op: Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: fields})
 		}
-		if !inOrder {
-			n.Position = "d" + BornKey(uint64(i))[6:] // in a fractional index, 'd' announces four digits
+		n := &ops[len(ops)-1]
+		if n.isGuess = isGuess; was.isListed() || n.Parent != "" {
+			n.Position = placed[i]
 		}
-		ops = append(ops, n)
 	}
 	for at, was := range seen {
-		// A list that cannot be updated whole loses only entries that the author surely knew.
-		if !stays[at] && was.now != nil && (w.List.Form != "" || w.base != nil || !d.Program || d.Cursor != (Cursor{}) || d.hasPlaced(w, was.now)) {
-			ops = append(ops, w.removal(was.now.id, was.fields))
+		if !stays[at] && was.isListed() && was.isSure && !d.movesAway(w, was.id) {
+			n := w.removal(was.id, was.fields)
+			n.isGuess = slices.Contains(doubted, at)
+			ops = append(ops, n)
 		}
 	}
 	return ops
@@ -260,7 +207,7 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenEntry) []NamedOp {
 	var id string
 	var was map[string]any
 	if len(seen) > 0 {
-		id, was = seen[0].now.id, seen[0].fields
+		id, was = seen[0].id, seen[0].fields
 	}
 	if len(w.base) > 0 {
 		if was = w.base[0]; !isAnonymous(was) && d.seen().Record(w.Slot, text(was["id"])).Exists() {
@@ -279,21 +226,19 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenEntry) []NamedOp {
 		return []NamedOp{w.change(id, was, w.wanted[0])}
 	case id != "" && w.List.Scalar && was[w.fields[0].path] == nil:
 		return nil // an entry whose one field is null shows as null, so to send that back is not to remove it
-	case id != "":
+	case id != "" && !d.movesAway(w, id):
 		return []NamedOp{w.removal(id, was)}
 	case len(w.wanted) == 0:
 		return nil
 	}
-	n := NamedOp{Op: Create.String(), Collection: w.Name, Parent: w.parent, Set: w.wanted[0]}
-	if n.ID, _ = w.wanted[0]["id"].(string); n.ID == "" {
-		n.ID = firstID(w.shape, w.parent, func(id string) bool {
-			r := d.seen().Record(w.Slot, id)
-			return r.Exists() && (r.Deleted() || r.Text(w.Link.Slot) != w.parent || !d.meets(w.shape, subject{id, r, d.seen()}))
-		})
-	} else {
-		n.ID, n.Set = d.copyIfTaken(w, n.ID, n.Set)
+	if id = text(w.wanted[0]["id"]); id != "" {
+		return d.arrival(w, id, w.wanted[0])
 	}
-	return []NamedOp{n}
+	id = firstID(w.shape, w.parent, func(id string) bool {
+		r := d.seen().Record(w.Slot, id)
+		return r.Exists() && (r.Deleted() || r.Text(w.Link.Slot) != w.parent || !d.meets(w.shape, subject{id, r, d.seen()}))
+	})
+	return []NamedOp{{Op: Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: w.wanted[0]}}
 }
 
 // firstID returns the id for a new first entry of a list: "ada~4100", or else "ada~4100-1" and so on.
@@ -308,7 +253,7 @@ func firstID(list *shape, parent string, taken func(id string) bool) string {
 
 // change returns an update of those fields of an entry that the author has changed.
 func (w *wholeList) change(id string, was, wanted map[string]any) NamedOp {
-	n := NamedOp{Op: Update.String(), Collection: w.Name, ID: id, Set: changes(was, wanted)}
+	n := NamedOp{Op: Update.String(), Collection: w.Name, ID: id, Set: w.changes(was, "", wanted), inCreate: w.creates}
 	if w.base != nil {
 		n.Base = was
 	}
@@ -322,62 +267,18 @@ func (w *wholeList) removal(id string, was map[string]any) NamedOp {
 	return n
 }
 
-func changes(was, wanted map[string]any) map[string]any {
-	set := maps.Clone(wanted)
-	maps.DeleteFunc(set, func(key string, v any) bool {
-		old, known := was[key]
-		return key == "id" || known && same(v, old)
-	})
+// changes returns, by path, those of some values of a record that it did not have. Their own paths follow a prefix.
+func (sh *shape) changes(was map[string]any, prefix string, wanted map[string]any) map[string]any {
+	set := map[string]any{}
+	for key, v := range wanted {
+		path := prefix + key
+		if old, isKnown := lookUp(was, path); path == "id" || isKnown && same(v, old) {
+			continue
+		} else if inner, _ := v.(map[string]any); len(inner) > 0 && !slices.Contains(sh.paths(), path) {
+			maps.Copy(set, sh.changes(was, path+".", inner))
+		} else {
+			set[path] = v
+		}
+	}
 	return set
-}
-
-// copyIfTaken returns the id and the fields with which a whole list creates an entry. If another record has that entry, and the
-// edit does not take it out of there, this is a copy. Its id is the same each time, so to send the list again makes no second one.
-func (d *draft) copyIfTaken(w *wholeList, id string, fields map[string]any) (string, map[string]any) {
-	src := d.now()
-	if src == nil {
-		return id, fields
-	}
-	r := src.Record(w.Slot, id)
-	isHidden := func() bool { return r.IsLive() && !d.meets(w.shape, subject{id, r, src}) }
-	holder := r.Text(w.Link.Slot)
-	if !r.Exists() || !isHidden() && (holder == w.parent || !r.Deleted() && d.takesOut(w.shape, holder, id)) {
-		return id, fields
-	}
-	for r.Exists() {
-		id = mintID(w.shape, w.parent+"/"+id, 0)
-		if r = src.Record(w.Slot, id); r.IsLive() && r.Text(w.Link.Slot) == w.parent && !isHidden() {
-			break
-		}
-	}
-	fields = maps.Clone(fields)
-	delete(fields, "id")
-	return id, fields
-}
-
-// takesOut reports whether the edit writes the whole of one record's list, and leaves an entry out.
-func (d *draft) takesOut(list *shape, parent, id string) bool {
-	if d.listed == nil {
-		d.listed = map[Key]map[string]bool{}
-		for _, n := range d.named {
-			d.noteLists(d.shapeNamed(d.Version, n.Collection), n.ID, n.Set)
-		}
-	}
-	ids, written := d.listed[Key{list.Slot, parent}]
-	return written && !ids[id]
-}
-
-// noteLists notes the ids in each whole list that an op sets, at any depth. sh may be nil.
-func (d *draft) noteLists(sh *shape, id string, set map[string]any) {
-	for i := 0; sh != nil && i < len(sh.lists); i++ {
-		list := sh.lists[i]
-		if v, isGiven := lookUp(set, list.List.Path); isGiven {
-			entries, _ := list.asEntries(v)
-			d.listed[Key{list.Slot, id}] = map[string]bool{}
-			for _, fields := range entries {
-				d.listed[Key{list.Slot, id}][text(fields["id"])] = true
-				d.noteLists(list, text(fields["id"]), fields)
-			}
-		}
-	}
 }

@@ -86,7 +86,9 @@ func (b *builder) build() error {
 		b.op.Through = sh.Identity()
 	}
 	slices.SortFunc(b.op.Writes, func(x, y Write) int { return cmp.Compare(x.Slot, y.Slot) })
-	b.noteWholeCopy()
+	if b.noteWholeCopy(); b.name.isGuess {
+		b.noteGuess()
+	}
 	if len(sh.siblings) > 1 { // validation cannot tell which of them was named
 		if problem := sh.checkOp(&b.op, nil); problem != "" {
 			return errors.New(problem)
@@ -98,7 +100,9 @@ func (b *builder) build() error {
 func (b *builder) isForm() bool { return b.saw != nil || b.name.Base != nil }
 
 func (b *builder) noteWholeCopy() {
-	b.op.WholeCopy = b.repeats && b.kind == Update && !b.isForm() && !b.Program
+	if !b.Program {
+		b.op.WholeCopy = b.repeats && b.kind == Update && !b.isForm()
+	}
 }
 
 // cleared returns a field's default, or else its zero if it is required, or else null.
@@ -136,8 +140,14 @@ func (b *builder) write(g given) error {
 	if b.isSentBack(g, raw) {
 		return nil
 	}
-	w, base, isStale := Write{Set: Set{g.ID, raw}}, shown.Value, false
 	said, isSaid := lookUp(b.name.Base, g.path)
+	isUndated := b.Program && isShown && !isSaid
+	if b.Program && isShown {
+		if known, isKnown := b.recalled(g.field); isKnown && (!isSaid || equal(said, g.Bare(b.shape.display(g.field, known.Value, b.born)))) {
+			shown, isUndated = known, false
+		}
+	}
+	w, base, isStale := Write{Set: Set{g.ID, raw}}, shown.Value, false
 	var doubtful []string
 	if isSaid = isSaid && (isShown || !b.op.Create || b.Program); isSaid {
 		saidRaw, err := value.Encode(said)
@@ -156,7 +166,7 @@ func (b *builder) write(g given) error {
 		// A required field shows a zero in place of nothing, so to write that zero can be a change.
 		standsIn := base == nil && g.Def.Required && !b.isForm() && !shown.Untranslated
 		clears := b.kind == Delete // a part loses even what shows as clear, which may be all that this version can show of a value
-		if !standsIn && !clears && !(b.asksForZeros() && (base == nil || !isShown)) {
+		if !standsIn && !clears && !(b.asksForZeros() && (base == nil || !isShown) && !(b.Program && isSaid)) {
 			if b.repeats = true; b.op.Create {
 				b.op.Writes = append(b.op.Writes, Write{Set: w.Set, Fill: true, Retyped: true})
 			}
@@ -171,7 +181,7 @@ func (b *builder) write(g given) error {
 	if isSaid {
 		b.sawOnlyBase(isStale, g.ID)
 	}
-	b.op.Writes = append(b.op.Writes, w)
+	b.op.Writes, b.op.WholeCopy = append(b.op.Writes, w), b.op.WholeCopy || isUndated
 	return nil
 }
 
@@ -277,10 +287,14 @@ func (b *builder) increment(path string, by float64) error {
 // noteUnseen compares all that the author of a delete says it saw of a record, since the delete hides all of it.
 func (b *builder) noteUnseen(sh *shape, id string, base map[string]any) {
 	src := b.now()
-	if base == nil || src == nil || b.Program && b.Cursor != (Cursor{}) && !b.name.byBase || !src.Record(sh.Slot, id).Exists() {
+	if base == nil || src == nil || !src.Record(sh.Slot, id).Exists() {
 		return
 	}
-	record := Key{sh.Slot, id}
+	// An exception says that even the writer's own later work was not seen, which a program's cursor alone does not.
+	record, cursor := Key{sh.Slot, id}, b.Cursor
+	if b.name.byBase {
+		cursor = Cursor{}
+	}
 	if record == b.op.Key {
 		record = Key{}
 	}
@@ -288,7 +302,7 @@ func (b *builder) noteUnseen(sh *shape, id string, base map[string]any) {
 	for _, f := range sh.fields {
 		shown, _ := lookUp(doc, f.path)
 		if said, isSaid := lookUp(base, f.path); isSaid && !equal(said, shown) {
-			b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: record, Slot: f.ID})
+			b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: record, Slot: f.ID, Cursor: cursor})
 		}
 	}
 	for _, list := range sh.lists {
@@ -298,16 +312,16 @@ func (b *builder) noteUnseen(sh *shape, id string, base map[string]any) {
 			continue
 		}
 		known := map[string]map[string]any{}
-		for i, was := range b.seenEntries(&wholeList{shape: list, parent: id, base: wanted}) {
-			if was.now != nil && i < len(wanted) {
-				known[was.now.id] = wanted[i]
+		for i, was := range b.seenEntries(&wholeList{shape: list, parent: id, base: wanted, isRecalled: b.knewOf(Key{sh.Slot, id})}) {
+			if was.isListed() && i < len(wanted) {
+				known[was.id] = wanted[i]
 			}
 		}
 		for _, e := range b.Translator.entries(list, id, src) {
 			if known[e.id] != nil {
 				b.noteUnseen(list, e.id, known[e.id])
 			} else if list.List.Form != schema.AsFirst || len(wanted) == 0 {
-				b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: Key{list.Slot, e.id}})
+				b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: Key{list.Slot, e.id}, Cursor: cursor})
 			}
 		}
 	}

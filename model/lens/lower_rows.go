@@ -144,7 +144,8 @@ func (d *draft) dropFixed(sh *shape, n *NamedOp) error {
 func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	sh := c.sources[0]
 	f, parent, position := sh.fields[0], cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent), n.Set[sh.Source.Position]
-	if err := sh.checkItemOp(kind, &n, parent); err != nil {
+	set, err := sh.itemValues(n.Set)
+	if err := cmp.Or(sh.checkItemOp(kind, &n, parent), err); err != nil {
 		return err
 	}
 	row, exists := d.findItem(c, kind, &n, parent)
@@ -176,11 +177,11 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	}
 	item := items.Item{"id": n.ID}
 	if index < len(base) {
-		base = b.recallItem(base, index)
-		item = maps.Clone(base[index].(items.Item))
+		item = b.recallItem(base[index].(items.Item), set)
+		base[index] = item
 	}
-	if err := b.setFields(item); err != nil {
-		return err
+	if item = b.setFields(item, set); index == len(base) {
+		item = b.withDefaults(item)
 	}
 	saved := slices.Delete(slices.Clone(base), index, min(index+1, len(base)))
 	if said, isSaid := n.Base[sh.Source.Position]; isSaid && equal(position, said) {
@@ -216,34 +217,22 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	return d.addMove(sh, written.Decode().([]any)[index].(items.Item), holder, parent, position, missed)
 }
 
-// goneItem returns an item that its record no longer has, as far as the op's Base says what it was.
-func (b *builder) goneItem(holder string) items.Item {
-	item := items.Item{items.IDKey: items.Rehome(b.name.ID, holder, holder)}
-	if !isDerived(b.name.ID) {
-		item["id"] = b.name.ID
-	}
-	for name, t := range b.shape.itemFields(b.name.Base) {
-		if raw := encoded(b.name.Base[name]); raw != "" && raw != value.Null {
-			item[name], _ = items.Give(t, nil, raw.Decode(), items.Save{Seed: b.nextSeed()})
-		}
-	}
-	return item
-}
-
 func (sh *shape) checkItemOp(kind OpKind, n *NamedOp, parent string) error {
-	switch {
+	id, hasID := n.Set["id"]
+	given, hasParent := n.Set[sh.Source.Parent]
+	switch position := n.Set[sh.Source.Position]; {
 	case kind == Restore:
 		return errors.New("op must be create, update or delete: an item that was deleted is created again")
 	case kind == Create && (parent == "" || !IsID(n.ID) || isDerived(n.ID)):
 		return fmt.Errorf("it needs %s, and an id that does not start with %s", sh.Source.Parent, derivedMark)
 	case len(n.Increment) > 0:
 		return errors.New("the fields of an item cannot be incremented, since none has `merge: sum`")
-	}
-	for _, name := range slices.Sorted(maps.Keys(n.Set)) {
-		isPlace := name == sh.Source.Parent || name != "" && name == sh.Source.Position
-		if name == "id" && n.Set[name] != any(n.ID) || !isPlace && sh.fields[0].Def.Type.Of.Fields[name].Kind == "" {
-			return fmt.Errorf("there is no field %s to set", quote(name))
-		}
+	case hasID && id != any(n.ID):
+		return errors.New("id cannot be changed")
+	case hasParent && text(given) == "":
+		return fmt.Errorf("%s must be the id of a record, not %s", sh.Source.Parent, quote(given))
+	case position != nil && placeAt(position, -1, 0) < 0:
+		return fmt.Errorf("%s must be a number, not %s", sh.Source.Position, quote(position))
 	}
 	return nil
 }
@@ -256,54 +245,6 @@ func placeAt(position any, index, others int) int {
 		}
 	}
 	return index
-}
-
-// itemFields ranges, in order, over those of some values of a row that are fields of its item.
-func (sh *shape) itemFields(values map[string]any) iter.Seq2[string, schema.Type] {
-	return func(yield func(string, schema.Type) bool) {
-		for _, name := range slices.Sorted(maps.Keys(values)) {
-			if t := sh.fields[0].Def.Type.Of.Fields[name]; t.Kind != "" && name != "id" && !yield(name, t) {
-				return
-			}
-		}
-	}
-}
-
-// recallItem returns an array in which one item is as the op's Base says, in the fields that the op writes or removes.
-func (b *builder) recallItem(array []any, index int) []any {
-	f, item := b.shape.fields[0], maps.Clone(array[index].(items.Item))
-	for name, t := range b.shape.itemFields(b.name.Base) {
-		raw, err := value.Encode(b.name.Base[name])
-		if _, isSet := b.name.Set[name]; err != nil || !isSet && b.kind != Delete {
-			continue
-		}
-		isStale := raw != encoded(items.Strip(t, item[name]))
-		if isStale {
-			item[name], _ = items.Give(t, item[name], raw.Decode(), items.Save{Seed: b.nextSeed()})
-		}
-		b.sawOnlyBase(isStale, f.ID)
-	}
-	maps.DeleteFunc(item, func(_ string, v any) bool { return v == nil })
-	array[index] = item
-	return array
-}
-
-// setFields gives an item the values of the named op.
-func (b *builder) setFields(item items.Item) error {
-	for name, t := range b.shape.itemFields(b.name.Set) {
-		raw, err := value.Encode(b.name.Set[name])
-		switch {
-		case err != nil:
-			return fmt.Errorf("%s: %w", name, err)
-		case raw == encoded(items.Strip(t, item[name])):
-			b.repeats = true
-		case raw == value.Null:
-			delete(item, name)
-		default:
-			item[name] = raw.Decode()
-		}
-	}
-	return nil
 }
 
 func (d *draft) addMove(sh *shape, item items.Item, from, to string, position any, missed []Exception) error {

@@ -27,6 +27,10 @@ type NamedOp struct {
 
 	// byBase says that Base may be of another record, so that a cursor cannot say what its author had seen.
 	byBase bool
+	// inCreate says that the op is on an entry of a create's list, and so may hold whole lists itself.
+	inCreate bool
+	// isGuess says that the op's entry may have been taken for another.
+	isGuess bool
 }
 
 // A NamedWrite is a cell as its writer's version names it.

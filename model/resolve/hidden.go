@@ -200,7 +200,7 @@ func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflic
 	for slot, by := range claims.work {
 		view := s.by.View(s.lineage, s.aboutField(below, slot))
 		// Whoever repeats a delete knows that the record exists, so only the values of its first create count against that.
-		isKnown := by.Program && by.Op.Writer == s.by.Op.Writer || s.by.Repeats && slot == 0 && by == claims.birth && below == lens.Key{}
+		isKnown := view.IsOwnProgram(by) || s.by.Repeats && slot == 0 && by == claims.birth && below == lens.Key{}
 		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || isKnown {
 			continue
 		} else if _, known := places[by.Op]; !known {

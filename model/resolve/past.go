@@ -23,23 +23,31 @@ func (r *Record) At(position uint64, prune func([]lens.Cell) []lens.Cell) (then 
 	known := len(start)
 	then.Cells = slices.DeleteFunc(start, func(c lens.Cell) bool { return c.Position > position })
 	exact = len(then.Cells) == known
-	const spareCells = 64
-	limit := 2*known + spareCells
+	var steps []rawEntry
 	for _, raw := range r.entries(0) {
 		if raw.kind() != stepEntry {
 			continue
-		}
-		e := raw.decode()
-		if e.stamp.Position > position {
+		} else if e, _ := raw.head(); e.stamp.Position > position {
 			break
 		}
-		lens.Install(&then, &lens.Step{Op: e.op, Effect: &lens.Effect{Omitted: e.effect.Omitted, Cells: e.effect.Cells}, Stamp: e.stamp})
+		steps = append(steps, raw)
+	}
+	replay(&then, steps, prune)
+	return then, exact
+}
+
+// replay installs some steps of a history as they were logged.
+func replay(then *lens.Record, steps []rawEntry, prune func([]lens.Cell) []lens.Cell) {
+	const spareCells = 64
+	limit := 2*len(then.Cells) + spareCells
+	for _, raw := range steps {
+		e := raw.decode()
+		lens.Install(then, &lens.Step{Op: e.op, Effect: &lens.Effect{Omitted: e.effect.Omitted, Cells: e.effect.Cells}, Stamp: e.stamp})
 		if len(then.Cells) > limit {
 			then.Cells = prune(then.Cells)
 			limit = 2*len(then.Cells) + spareCells
 		}
 	}
-	return then, exact
 }
 
 // A PastStep is one op in a record's history, with the cells that it added.

@@ -45,6 +45,8 @@ type Lowering struct {
 	AfterRejection bool
 	// Records has the present state, with every earlier edit. It is valid only during the call, and nothing may change its records.
 	Records lens.Space
+	// Past returns those records as the writer knew them, if it had read up to a cursor. The same holds of it.
+	Past func(lens.Cursor) *lens.Past
 	// View gives the catalog, the seats and other rows. Its log and its records may lack the latest edits of the run.
 	View  *space.View
 	Seats *seat.Index
@@ -77,7 +79,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	e.lowering = &Lowering{
 		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
-		KeptText: func() string { return text },
+		KeptText: func() string { return text }, Past: w.recollect,
 	}
 	ops, err := w.config.Lower(e.lowering)
 	if err == nil {

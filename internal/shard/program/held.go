@@ -23,17 +23,22 @@ func (l *lowering) putBack(author lens.Author, named []lens.NamedOp, ops []lens.
 	if len(held) == 0 {
 		return nil
 	}
-	later := lens.Overlay{Under: l.Records, Top: lens.NewState(l.t)}
-	for i := range ops {
-		later.Lay(&ops[i], lens.Stamp{Position: lens.PendingPosition, Version: author.Version})
-	}
-	for key, writes := range held {
-		for i := 0; i < len(writes) && later.Record(key.Table, key.ID).Exists(); i++ {
-			op := lens.Op{Address: lens.Address{Key: key}, Writes: []lens.Write{writes[i].Write}}
-			later.Lay(&op, lens.Stamp{Position: lens.PendingPosition, Version: writes[i].Version})
+	later := func(under lens.Space) lens.Space {
+		later := lens.Overlay{Under: under, Top: lens.NewState(l.t)}
+		for i := range ops {
+			later.Lay(&ops[i], lens.Stamp{Position: lens.PendingPosition, Version: author.Version})
 		}
+		for key, writes := range held {
+			for i := 0; i < len(writes) && later.Record(key.Table, key.ID).Exists(); i++ {
+				op := lens.Op{Address: lens.Address{Key: key}, Writes: []lens.Write{writes[i].Write}}
+				later.Lay(&op, lens.Stamp{Position: lens.PendingPosition, Version: writes[i].Version})
+			}
+		}
+		return later
 	}
-	author.Space, author.Seed, author.OnlyNew = later, author.Seed+1, false
+	if author.Space, author.Seed, author.OnlyNew = later(l.Records), author.Seed+1, false; author.Past != nil {
+		author.Past = &lens.Past{Space: later(author.Past.Space), IsExact: author.Past.IsExact}
+	}
 	again, _, _ := l.t.Lower(&author, slices.DeleteFunc(slices.Clone(named), func(n lens.NamedOp) bool { return n.Base != nil || len(n.Set) == 0 }))
 	for _, op := range again {
 		op.Create, op.Writes = false, slices.DeleteFunc(op.Writes, func(w lens.Write) bool {

@@ -64,6 +64,9 @@ func (l *lowering) lower() ([]lens.Op, error) {
 		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(), Writer: l.Stamp.Op.Writer,
 		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew,
 	}
+	if author.Cursor != (lens.Cursor{}) {
+		author.Past = l.Past(author.Cursor)
+	}
 	ops, from, err := l.t.Lower(&author, named)
 	if l.mayMeanDepartedItem(named, err) { // the ops then only say where the edit must go, and are made again there
 		author.Space = lens.Overlay{Under: l.Records, Top: move.AllDeparted(l.View, maxDepartedBytes)}

@@ -96,9 +96,10 @@ func (v *View) Saw(other *Actor) bool { return v.made(other) || v.hadRead(other)
 // SawNothing reports whether an exception says that the author had seen nothing of the thing.
 func (v *View) SawNothing() bool { return !v.NoCursor && slices.Contains(v.older, lens.Cursor{}) }
 
-// IsOwnProgram reports whether the author is a program that also made another op. Its base may then show that it had seen that.
+// IsOwnProgram reports whether the author is a program that had made another op before, and no exception's cursor says that it
+// missed that. Its base may then show that it had seen it.
 func (v *View) IsOwnProgram(other *Actor) bool {
-	return v.by.Program && other.Op.Writer == v.by.Op.Writer && !v.SawNothing()
+	return v.by.Program && other.Op.Writer == v.by.Op.Writer && other.Op.Seq <= v.by.Op.Seq && (v.NoCursor || len(v.older) == 0)
 }
 
 // made reports whether the author's own device had made another op, and was showing it.

@@ -1,0 +1,155 @@
+package lens
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// This file applies the Set and the Base of an op on a row to the item that the row shows. As for a record, they name only the
+// fields that they are about, may nest, and may have dots in their keys.
+
+// An itemValue is what an op gives one field of an item, or of an object inside it.
+type itemValue struct {
+	path string
+	t    schema.Type
+	raw  value.Raw
+}
+
+// itemValues returns, in order, those of some values of a row that belong to its item. The error is about any that it cannot have.
+func (sh *shape) itemValues(values map[string]any) ([]itemValue, error) {
+	own := maps.Clone(values)
+	maps.DeleteFunc(own, func(name string, _ any) bool {
+		return name == "id" || name == sh.Source.Parent || name != "" && name == sh.Source.Position
+	})
+	return valuesInside(*sh.fields[0].Def.Type.Of, "", own)
+}
+
+func valuesInside(object schema.Type, prefix string, values map[string]any) (all []itemValue, problem error) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		t := object
+		for name := range strings.SplitSeq(key, ".") {
+			t = t.Fields[name]
+		}
+		inner, _ := values[key].(map[string]any)
+		raw, err := value.Encode(values[key])
+		var found []itemValue
+		switch {
+		case t.Kind == "":
+			err = fmt.Errorf("there is no field %s to set", quote(prefix+key))
+		case err != nil:
+			err = fmt.Errorf("%s: %w", prefix+key, err)
+		case t.Kind == schema.Object && len(inner) > 0:
+			found, err = valuesInside(t, prefix+key+".", inner)
+		default:
+			found = []itemValue{{prefix + key, t, raw}}
+		}
+		if all = append(all, found...); problem == nil {
+			problem = err
+		}
+	}
+	return all, problem
+}
+
+// isIn reports whether an item has the value. An empty object names no field, so any object has that.
+func (v *itemValue) isIn(item items.Item) bool {
+	has, _ := lookUp(item, v.path)
+	return v.raw == encoded(items.Strip(v.t, has)) || v.t.Kind == schema.Object && v.raw != value.Null && has != nil
+}
+
+// withValue returns a copy of an object with a value at a path. Null is left out.
+func withValue(object map[string]any, path string, v any) map[string]any {
+	name, rest, isNested := strings.Cut(path, ".")
+	if inner, _ := object[name].(map[string]any); isNested {
+		v = withValue(inner, rest, v)
+	}
+	if object = with(maps.Clone(object), name, v); v == nil {
+		delete(object, name)
+	}
+	return object
+}
+
+// goneItem returns an item that its record no longer has, as far as the op's Base says what it was.
+func (b *builder) goneItem(holder string) items.Item {
+	item := items.Item{items.IDKey: items.Rehome(b.name.ID, holder, holder)}
+	if !isDerived(b.name.ID) {
+		item["id"] = b.name.ID
+	}
+	said, _ := b.shape.itemValues(b.name.Base)
+	return b.asSaid(item, said)
+}
+
+// asSaid returns an item with some values of the op's Base.
+func (b *builder) asSaid(item items.Item, said []itemValue) items.Item {
+	for _, v := range said {
+		if has, _ := lookUp(item, v.path); !v.isIn(item) {
+			was, _ := items.Give(v.t, has, v.raw.Decode(), items.Save{Seed: b.nextSeed()})
+			item = withValue(item, v.path, was)
+		}
+	}
+	return item
+}
+
+// recallItem returns an item as the op's Base says it was, in the fields that the op sets or removes.
+func (b *builder) recallItem(item items.Item, set []itemValue) items.Item {
+	said, _ := b.shape.itemValues(b.name.Base)
+	if b.kind == Delete {
+		set, _ = b.shape.itemValues(item)
+	} else {
+		said = slices.DeleteFunc(said, func(was itemValue) bool {
+			return !slices.ContainsFunc(set, func(v itemValue) bool { return strings.HasPrefix(was.path+".", v.path+".") })
+		})
+	}
+	// A base speaks for the whole array, so it may do so only if it has every value that the op replaces.
+	isWhole := true
+	for _, v := range set {
+		if was, isSaid := lookUp(b.name.Base, v.path); isSaid && was == nil { // perhaps its whole object was null
+			said = append(said, itemValue{v.path, v.t, value.Null})
+		} else if has, _ := lookUp(item, v.path); !isSaid && has != nil && (b.kind == Delete || !v.isIn(item)) {
+			isWhole = false
+		}
+	}
+	if len(said) > 0 && (isWhole || !b.Program) {
+		b.sawOnlyBase(slices.ContainsFunc(said, func(v itemValue) bool { return !v.isIn(item) }), b.shape.fields[0].ID)
+	}
+	return b.asSaid(item, said)
+}
+
+// setFields returns an item with the values of the named op.
+func (b *builder) setFields(item items.Item, set []itemValue) items.Item {
+	for _, v := range set {
+		if v.isIn(item) {
+			b.repeats = true
+		} else {
+			item = withValue(item, v.path, v.raw.Decode())
+		}
+	}
+	return item
+}
+
+// withDefaults returns a new item with what the lenses would give the fields that its op leaves out, had the oldest version added it.
+func (b *builder) withDefaults(item items.Item) items.Item {
+	s := b.shape.fields[0].Slot
+	oldest := s.Field()[slices.IndexFunc(s.Field(), func(form *Slot) bool { return items.IsList(form.Def.Type) })]
+	translate := func(from, to *Slot, v any) any {
+		return b.FoldField(s, []Cell{{Set: Set{from.ID, encoded(v)}}})[to.Index].Value
+	}
+	array := items.Derive(s.Def.Type, []any{item})
+	if !s.Holds(array) {
+		return item
+	}
+	implied, _ := translate(oldest, s, translate(s, oldest, array)).([]any)
+	for _, fields := range implied {
+		for name, v := range fields.(items.Item) {
+			if _, isGiven := b.name.Set[name]; !isGiven && item[name] == nil && name != items.IDKey {
+				item = withValue(item, name, items.Strip(s.Def.Type.Of.Fields[name], v))
+			}
+		}
+	}
+	return item
+}

@@ -1,0 +1,190 @@
+package lens
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// This file finds the entries that the author of a whole list saw, and which of those each saved entry is.
+
+// A seenEntry is an entry as an author saw it.
+type seenEntry struct {
+	fields map[string]any
+	// id is empty if only a base tells of the entry, and that gives none. position is empty unless the entry is still in the list.
+	id, position string
+	// isSure says that the author surely knew the entry.
+	isSure bool
+}
+
+func (s *seenEntry) isListed() bool { return s.position != "" }
+
+// seenEntries returns the entries that the author of a write saw.
+func (d *draft) seenEntries(w *wholeList) []seenEntry {
+	present := d.entriesIn(w, d.seen())
+	known := present
+	if w.isRecalled {
+		listed := map[string]bool{}
+		for _, e := range present {
+			listed[e.id] = true
+		}
+		known = d.entriesIn(w, d.knew())
+		for i := range known {
+			if !listed[known[i].id] {
+				known[i].position = ""
+			}
+		}
+	}
+	if w.List.Form == schema.AsFirst { // a plain value goes to the entry that is first now, with the one that was seen as its base
+		if w.base == nil && w.isRecalled {
+			w.base = []map[string]any{}
+			for _, first := range known[:min(len(known), 1)] {
+				w.base = append(w.base, first.fields)
+			}
+		}
+		w.isRecalled = w.isRecalled && len(known) > 0 && len(present) > 0 && known[0].id == present[0].id
+		return present
+	} else if w.base == nil {
+		return known
+	}
+	said := make([]seenEntry, len(w.base))
+	if w.isRecalled = w.isRecalled && slices.EqualFunc(w.base, known, w.agrees); w.isRecalled {
+		copy(said, known)
+	} else {
+		found, _ := w.pairEntries(w.base, present, false)
+		for i, at := range found {
+			if said[i].id = text(w.base[i]["id"]); at >= 0 {
+				said[i] = present[at]
+			}
+		}
+	}
+	for i := range said {
+		said[i].fields, said[i].isSure = w.base[i], true
+	}
+	return said
+}
+
+func (d *draft) entriesIn(w *wholeList, src Space) (seen []seenEntry) {
+	for _, e := range d.entries(w.shape, w.parent, src) {
+		fields, _ := d.document(w.shape, e.subject)
+		// A list that cannot be updated whole loses only entries that the author surely knew.
+		isSure := !d.Program || w.isRecalled || w.List.Form != "" && d.Past == nil || d.isOwn(e.Last(w.Link.Slot))
+		seen = append(seen, seenEntry{fields, e.id, e.position, isSure})
+	}
+	return seen
+}
+
+// agrees reports whether an entry has every value that a base gives it.
+func (w *wholeList) agrees(said map[string]any, e seenEntry) bool {
+	return (isAnonymous(said) || said["id"] == any(e.id)) && len(w.changes(e.fields, "", said)) == 0
+}
+
+// pairEntries returns the index of the seen entry that each of some others is, or a negative number, and the indexes of the seen
+// entries that are in doubt. An entry is that whose id it names, or else one that is like it. byPlace says that one which has
+// nothing in common with the entry in its place may be that, reworded.
+func (w *wholeList) pairEntries(entries []map[string]any, seen []seenEntry, byPlace bool) (found, doubted []int) {
+	byID := map[string]int{}
+	for at, s := range seen {
+		byID[s.id] = at
+	}
+	const none = items.Unpaired - 1
+	found = slices.Repeat([]int{items.Unpaired}, len(entries))
+	for i, fields := range entries {
+		if at, isKnown := byID[text(fields["id"])]; isKnown && seen[at].id != "" {
+			found[i] = at
+		} else if !isAnonymous(fields) {
+			found[i] = none
+		}
+	}
+	if !slices.Contains(found, items.Unpaired) {
+		return found, nil
+	}
+	t := schema.Type{Kind: schema.Object, Fields: map[string]schema.Type{}} // what no entry gives cannot tell them apart
+	for _, path := range w.paths() {
+		if slices.ContainsFunc(entries, func(fields map[string]any) bool { _, isGiven := lookUp(fields, path); return isGiven }) {
+			t.Fields[path] = schema.Type{Kind: schema.JSON}
+		}
+	}
+	var given, shown []any
+	for _, fields := range entries {
+		given = append(given, flatten(t, fields))
+	}
+	for _, s := range seen {
+		shown = append(shown, flatten(t, s.fields))
+	}
+	found, doubted = items.Match(t, shown, given, found, "")
+	for i, at := range found {
+		if at >= 0 && isAnonymous(entries[i]) && (!byPlace || w.List.Scalar || !seen[at].isSure) && expr.Align(given[i:i+1], shown[at:at+1], "")[0] < 0 {
+			found[i] = items.Unpaired
+		}
+	}
+	return found, doubted
+}
+
+// flatten returns the values of an entry at the paths that are the fields of t.
+func flatten(t schema.Type, fields map[string]any) items.Item {
+	flat := items.Item{}
+	for path := range t.Fields {
+		flat[path], _ = lookUp(fields, path)
+	}
+	return flat
+}
+
+// unseenRemovals returns the ids of the entries that colleagues may have removed since a program read the list, by their content.
+// Where its cursor tells what it knew, there are none.
+func (d *draft) unseenRemovals(w *wholeList) map[string][]string {
+	var removed []subject
+	for id, r := range d.now().Children(w.Slot, w.Link.Slot, w.parent) {
+		isMissed := r.Deleted() && !d.isOwn(r.Last(DeletedSlot)) && (d.Past == nil || !d.Past.IsExact(Key{w.Slot, id}))
+		if isMissed && r.Text(w.Link.Slot) == w.parent && d.meets(w.shape, subject{id, r, d.now()}) {
+			removed = append(removed, subject{id, r, d.now()})
+		}
+	}
+	slices.SortFunc(removed, func(a, b subject) int { return cmp.Compare(b.Born, a.Born) })
+	byContent := map[string][]string{}
+	for _, of := range removed {
+		fields, _ := d.document(w.shape, of)
+		byContent[w.content(fields)] = append(byContent[w.content(fields)], of.id)
+	}
+	return byContent
+}
+
+// content returns the JSON of an entry's own fields, with the defaults of those that are left out.
+func (sh *shape) content(fields map[string]any) string {
+	values := make([]any, len(sh.fields))
+	for i, f := range sh.fields {
+		var isGiven bool
+		if values[i], isGiven = lookUp(fields, f.path); !isGiven {
+			values[i] = f.cleared()
+		}
+	}
+	return expr.ToJSON(values)
+}
+
+// noteGuess makes a conflict of an op on an entry that may have been taken for another, if the entry has values that its author
+// cannot see. A change is then set against the values that it replaces, and a removal against those that it takes with it.
+func (b *builder) noteGuess() {
+	r := b.seen().Record(b.op.Table, b.op.ID)
+	if !r.Exists() {
+		return
+	}
+	all := b.Fold(b.op.Table, r.Cells)
+	var shown []Cell
+	for _, f := range b.shape.fields {
+		shown = append(shown, Cell{Set: Set{f.ID, encoded(all[f.Index].Value)}})
+	}
+	implied := b.Fold(b.op.Table, shown)
+	var hidden []Exception
+	for _, s := range b.shape.graph.slots {
+		if v := all[s.Index].Value; b.shape.bySlot[s.ID] == nil && s.condition == nil && v != nil && !equal(v, implied[s.Index].Value) {
+			hidden = append(hidden, Exception{Slot: s.ID})
+		}
+	}
+	if b.kind != Delete && len(hidden) > 0 {
+		hidden = []Exception{{}}
+	}
+	b.op.Seen.Except = append(b.op.Seen.Except, hidden...)
+}

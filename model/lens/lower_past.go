@@ -1,0 +1,74 @@
+package lens
+
+// A program keeps no copy of what it has read, so the leader works that out from its cursor. A whole array or list is compared with
+// that, and not with the present one, in which a colleague's later work would look like something that the program had chosen to undo.
+
+// A Past is a space as a program knew it: as it was at its cursor, with the writer's own earlier edits on top.
+type Past struct {
+	Space
+	// IsExact reports whether the history can tell that of a record. If not, the space has the record as it is now.
+	IsExact func(Key) bool
+}
+
+// A layer is a space with the first so many of a draft's ops laid on it.
+type layer struct {
+	Overlay
+	laid int
+}
+
+// draftPosition is the position of a draft's ops, which come after all pending ones.
+const draftPosition = 2 * PendingPosition
+
+// onTop returns a space as the edit's ops so far leave it, or nil for nil.
+func (d *draft) onTop(l *layer, under Space) Space {
+	if under == nil || len(d.ops) == 0 {
+		return under
+	} else if l.Top == nil {
+		l.Overlay = Overlay{under, NewState(d.Translator)}
+	}
+	for ; l.laid < len(d.ops); l.laid++ {
+		l.Lay(&d.ops[l.laid], Stamp{Position: draftPosition, Version: d.Version, Op: OpKey{Index: uint32(l.laid)}})
+	}
+	return l.Overlay
+}
+
+// now returns the records as the edit's ops so far leave them, or nil if the author has none.
+func (d *draft) now() Space { return d.onTop(&d.present, d.Space) }
+
+// seen returns the view from which the named op at hand was made, or else the records as they are now, or nil.
+func (d *draft) seen() Space {
+	if d.saw != nil {
+		return d.saw
+	}
+	return d.now()
+}
+
+// knew is [draft.seen], but goes back to a program's cursor.
+func (d *draft) knew() Space {
+	if d.Past == nil {
+		return d.seen()
+	}
+	return d.onTop(&d.past, d.Past.Space)
+}
+
+// knewOf reports whether a program's cursor says that it knew of a record.
+func (d *draft) knewOf(key Key) bool {
+	return d.Past != nil && d.knew().Record(key.Table, key.ID).Exists()
+}
+
+// recalls reports whether that cursor also tells what the record held.
+func (d *draft) recalls(key Key) bool { return d.knewOf(key) && d.Past.IsExact(key) }
+
+// isOwn reports whether the author's writer has made a cell, which may be nil.
+func (d *draft) isOwn(c *Cell) bool {
+	return c != nil && (c.Position == draftPosition || c.Op.Writer == d.Writer)
+}
+
+// recalled returns a field as a program knew it, if its cursor tells that.
+func (b *builder) recalled(f *field) (_ Value, isKnown bool) {
+	if !b.recalls(b.op.Key) {
+		return Value{}, false
+	}
+	src := b.knew()
+	return b.FoldField(f.Slot, b.started(b.shape.formulas, subject{b.op.ID, src.Record(b.op.Table, b.op.ID), src}))[f.Index], true
+}
