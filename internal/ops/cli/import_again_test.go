@@ -1,8 +1,11 @@
 package cli_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -68,5 +71,95 @@ func TestAnImportFailsOnARecordThatARevertHasDeleted(t *testing.T) {
 				d.Errorf("%v gave %v: %s", flags, err, said)
 			}
 		}
+	})
+}
+
+// holds checks all the records of the desk's collection.
+func (d importDesk) holds(want string) {
+	d.Helper()
+	if got := d.records(); got != want {
+		d.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestAnUpsertMovesAnItemThatChangesRows(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		steps := d
+		steps.collection = "kits.steps"
+		row := func(id, steps string) string { return `{"id":"` + id + `","title":"K","steps":[` + steps + "]}\n" }
+		isIn := func(id string) {
+			d.Helper()
+			record, _, err := d.client.Record(d.Context(), d.space, "kits", id, 1)
+			if got := fmt.Sprint(record["steps"]); got != "[map[done:true id:1 label:cut]]" || strings.Count(d.records(), "cut") != 1 {
+				d.Errorf("%s has %s (%v), and all are %s", id, got, err, d.records())
+			}
+		}
+		const cut = `{"id":"1","label":"cut"}`
+		d.succeed("a.ndjson", row("a", cut)+row("b", ""), "2 records imported")
+		steps.edit(lens.NamedOp{Op: "update", ID: "1", Set: map[string]any{"done": true}})
+		for _, says := range []string{"2 updated", "2 already there"} {
+			d.succeed("a.ndjson", row("a", "")+row("b", cut), says, "--upsert")
+			isIn("b")
+		}
+		d.succeed("a.ndjson", row("a", cut)+row("b", ""), "0 bad", "--upsert", "--dry-run")
+		isIn("b")
+		d.succeed("a.ndjson", row("a", cut)+row("b", ""), "2 updated", "--upsert")
+		isIn("a")
+		// No row gives the item up, or the row that would take it is bad.
+		for _, file := range []string{row("b", cut), row("a", "") + row("new", cut)} {
+			if said, err := d.run("a.ndjson", file, "--upsert"); err == nil {
+				d.Errorf("%s gave %s", file, said)
+			}
+			isIn("a")
+		}
+	})
+}
+
+func TestAnEmptyCellLeavesAFieldToItsFormula(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		must.Get(d.client.Publish(d.Context(), model.File{Name: "002.yaml", Source: "version: 2\nsteps: [{add: parts.label, type: string, from: title.upperAscii()}]"}))
+		for _, c := range [][4]string{
+			{"", "--upsert", "1 record imported", "VALVE"}, {"", "--upsert=false", "1 already there", "VALVE"}, {"", "--upsert", "1 already there", "VALVE"},
+			{"Own", "--upsert", "1 updated", "Own"}, {"", "--upsert", "1 updated", "<nil>"}, {"", "--upsert", "1 already there", "<nil>"},
+		} {
+			d.succeed("a.csv", "id,title,label\n1,valve,"+c[0], c[2], "--version=2", c[1])
+			if record, _, err := d.client.Record(d.Context(), d.space, "parts", "1", 2); fmt.Sprint(record["label"]) != c[3] {
+				d.Errorf("%q gave %v: %v", c, record, err)
+			}
+		}
+	})
+}
+
+func TestAnUpsertRemovesAKeyInsideAnItem(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "depots"
+		const row = `{"id":"d","shelves":[{"name":"s","stock":{"leeds":1,"york":2}}],"visits":[{"id":"v","permits":{"leeds":1,"york":2}}]}`
+		d.succeed("a.ndjson", row, "1 record imported")
+		d.succeed("a.ndjson", strings.ReplaceAll(row, `,"york":2`, ""), "1 updated", "--upsert")
+		d.holds("{shelves:[{name:s,stock:{leeds:1}}],visits:[{id:v,permits:{leeds:1}}]}")
+	})
+}
+
+func TestANullInAnItemLeavesItsFieldToItsDefault(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		for _, says := range []string{"1 record imported", "1 already there"} {
+			d.succeed("a.ndjson", `{"id":"k","title":"K","steps":[{"id":"1","label":null,"done":null}]}`, says)
+		}
+		d.holds("{site:{city:null,street:null},steps:[{done:false,id:1,label:null}],stock:5,title:K}")
+	})
+}
+
+func TestAnIgnoredColumnHasNoPartInAMadeID(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.succeed("a.csv", "title,exported\nValve,Monday\nValve,Monday\n", "2 records imported", "--ignore=exported")
+		d.succeed("a.csv", "title,exported\nValve,Tuesday\nValve,Tuesday\n", "0 records imported, 2 already there", "--ignore=exported")
+		d.succeed("a.csv", "title\nValve\nValve\n", "0 records imported, 2 already there")
+
+		// In release 0.2 it had.
+		id := fmt.Sprintf("%x", xxh3.Hash128Seed([]byte(`["exported","monday"]["title","Pump"]`), 1).Bytes())
+		d.edit(lens.NamedOp{Op: "create", ID: id, Set: map[string]any{"title": "Pump"}})
+		d.succeed("a.csv", "title,exported\nPump,Monday\n", "0 records imported, 1 already there", "--ignore=exported")
 	})
 }

@@ -41,6 +41,10 @@ steps:
       stock: {type: int, default: 5, merge: sum}
       site: {type: object, fields: {city: string, street: string}}
       steps: {type: list, of: {label: string, done: {type: bool, default: false}}}
+  - create: depots
+    fields:
+      shelves: {type: array, of: {name: string, stock: {type: map, of: int}}}
+      visits: {type: list, of: {permits: json}}
 `
 
 // An importDesk imports files into a space of its own.

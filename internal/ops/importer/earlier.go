@@ -33,29 +33,58 @@ func (r *run) judgeDifference(ctx context.Context, it *item) error {
 }
 
 // asImported returns, by path, what imports last wrote to a row's record. It is nil unless the history shows that one created it.
-func (r *run) asImported(ctx context.Context, it *item) (record map[string]any, _ error) {
+func (r *run) asImported(ctx context.Context, it *item) (record map[string]any, err error) {
+	err = r.eachEvent(ctx, it, func(event *model.Event) {
+		if !strings.HasPrefix(event.Author, writerPrefix) || event.Translated == nil {
+			return
+		}
+		op := event.Translated.NamedOp
+		if record == nil && op.Op == lens.Create.String() && op.Collection == r.Collection {
+			record = r.emptyRecord()
+		}
+		if record != nil {
+			r.replay(record, op)
+		}
+	})
+	return record, err
+}
+
+// leaveToFormulas takes out of some changes each empty cell whose field still follows a formula, as it would in a new record.
+func (r *run) leaveToFormulas(ctx context.Context, it *item, changed map[string]any) error {
+	following := slices.DeleteFunc(slices.Collect(maps.Keys(changed)), func(path string) bool {
+		given, _ := valueAt(it.op.Set, path)
+		return given != nil || !r.computed[path]
+	})
+	if len(following) == 0 {
+		return nil
+	}
+	err := r.eachEvent(ctx, it, func(event *model.Event) {
+		following = slices.DeleteFunc(following, func(path string) bool {
+			v, _ := valueAt(event.Written.Set, path)
+			return v != nil && event.Written.ID == it.op.ID
+		})
+	})
+	for _, path := range following {
+		delete(changed, path)
+	}
+	return err
+}
+
+// eachEvent visits the history of a row's record, oldest first.
+func (r *run) eachEvent(ctx context.Context, it *item, visit func(*model.Event)) error {
 	for after := new(model.Cursor); after != nil; {
 		page, err := r.Client.History(ctx, it.space, r.Collection, it.op.ID, r.Version, after.Position)
 		if admin.Is(err, model.NoRecord) {
-			return nil, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		for _, event := range page.History {
-			if !strings.HasPrefix(event.Author, writerPrefix) || event.Translated == nil {
-				continue
-			}
-			op := event.Translated.NamedOp
-			if record == nil && op.Op == lens.Create.String() && op.Collection == r.Collection {
-				record = r.emptyRecord()
-			}
-			if record != nil {
-				r.replay(record, op)
-			}
+		for i := range page.History {
+			visit(&page.History[i])
 		}
 		after = page.Next
 	}
-	return record, nil
+	return nil
 }
 
 func (r *run) emptyRecord() map[string]any {

@@ -98,6 +98,13 @@ type run struct {
 	lines, turns map[xxh3.Uint128]int
 	counts       Counts
 	hasUnwritten atomic.Bool
+
+	shape shape // of a record
+	// computed has the paths of the fields that start from a formula.
+	computed map[string]bool
+	// later has the rows that wait until the whole source has been read.
+	later      []*item
+	hasReadAll bool
 }
 
 // An item is a row on its way to the cluster.
@@ -108,8 +115,8 @@ type item struct {
 	listed []recordID // the records that its lists would make
 	// emptied are the fields whose cells are empty.
 	emptied []string
-	// formerID is the id that release 0.1 gave a row that has none.
-	formerID string
+	// formerIDs are those that earlier releases gave a row that has none.
+	formerIDs []string
 	// unfit is why the row cannot be a new record. It may still be enough to update one.
 	unfit error
 
@@ -118,6 +125,10 @@ type item struct {
 	seen    model.Cursor
 	listOps []lens.NamedOp // are sent in place of op if an upsert changes a list
 	err     error
+
+	// drops and claims are the items that leave its record, and that come from others.
+	drops, claims []recordID
+	isPutOff      bool
 }
 
 type recordID struct{ collection, id string }
@@ -152,6 +163,9 @@ func (im *Import) Run(ctx context.Context, source Source) (Counts, error) {
 	})
 	if err = cmp.Or(failure, err); err == nil {
 		err = r.send(ctx, window, 1)
+	}
+	if err == nil && len(r.later) > 0 {
+		err = r.sendPutOff(ctx)
 	}
 	return r.counts, err
 }
@@ -194,13 +208,18 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 		return nil, err
 	}
 	r.columns = im.newColumns(catalog.Columns(r.version, im.Collection))
-	for _, table := range r.version.Tables {
-		for _, field := range table.Fields {
-			if table.List == nil && table.Collection() == im.Collection {
+	if r.t, err = lens.New(catalog); err != nil {
+		return nil, err
+	}
+	r.computed = map[string]bool{}
+	for i := range r.version.Tables {
+		if table := &r.version.Tables[i]; table.List == nil && table.Collection() == im.Collection {
+			r.shape.addTable(catalog, r.version, table)
+			for _, field := range table.Fields {
 				r.slots[field.Path] = catalog.Slot(field.Slot)
+				r.computed[field.Path] = slices.ContainsFunc(r.t.Slot(field.Slot).Field(), (*lens.Slot).HasFormula)
 			}
 		}
 	}
-	r.t, err = lens.New(catalog)
-	return r, err
+	return r, nil
 }

@@ -48,10 +48,11 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 			return fmt.Errorf("%s: %w", column, err)
 		}
 	}
+	r.shape.withDefaults(it.op.Set)
 	if !hasID && r.Upsert {
 		return errUpsertNeedsID
 	} else if !hasID {
-		it.op.ID, it.formerID = r.madeID(it.space, r.meaning(it, row)), r.madeID(it.space, encoded)
+		r.makeIDs(it, row, encoded)
 	} else if it.op.ID == "" {
 		return errors.New("it has no id")
 	}
@@ -81,11 +82,20 @@ func (r *run) spaceOf(row Row) (space string, err error) {
 	return space, cmp.Or(err, wire.CheckSpace(space))
 }
 
-// meaning is the same for a row however a spreadsheet has spelled its headings and values. It has the columns that fill nothing,
-// since they may be all that tells two rows apart, but not those with no heading, which number the rows.
-func (r *run) meaning(it *item, row Row) []byte {
+// makeIDs gives an id to a row that has none, and works out those under which earlier releases stored it. Release 0.1 took the
+// cells as they were written, and release 0.2 took the ignored columns too.
+func (r *run) makeIDs(it *item, row Row, encoded []byte) {
+	heeded := maps.Clone(row.Values)
+	maps.DeleteFunc(heeded, func(column string, _ any) bool { return r.targets[column].ignored })
+	it.op.ID = r.madeID(it.space, append(r.meaning(it, heeded), 0)) // the last byte keeps it from being another row's former id
+	it.formerIDs = []string{r.madeID(it.space, encoded), r.madeID(it.space, r.meaning(it, row.Values))}
+}
+
+// meaning is the same for a row however a spreadsheet has spelled its headings and values. It leaves out the columns with no
+// heading that fill nothing, which number the rows.
+func (r *run) meaning(it *item, values map[string]any) []byte {
 	var parts []string
-	for column, v := range row.Values {
+	for column, v := range values {
 		t := r.targets[column]
 		if r.isNull(t, v) || t.Path == "" && r.unheaded[column] {
 			continue
@@ -133,7 +143,7 @@ func (r *run) check(it *item) error {
 func (r *run) claim(it *item) error {
 	own := map[xxh3.Uint128]int{}
 	for i, record := range append([]recordID{{r.Collection, it.op.ID}}, it.listed...) {
-		key := xxh3.HashString128(it.space + " " + record.collection + " " + record.id)
+		key := keyOf(it.space, record)
 		if first := cmp.Or(r.lines[key], own[key]); first != 0 && i == 0 {
 			return fmt.Errorf("line %d has the same id, %.60q", first, record.id)
 		} else if first != 0 {
@@ -143,6 +153,10 @@ func (r *run) claim(it *item) error {
 	}
 	maps.Copy(r.lines, own)
 	return nil
+}
+
+func keyOf(space string, record recordID) xxh3.Uint128 {
+	return xxh3.HashString128(space + " " + record.collection + " " + record.id)
 }
 
 const itemAdvice = "give each item an id that no other in the space has, or none"

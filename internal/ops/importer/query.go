@@ -22,6 +22,10 @@ var kindsOf = map[uint32]schema.Kind{
 	pgtype.TextOID: schema.String, pgtype.VarcharOID: schema.String, pgtype.UUIDOID: schema.String,
 }
 
+// begin pins the settings that change how a value is written out, and leaves those that change what the query means.
+const begin = `BEGIN READ ONLY; SET LOCAL client_encoding = 'UTF8'; SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = 'hex';
+	SET LOCAL DateStyle = 'ISO'; SET LOCAL IntervalStyle = 'postgres'; SET LOCAL xmlbinary = 'base64'`
+
 // Query reads the rows of a query, which runs once, in the database's own time zone, and can change nothing.
 func Query(ctx context.Context, url, query string) Source {
 	return Source{once: true, read: func(_ func(string) bool, yield func(Row) bool) error {
@@ -35,7 +39,7 @@ func readQuery(ctx context.Context, url, query string, yield func(Row) bool) err
 		return err
 	}
 	defer conn.Close(context.WithoutCancel(ctx))
-	if _, err := conn.Exec(ctx, "BEGIN READ ONLY; SET LOCAL bytea_output = 'hex'"); err != nil {
+	if _, err := conn.Exec(ctx, begin); err != nil {
 		return err
 	}
 	described, err := conn.Prepare(ctx, "", query)

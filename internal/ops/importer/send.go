@@ -26,6 +26,8 @@ type spaceState struct {
 	edits uint64
 	// records is nil until a row's id is found to be taken.
 	records map[string]storedRecord
+	// holders has, for an upsert, the record of each of their items.
+	holders map[recordID]string
 }
 
 // send imports a window, keeping the order of the rows of each space, and reports on it.
@@ -55,11 +57,13 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 	}
 	for _, it := range window {
 		switch {
+		case it.isPutOff:
+			r.later = append(r.later, it)
 		case it.err != nil:
 			if r.counts.Bad++; r.Bad != nil {
 				r.Bad(it.line, it.err)
 			}
-		case len(it.differs) > 0 && r.Upsert:
+		case len(it.differs)+len(it.drops)+len(it.claims) > 0 && r.Upsert:
 			r.counts.Updated++
 		case len(it.differs) > 0:
 			r.counts.Existing++
@@ -84,10 +88,7 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 func (r *run) taken(ctx context.Context, space string, items []*item) (map[recordID]bool, error) {
 	asked, taken := map[string][]string{}, map[recordID]bool{}
 	for _, it := range items {
-		asked[r.Collection] = append(asked[r.Collection], it.op.ID)
-		if it.formerID != "" {
-			asked[r.Collection] = append(asked[r.Collection], it.formerID)
-		}
+		asked[r.Collection] = append(append(asked[r.Collection], it.op.ID), it.formerIDs...)
 		for _, record := range it.listed {
 			asked[record.collection] = append(asked[record.collection], record.id)
 		}
@@ -116,17 +117,17 @@ func (r *run) sendTo(ctx context.Context, space *spaceState, items []*item) erro
 		} else if err != nil {
 			return err
 		}
-		it.exists = taken[recordID{r.Collection, it.op.ID}] || taken[recordID{r.Collection, it.formerID}]
+		it.exists = slices.ContainsFunc(append(it.formerIDs, it.op.ID), func(id string) bool { return taken[recordID{r.Collection, id}] })
 		if clash := slices.IndexFunc(it.listed, func(record recordID) bool { return taken[record] }); !it.exists && clash >= 0 {
-			it.err = fmt.Errorf("the space has an item of %s with the id %.60q already: %s", it.listed[clash].collection, it.listed[clash].id, itemAdvice)
+			it.err = errItemTaken(it.listed[clash])
 		} else if !it.exists {
 			it.err = it.unfit
-		} else if it.formerID == "" { // a row whose id is made from its values cannot have changed
+		} else if it.formerIDs == nil { // a row whose id is made from its values cannot have changed
 			if err := r.compare(ctx, space, it); err != nil {
 				return err
 			}
 		}
-		if it.err == nil && !r.DryRun && (!it.exists || r.Upsert && len(it.differs) > 0) {
+		if it.err == nil && !r.DryRun && !it.isPutOff && (!it.exists || r.Upsert && len(it.differs) > 0) {
 			sent = append(sent, it)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -28,7 +27,7 @@ func (r *run) load(ctx context.Context, space *spaceState) error {
 	if space.records != nil {
 		return nil
 	}
-	space.records = map[string]storedRecord{}
+	space.records, space.holders = map[string]storedRecord{}, map[recordID]string{}
 	for after := new(string); after != nil; {
 		page, at, err := r.Client.Records(ctx, space.name, r.Collection, r.Version, *after)
 		if err != nil {
@@ -37,7 +36,9 @@ func (r *run) load(ctx context.Context, space *spaceState) error {
 		for _, record := range page.Records {
 			id, _ := record["id"].(string)
 			data, _ := json.Marshal(record) // it has come from JSON
-			space.records[id] = storedRecord{data, &at.Cursor}
+			if space.records[id] = (storedRecord{data, &at.Cursor}); r.Upsert {
+				r.noteHolder(space, id, record)
+			}
 		}
 		after = page.Next
 	}
@@ -58,16 +59,22 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 		return err
 	}
 	changed := r.changes(it, record)
-	if it.differs = slices.Sorted(maps.Keys(changed)); !r.Upsert {
+	if err := r.leaveToFormulas(ctx, it, changed); err != nil {
+		return err
+	} else if it.differs = slices.Sorted(maps.Keys(changed)); !r.Upsert {
 		return r.judgeDifference(ctx, it)
 	}
+	given := maps.Clone(it.op.Set)
 	if it.seen = *stored.seen; it.unfit != nil { // a row that only lacks some required field is good enough
 		r.fillFrom(record, it.op.Set)
 		if it.err = r.check(it); it.err != nil {
 			return nil
 		}
 	}
-	if it.op.Set = changed; !slices.ContainsFunc(it.differs, r.isList) {
+	if !r.hasReadAll && r.putOff(space, it, record, changed) {
+		it.op.Set = given
+		return nil
+	} else if it.op.Set = changed; !slices.ContainsFunc(it.differs, r.isList) {
 		it.op.Op = lens.Update.String()
 		return nil
 	}
@@ -108,7 +115,9 @@ func (r *run) takeItemUpdates(set, base map[string]any, path string, have any) (
 			continue
 		}
 		old, changed := have.([]any)[at].(map[string]any), maps.Clone(want.(map[string]any))
-		maps.DeleteFunc(changed, func(name string, v any) bool { return reflect.DeepEqual(onlyLike(old[name], v), v) })
+		maps.DeleteFunc(changed, func(name string, v any) bool {
+			return reflect.DeepEqual(r.shape.at(path).item.at(name).onlyLike(old[name], v), v)
+		})
 		if slices.ContainsFunc(r.version.Tables, func(t schema.Table) bool {
 			inner, isInner := strings.CutPrefix(t.Name, r.Collection+"."+path+".")
 			_, differs := valueAt(changed, inner)
@@ -128,24 +137,15 @@ func (r *run) takeItemUpdates(set, base map[string]any, path string, have any) (
 // failIfReverted makes a row bad if a revert has deleted its record, since whoever imports it again expects the record back.
 func (r *run) failIfReverted(ctx context.Context, it *item) error {
 	isReverted := false
-	for after := new(model.Cursor); after != nil; {
-		page, err := r.Client.History(ctx, it.space, r.Collection, it.op.ID, r.Version, after.Position)
-		if admin.Is(err, model.NoRecord) {
-			return nil
-		} else if err != nil {
-			return err
+	err := r.eachEvent(ctx, it, func(event *model.Event) {
+		if event.Written.Op == lens.Delete.String() && event.Written.ID == it.op.ID {
+			_, isReverted = model.SelectionOf(event.Author)
 		}
-		for _, event := range page.History {
-			if event.Written.Op == lens.Delete.String() && event.Written.ID == it.op.ID {
-				_, isReverted = model.SelectionOf(event.Author)
-			}
-		}
-		after = page.Next
-	}
+	})
 	if isReverted {
 		it.err = fmt.Errorf("a revert has deleted the record %.60q: undo that revert and import with --upsert, or give the row a new id", it.op.ID)
 	}
-	return nil
+	return err
 }
 
 func (r *run) isList(path string) bool {
@@ -169,7 +169,7 @@ func (r *run) changes(it *item, record map[string]any) map[string]any {
 			want = []any{}
 		}
 		if isList || field.Kind == schema.Array {
-			have = onlyLike(have, want)
+			have = r.shape.at(field.Path).onlyLike(have, want)
 		}
 		if !reflect.DeepEqual(canonical(field.Kind, want), canonical(field.Kind, have)) {
 			changed[field.Path] = want
@@ -246,29 +246,6 @@ func valueAt(object map[string]any, path string) (any, bool) {
 		}
 	}
 	return nil, false
-}
-
-// onlyLike returns stored items without the members that a row's items leave out, such as their ids and defaults.
-func onlyLike(have, want any) any {
-	switch want := want.(type) {
-	case []any:
-		if items, ok := have.([]any); ok && len(items) == len(want) {
-			like := make([]any, len(items))
-			for i := range items {
-				like[i] = onlyLike(items[i], want[i])
-			}
-			return like
-		}
-	case map[string]any:
-		if members, ok := have.(map[string]any); ok {
-			like := map[string]any{}
-			for key := range want {
-				like[key] = onlyLike(members[key], want[key])
-			}
-			return like
-		}
-	}
-	return have
 }
 
 // canonical returns one spelling for all the values of a field that mean the same.

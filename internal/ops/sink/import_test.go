@@ -73,3 +73,20 @@ func TestAQueryRunsInTheDatabasesTimeZone(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestADatabasesOwnSettingsChangeNoValue(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "")
+	for _, setting := range []string{"extra_float_digits = 0", "IntervalStyle = sql_standard", "DateStyle = German", "client_encoding = LATIN1"} {
+		o.execute("DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET " + setting + "', current_database()); END $$")
+	}
+	im := importer.Import{Client: o.client, Version: 1, Collection: "jobs", Space: "north:a"}
+	source := importer.Query(t.Context(), o.url, `SELECT 1 AS id, 1234567::real AS litres, U&'\00C3\00A9' AS title, interval '1 day' AS took,
+		daterange('2027-01-02', '2027-01-03') AS days`)
+	must.Get(o.client.Publish(t.Context(), model.File{Name: "001.yaml", Source: must.Get(im.Propose(source))}))
+	must.Get(im.Run(t.Context(), source))
+	got := string(must.Get(json.Marshal(must.Get(o.client.AllRecords(t.Context(), "north:a", "jobs", 1)))))
+	if want := `[{"days":"[2027-01-02,2027-01-03)","id":"1","litres":1234567,"title":"Ã©","took":"1 day"}]`; got != want {
+		t.Errorf("got %s", got)
+	}
+}
