@@ -101,7 +101,7 @@ func (f *follower) follow() error {
 		switch {
 		case !c.streaming:
 			return err
-		case final || f.left == 0:
+		case final || f.left == 0 || err != nil && f.Cluster.Serving() != nil:
 			return nil
 		case err != nil || f.revision < f.Shards.Revision():
 			wait = stallPause

@@ -138,6 +138,8 @@ func (f *bigFeed) report(workers []*feedWorker) (done bool, _ error) {
 	}
 	if err := f.call.stillAllowed(); err != nil {
 		return true, err
+	} else if err := f.Cluster.Serving(); err != nil { // so that the reader tries another node
+		return true, model.Unavailable.With("%v", err)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -92,7 +92,29 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 	if err == nil {
 		err = db.lock(ctx, config)
 	}
+	if err == nil {
+		err = pgx.BeginTxFunc(ctx, db.conns[0], db.fenced(), func(tx pgx.Tx) error { return db.allowPublishing(ctx, tx) })
+	}
 	return db, err
+}
+
+// allowPublishing gives a replica identity to those of the sink's tables that have no primary key and are in a publication.
+// PostgreSQL would refuse to change their rows.
+func (db *database) allowPublishing(ctx context.Context, tx pgx.Tx) error {
+	own := []string{db.name(stateTable)}
+	for _, t := range db.tables {
+		for _, p := range t.parts {
+			own = append(own, p.name)
+		}
+	}
+	rows, _ := tx.Query(ctx, `SELECT name FROM unnest($1::text[]) name JOIN pg_class c ON c.oid = to_regclass(name)
+		WHERE relreplident = 'd' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
+		AND EXISTS (SELECT FROM pg_publication_tables WHERE (schemaname, tablename) = ($2::name, relname))`, own, db.schema) // the rows carry any error
+	lacking, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for i := 0; i < len(lacking) && err == nil; i++ {
+		_, err = tx.Exec(ctx, "ALTER TABLE "+lacking[i]+" REPLICA IDENTITY FULL")
+	}
+	return err
 }
 
 // An owner says what the tables in a schema are a copy of.

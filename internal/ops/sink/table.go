@@ -50,6 +50,7 @@ type table struct {
 
 // A part stores some of the columns of a table, and has the statements that write them.
 type part struct {
+	name     string // with its schema, and quoted
 	from, to int
 
 	create, index, upsert, remove, clear, clearThrough string
@@ -131,7 +132,7 @@ func (t *table) layOut(name string, partName func(number int) string) {
 }
 
 func (t *table) newPart(name string, from, to int) part {
-	p, names := part{from: from, to: to}, t.names[from:to]
+	p, names := part{name: name, from: from, to: to}, t.names[from:to]
 	var definitions, arrays, aliases, values, sets, olds, news string
 	for i, sqlType := range t.types[from:to] {
 		definitions += fmt.Sprintf(", %s %s", names[i], sqlType)
@@ -284,7 +285,7 @@ func columnText(sqlType string, value []byte) (_ []byte, err error) {
 	if sqlType == "timestamptz" { // PostgreSQL takes no offset past 16 hours
 		var instant time.Time
 		instant, err = time.Parse(time.RFC3339Nano, string(value))
-		value = instant.UTC().AppendFormat(nil, "2006-01-02T15:04:05.999999999Z")
+		value = instant.UTC().AppendFormat(nil, "2006-01-02T15:04:05.999999Z") // it would round any more digits
 	}
 	if (sqlType == "timestamptz" || sqlType == "date") && bytes.HasPrefix(value, []byte("0000")) {
 		value = fmt.Appendf(nil, "0001%s BC", value[4:])

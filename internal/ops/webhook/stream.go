@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	queueBytes = 64 << 20
 	// failingEvents is how many events may wait behind a request that has failed, so that one space leaves room for the others.
 	failingEvents = 1000
+	// failingBytes is the same for all failing spaces together.
+	failingBytes = queueBytes / 2
 	// longestPause is where the wait after a failure stops doubling.
 	longestPause = 5 * time.Minute
 )
@@ -34,6 +37,8 @@ type lane struct {
 	queue     []queued
 	pause     time.Duration // after the last request, or 0 if that succeeded
 	notBefore time.Time
+	// failing is the weight of the queue since a request failed, and otherwise 0.
+	failing int64
 }
 
 type queued struct {
@@ -54,6 +59,8 @@ type delivery struct {
 	working     sync.WaitGroup
 	// cut has the spaces whose later events have been dropped, and are left to the next stream.
 	cut map[string]bool
+	// failing is the sum of that of the lanes.
+	failing int64
 }
 
 // stream delivers from the cursors on. It returns nil only if the feed has come to its end, and all of it has been accepted.
@@ -86,7 +93,7 @@ func (r *run) stream(ctx context.Context) error {
 	d.end(nil)
 	saving.Wait()
 	for _, l := range r.lanes {
-		l.queue = nil
+		l.queue, l.failing = nil, 0
 	}
 	return err
 }
@@ -113,8 +120,7 @@ func (d *delivery) take(event admin.RawEvent) error {
 			l = new(lane)
 			d.lanes[event.Space] = l
 		}
-		if d.cut[event.Space] || l.pause > 0 && len(l.queue) >= failingEvents {
-			d.cut[event.Space] = true
+		if d.cut[event.Space] {
 			d.room.Release(q.weight())
 			break
 		}
@@ -122,8 +128,22 @@ func (d *delivery) take(event admin.RawEvent) error {
 		if l.queue = append(l.queue, q); len(l.queue) == 1 {
 			d.working.Go(func() { d.drain(l) })
 		}
+		if l.pause > 0 {
+			d.ration(l, q.weight(), max(len(l.queue)-1, 1))
+		}
 	}
 	return nil
+}
+
+// ration adds to a failing lane's weight, and drops its last events while it has more than its share. It keeps at least some.
+func (d *delivery) ration(l *lane, added int64, atLeast int) {
+	l.failing, d.failing = l.failing+added, d.failing+added
+	for last := len(l.queue) - 1; last >= atLeast && (last >= failingEvents || d.failing > failingBytes); last-- {
+		weight := l.queue[last].weight()
+		l.failing, d.failing, d.cut[l.queue[last].Space] = l.failing-weight, d.failing-weight, true
+		d.room.Release(weight)
+		l.queue = slices.Delete(l.queue, last, last+1)
+	}
 }
 
 func problemOf(event admin.RawEvent) error {
@@ -146,7 +166,7 @@ func (d *delivery) drain(l *lane) {
 		} else if isFinal(err) || d.whole.Err() != nil {
 			d.end(err)
 		} else {
-			d.backOff(l, asked, err)
+			d.backOff(l, len(events), asked, err)
 		}
 	}
 }
@@ -157,7 +177,7 @@ func (d *delivery) waitUntil(t time.Time) bool {
 
 // backOff puts off the lane's next request. It also keeps the request's slot for a first pause, so
 // a receiver that is down gets few requests however many spaces are waiting.
-func (d *delivery) backOff(l *lane, asked time.Duration, err error) {
+func (d *delivery) backOff(l *lane, sent int, asked time.Duration, err error) {
 	first := cmp.Or(d.FirstPause, time.Second)
 	d.mu.Lock()
 	l.pause = min(max(2*l.pause, first), longestPause)
@@ -165,6 +185,11 @@ func (d *delivery) backOff(l *lane, asked time.Duration, err error) {
 	if until := time.Now().Add(asked); asked > 0 && until.After(d.notBefore) {
 		d.notBefore = until
 	}
+	weight := int64(0)
+	for i := range l.queue {
+		weight += l.queue[i].weight()
+	}
+	d.ration(l, weight-l.failing, sent)
 	d.mu.Unlock()
 	d.trouble(err)
 	pause.For(d.live, first)
@@ -183,6 +208,7 @@ func (d *delivery) accepted(l *lane, events []queued) bool {
 		}
 	}
 	d.room.Release(weight)
+	d.failing -= l.failing
 	clear(events)
 	d.cursors[last.Space], d.unsaved[last.Space] = last.Cursor, last.Cursor
 	if *l = (lane{queue: l.queue[len(events):]}); len(l.queue) == 0 {

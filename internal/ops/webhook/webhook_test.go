@@ -1,6 +1,7 @@
 package webhook_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -58,6 +59,23 @@ func TestASpaceThatFailsHoldsUpNoOtherAndLosesNothing(t *testing.T) {
 	o.answerWith(nil)
 	o.hears("north:bad", append(bad, o.create("north:bad", 1200, 1201)...)...)
 	o.eventually("progress", func() bool { return asOf.Load() > written })
+}
+
+func TestSpacesThatFailDoNotFillTheSinksMemory(t *testing.T) {
+	o := start(t)
+	o.sink.Freshness = time.Hour // or a new stream would make room
+	o.answerWith(func(_ http.ResponseWriter, e event) int {
+		return map[bool]int{false: 500, true: 200}[e.Space == "north:good"]
+	})
+	o.follow()
+	for i := range 700 { // 70 MB
+		o.write(fmt.Sprint("north:bad", i%4), 1, op("create", fmt.Sprint(i), fields{"title": strings.Repeat("x", 100_000)}))
+	}
+	var told []string
+	for i := range 20 { // enough rounds for the feed to have read all that
+		told = append(told, o.create("north:good", i, i+1)...)
+		o.hears("north:good", told...)
+	}
 }
 
 func TestAnErasureReachesAnEditThatWaitsForTheReceiver(t *testing.T) {
