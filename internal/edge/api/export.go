@@ -2,81 +2,23 @@ package api
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-func (s *Server) spaces(c *call) error {
-	limit, err := c.number("limit", math.MaxInt)
-	if err != nil {
-		return err
-	}
-	page, err := s.spacesAfter(c.ctx, c.after(), min(cmp.Or(limit, reads.DefaultPageItems), reads.MaxPageItems))
-	if err != nil {
-		return err
-	}
-	return c.reply(page)
-}
-
-// spacesAfter lists spaces by the shard that they would have if none had been split, and then by name. So the last
-// name says where to go on, whatever has been split since.
-func (s *Server) spacesAfter(ctx context.Context, after string, limit int) (model.Spaces, error) {
-	page, first, count := model.Spaces{Spaces: []model.Space{}}, uint32(0), s.Shards.FirstCount()
-	if after != "" {
-		first = routing.Of(after, count)
-	}
-	for ; first < uint32(count); first, after = first+1, "" {
-		spaces, more, err := s.spacesFrom(ctx, first, reads.Question{AfterKey: after, Limit: limit - len(page.Spaces)})
-		if err != nil {
-			return page, err
-		}
-		if page.Spaces = append(page.Spaces, spaces...); more || len(page.Spaces) == limit {
-			page.Next = &page.Spaces[len(page.Spaces)-1].Name
-			break
-		}
-	}
-	return page, nil
-}
-
-// spacesFrom merges a page from each of the shards that one of the first has become.
-func (s *Server) spacesFrom(ctx context.Context, first uint32, q reads.Question) (spaces []model.Space, more bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, s.Wait)
-	defer cancel()
-	var ends []string // of the pages that more follows
-	for _, r := range s.Cluster.Ranges() {
-		if q.End = r.End; placement.FirstShard(r.Start, s.Shards.FirstCount()) != first {
-			continue
-		}
-		part, err := routing.Ask(ctx, s.Shards, r.Shard, reads.Spaces, q)
-		if space.Is(err, space.ErrMoved) && s.Shards.AwaitMove(ctx, r) == nil {
-			return s.spacesFrom(ctx, first, q)
-		} else if err != nil {
-			return nil, false, err
-		}
-		for _, listed := range part.Spaces {
-			listed.Shard = r.Shard
-			spaces = append(spaces, listed)
-		}
-		if part.Next != nil {
-			ends = append(ends, *part.Next)
-		}
-	}
-	if len(ends) > 0 {
-		end := slices.Min(ends)
-		spaces = slices.DeleteFunc(spaces, func(listed model.Space) bool { return listed.Name > end })
-	}
-	slices.SortFunc(spaces, func(a, b model.Space) int { return cmp.Compare(a.Name, b.Name) })
-	return spaces[:min(len(spaces), q.Limit)], len(ends) > 0, nil
+// An exporter is one export under way.
+type exporter struct {
+	*Server
+	call        *call
+	question    reads.Question
+	collections []string // the items of lists are inside their parents
+	moves       *moveLedger
 }
 
 // export streams the records of one space, or of all. Each page is a read of its own, so it is a
@@ -94,10 +36,13 @@ func (s *Server) export(c *call) error {
 	if version == nil {
 		return reads.Unpublished(catalog, number)
 	}
+	e := &exporter{Server: s, call: c, collections: version.Collections(), moves: newMoveLedger()}
+	e.question = reads.Question{Version: number, EvenIfRetired: true, Epoch: s.Cluster.Identity().Epoch}
 	if only := c.query.Get("space"); only == "" {
-		err = s.exportAll(c, version)
+		err = e.sendAll()
 	} else if err = checkSpace(only); err == nil {
-		err = s.exportSpace(c, only, version)
+		e.moves.known[only] = math.MaxUint64 // a record that comes or goes has not been there throughout
+		err = e.sendSpace(only)
 	}
 	if err != nil {
 		return err
@@ -105,57 +50,131 @@ func (s *Server) export(c *call) error {
 	return c.stream(ndjson, nil)
 }
 
-func (s *Server) exportAll(c *call, version *schema.Version) error {
+func (e *exporter) sendAll() error {
+	var spaces []string
 	for after := new(string); after != nil; {
-		page, err := s.spacesAfter(c.ctx, *after, reads.DefaultPageItems)
+		page, err := e.spacesAfter(e.call.ctx, *after, reads.DefaultPageItems)
 		if err != nil {
 			return err
 		}
 		for _, space := range page.Spaces {
-			if err := s.exportSpace(c, space.Name, version); err != nil {
-				return err
-			}
+			spaces, e.moves.known[space.Name] = append(spaces, space.Name), space.Head
 		}
 		after = page.Next
 	}
-	return nil
-}
-
-func (s *Server) exportSpace(c *call, space string, version *schema.Version) error {
-	for _, collection := range version.Collections() { // the items of lists are inside their parents
-		q := reads.Question{Space: space, Version: version.Number, EvenIfRetired: true, Collection: collection}
-		q.Epoch = s.Cluster.Identity().Epoch
-		if err := s.exportCollection(c, q); err != nil {
+	for _, space := range spaces {
+		if err := e.sendSpace(space); err != nil {
+			return err
+		}
+	}
+	// A record that no page had must have left some space before its page was read. Later departures are of no interest.
+	for _, record := range slices.Clone(e.moves.departed) {
+		if err := e.sendIfMissed(record); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// exported is a line of an export whose record is already encoded.
-type exported struct {
-	model.Exported
-	Record json.RawMessage `json:"record"`
+func (e *exporter) about(s shelf) reads.Question {
+	q := e.question
+	q.Space, q.Collection = s.space, s.collection
+	return q
 }
 
-func (s *Server) exportCollection(c *call, q reads.Question) error {
-	for after := new(string); after != nil; {
-		q.AfterKey = *after
-		answer, err := askSpace(s, c, reads.Records, q)
+func (e *exporter) sendSpace(space string) (err error) {
+	for _, collection := range e.collections {
+		for after := new(string); after != nil && err == nil; {
+			after, err = e.sendPage(shelf{space, collection}, *after)
+		}
+	}
+	return err
+}
+
+func (e *exporter) sendPage(s shelf, after string) (next *string, _ error) {
+	q := e.about(s)
+	q.AfterKey = after
+	answer, err := askSpace(e.Server, e.call, reads.Records, q)
+	if err == nil && answer.Head.Position > e.moves.known[s.space] {
+		err = e.noteMoves(s.space)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	for line := range bytes.Lines(answer.Bytes) {
+		var members map[string]json.RawMessage
+		record := shelved{shelf: s}
+		if err := errors.Join(json.Unmarshal(line, &members), json.Unmarshal(members["id"], &record.id)); err != nil {
+			return nil, err
+		}
+		visits, err := e.moves.visits(record, e.noteMoves)
+		if err == nil && !slices.ContainsFunc(visits[1:], e.moves.wasRead) {
+			data, err = e.appendLine(data, s, line, answer.Body.Untranslated[record.id])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	e.moves.pages[s] = append(e.moves.pages[s], readPage{answer.Body.Next, answer.Head.Position})
+	return answer.Body.Next, e.call.stream(ndjson, data)
+}
+
+// sendIfMissed follows a record to where it is now, unless it has been read on its way.
+func (e *exporter) sendIfMissed(record shelved) error {
+	for slices.Contains(e.collections, record.collection) {
+		if err := e.noteMoves(record.space); err != nil {
+			return err
+		}
+		visits, err := e.moves.visits(record, e.noteMoves)
+		now := slices.IndexFunc(visits, func(r shelved) bool { return e.moves.wasThere(r, math.MaxUint64) })
+		if err != nil || slices.ContainsFunc(visits, e.moves.wasRead) {
+			return err
+		}
+		record = visits[max(now, 0)]
+		q := e.about(record.shelf)
+		q.ID = record.id
+		answer, err := askSpace(e.Server, e.call, reads.Record, q)
+		if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRecord.Code {
+			before := len(e.moves.crossings[record])
+			if err := e.noteMoves(record.space); err != nil || now >= 0 && len(e.moves.crossings[record]) == before || now < 0 && problem.MovedTo == "" {
+				return err // it has not moved on, so it has been deleted
+			}
+			continue
+		} else if err != nil {
+			return err
+		}
+		e.moves.fetched[record] = true
+		data, err := e.appendLine(nil, record.shelf, answer.Bytes, answer.Body)
+		return errors.Join(err, e.call.stream(ndjson, data))
+	}
+	return nil
+}
+
+// noteMoves brings the ledger up to date with a space's log.
+func (e *exporter) noteMoves(space string) error {
+	q := e.about(shelf{space: space})
+	for end := uint64(math.MaxUint64); e.moves.known[space] < end; {
+		q.After, q.Limit = e.moves.known[space], reads.MaxPageItems
+		answer, err := askSpace(e.Server, e.call, reads.Changes, q)
 		if err != nil {
 			return err
 		}
-		var data []byte
-		for record := range bytes.Lines(answer.Bytes) {
-			line := exported{model.Exported{Space: q.Space, Collection: q.Collection, Version: q.Version}, record}
-			if data, err = appendJSON(data, line); err != nil {
+		for line := range bytes.Lines(answer.Bytes) {
+			var change model.Change
+			if err := json.Unmarshal(line, &change); err != nil {
 				return err
 			}
+			e.moves.note(space, &change)
 		}
-		if err := c.stream(ndjson, data); err != nil {
-			return err
-		}
-		after = answer.Body.Next
+		e.moves.known[space], end = answer.Body.Through, min(end, answer.Head.Position)
 	}
 	return nil
+}
+
+func (e *exporter) appendLine(data []byte, s shelf, record []byte, untranslated []lens.Untranslated) ([]byte, error) {
+	return appendJSON(data, struct {
+		model.Exported
+		Record json.RawMessage `json:"record"`
+	}{model.Exported{Space: s.space, Collection: s.collection, Version: e.question.Version, Untranslated: untranslated}, record})
 }

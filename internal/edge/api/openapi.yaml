@@ -949,6 +949,7 @@ paths:
                   collection: { type: string }
                   version: *version
                   record: { $ref: "#/components/schemas/Record" }
+                  untranslated: { $ref: "#/components/schemas/Untranslated" }
         default: *problem
 
   /v1/admin/backup:

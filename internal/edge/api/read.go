@@ -13,6 +13,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
+
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -185,7 +187,7 @@ func (s *Server) records(c *call) error {
 	if err != nil {
 		return err
 	}
-	q.Search = strings.ToLower(c.query.Get("search"))
+	q.Search = cases.Fold().String(c.query.Get("search"))
 	answer, err := askSpace(s, c, reads.Records, q)
 	if err != nil {
 		return err

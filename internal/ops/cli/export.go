@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -33,10 +32,10 @@ func newExportCommand() *cobra.Command {
 				version = catalog.Head
 			}
 			if path == "" {
-				return export(cmd.Context(), client, space, version, cmd.OutOrStdout())
+				return export(cmd, client, space, version, cmd.OutOrStdout())
 			}
 			return writeWhole(path, func(out io.Writer) error {
-				return export(cmd.Context(), client, space, version, out)
+				return export(cmd, client, space, version, out)
 			})
 		}),
 	}
@@ -48,9 +47,9 @@ func newExportCommand() *cobra.Command {
 	return cmd
 }
 
-func export(ctx context.Context, client *admin.Client, space string, version uint32, out io.Writer) error {
-	buffer, count := bufio.NewWriter(out), 0
-	for line, err := range client.Export(ctx, space, version) {
+func export(cmd *cobra.Command, client *admin.Client, space string, version uint32, out io.Writer) error {
+	buffer, count, untranslated := bufio.NewWriter(out), 0, uint64(0)
+	for line, err := range client.Export(cmd.Context(), space, version) {
 		if err == nil {
 			err = printJSON(buffer, line)
 		}
@@ -60,7 +59,13 @@ func export(ctx context.Context, client *admin.Client, space string, version uin
 		if err != nil {
 			return err
 		}
-		count++
+		if count++; len(line.Untranslated) > 0 {
+			untranslated++
+		}
+	}
+	if untranslated > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Version %d cannot show some values of %s. Their lines have stand-ins, and name those fields under \"untranslated\".\n",
+			version, plural(untranslated, "record"))
 	}
 	return buffer.Flush()
 }

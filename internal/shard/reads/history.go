@@ -26,6 +26,8 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 		}
 		if s.table, s.ID = row.Table, row.Record; row.Table.Source.Kind == schema.Items {
 			item = row.ID
+		} else if s.Record(s.table.Slot, s.ID) == nil { // an entity may be only implied
+			return model.History{History: []model.Event{}, Conflicts: []model.Conflict{}, Complete: true}, nil
 		}
 	}
 	record := s.Record(s.table.Slot, s.ID)

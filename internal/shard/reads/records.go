@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/cases"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -152,5 +154,5 @@ func (s *scene) matches(v any) bool {
 	case float64:
 		return strings.Contains(strconv.FormatFloat(v, 'f', -1, 64), s.Search)
 	}
-	return v != nil && strings.Contains(strings.ToLower(fmt.Sprint(v)), s.Search)
+	return v != nil && strings.Contains(cases.Fold().String(fmt.Sprint(v)), s.Search)
 }

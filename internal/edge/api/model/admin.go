@@ -3,6 +3,7 @@ package model
 import (
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -95,6 +96,8 @@ type Exported struct {
 	Collection string   `json:"collection"`
 	Version    uint32   `json:"version"`
 	Record     Document `json:"record"`
+	// Untranslated has the fields on which a lens failed. The record has stand-ins for them.
+	Untranslated []lens.Untranslated `json:"untranslated,omitempty"`
 }
 
 // Members names nodes, by their peer addresses, for a change to the cluster.

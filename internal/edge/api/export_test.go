@@ -1,0 +1,90 @@
+package api_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A pacedRecorder lets a test act between two pages of a stream.
+type pacedRecorder struct {
+	*httptest.ResponseRecorder
+	after func(page string)
+}
+
+func (r pacedRecorder) Write(page []byte) (int, error) {
+	defer r.after(string(page))
+	return r.ResponseRecorder.Write(page)
+}
+
+func TestAnExportHasEachRecordOnceWhileTheyMove(t *testing.T) {
+	t.Parallel()
+	// A route is the spaces through which a job moves, in the order of the export, once the second has been read. The last is new.
+	for _, route := range [][]int{{3, 0}, {0, 3}, {0, 2, 3}, {2, 3}, {3, 2, 0}, {0, 3, 0}, {3, 0, 3}, {0, 1}, {3, 4}, {0, 4, 3}} {
+		t.Run(fmt.Sprint(route), func(t *testing.T) {
+			s := startTwoVersions(t, jobs, `{extract: jobs.photos, into: photos, parent: job}`)
+			create := func(space, id string) {
+				op := lens.NamedOp{Op: "create", Collection: "jobs", ID: id, Set: map[string]any{"photos": []any{map[string]any{"url": id}}}}
+				s.submit(space, model.Edits{Version: 1, Writer: id, Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}).verdicts("applied")
+			}
+			for i := range 4 {
+				create(fmt.Sprint("north:", i), "stays")
+			}
+			var spaces []string
+			for space := range s.client().Spaces(t.Context()) {
+				spaces = append(spaces, space.Name)
+			}
+			spaces = append(spaces, "north:new")
+			create(spaces[route[0]], "moves")
+			out := pacedRecorder{httptest.NewRecorder(), func(page string) {
+				for ; strings.Contains(page, spaces[1]) && len(route) > 1; route = route[1:] {
+					must.Get(s.client().Move(t.Context(), spaces[route[0]], "jobs", "moves", 1, spaces[route[1]]))
+				}
+			}}
+			request := httptest.NewRequest(http.MethodGet, s.url+"/v1/admin/export?version=2", nil)
+			request.Header.Set("Authorization", "Bearer "+s.token)
+			s.node.ServeHTTP(out, request)
+			got := map[string]int{}
+			for line := range strings.Lines(out.Body.String()) {
+				got[fmt.Sprint(decode[model.Exported]([]byte(line)).Collection, " ", strings.Contains(line, "moves"))]++
+			}
+			if want := map[string]int{"jobs true": 1, "photos true": 1, "jobs false": 4, "photos false": 4}; !maps.Equal(got, want) || len(route) > 1 {
+				t.Errorf("got %v:\n%s", got, out.Body)
+			}
+		})
+	}
+}
+
+func TestAnExportMarksWhatItCouldNotTranslate(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {depth: string}}`,
+		`{convert: jobs, from: [depth], to: {depth: {type: number, required: true}}, up: {depth: double(depth)}, down: {depth: string(depth)}}`)
+	s.write(1, "ana", 1, op("create", "jobs", "j", `{"depth": "1,5"}`)).verdicts("applied")
+	s.get("/v1/admin/export?version=2").holds(`{"untranslated": [{}]}`)
+}
+
+func TestASearchFoldsCase(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "ana", 1, create("a", `{"title": "ΟΔΟΣ"}`), create("b", `{"title": "οδος"}`), create("c", `{"title": "Straße"}`))
+	const both = `{"id": "a"}, {"id": "b"}`
+	for text, want := range map[string]string{"οδος": both, "ΟΔΟΣ": both, "STRASSE": `{"id": "c"}`} {
+		s.get(crew + "/records/inspections?version=1&search=" + url.QueryEscape(text)).has(`{"records": [` + want + `]}`)
+	}
+}
+
+func TestAnEntityThatNobodyHasWrittenHasAnEmptyHistory(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: orders, fields: {customer: string}}`, `{extract: orders, key: customer, into: customers, reference: customer_id}`)
+	s.write(1, "ana", 1, op("create", "orders", "o", `{"customer": "Acme"}`)).verdicts("applied")
+	s.get(crew + "/records/customers/Acme/history?version=2").has(`{"history": []}`)
+	s.get(crew + "/records/customers/Nobody/history?version=2").fails(model.NoRecord)
+}
