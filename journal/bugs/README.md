@@ -887,6 +887,70 @@ These were open in release 0.1. Each is gone, or its user is now told: see [thei
 - [Two forms in one request of two versions overwrite each other with no conflict](two-forms-in-a-mixed-request.md)
 - [A value that is sent back with no base is written, if its record has moved](value-is-sent-back-to-a-moved-record.md)
 
+## Found by independent tests of release 0.2 and of its fixes
+
+- [A rejected edit that an admin applied silently overwrote its writer's later one](applied-rejection-overwrites-its-authors-later-edit.md)
+- [A follower never added a point in a bucket with Object Lock](backup-fails-in-a-locked-bucket.md)
+- [One failed upload in a hundred stopped all restore points](backup-stalls-on-rare-s3-errors.md)
+- [A base for one field of a row hid the overwrite of another](base-for-one-field-hides-an-overwrite-of-another.md)
+- [Half a second of 404s deleted every earlier restore point](brief-404-deletes-restore-points.md)
+- [A repeated create took an item out of another record](create-of-a-deleted-record-takes-another-records-item.md)
+- [A node behind a proxy founds an empty cluster when its volume is not mounted](empty-disk-behind-a-proxy-founds-a-cluster.md)
+- [An empty token opened a shared tablet as its last user](empty-token-opens-a-shared-tablet-as-its-last-user.md)
+- [An export lacked a job that moved while it ran](export-leaves-out-a-record-that-moves.md)
+- [An export passed off 0 as a depth that it could not translate](export-writes-null-for-an-untranslated-value.md)
+- [Spaces whose events failed held up the healthy ones](failing-spaces-stop-the-whole-webhook.md)
+- [A device said that it had synced while erased values stayed in its file](failure-to-scrub-a-device-is-swallowed.md)
+- [A `false` that a program sent back with its base replaced a newer status](false-sent-back-with-its-base-is-written.md)
+- [The Go client kept a space that it was denied, and showed it to every user](go-keeps-an-erased-record-of-a-denied-space.md)
+- [A guarded field was cleared by an op that crossed a partition](guarded-field-cleared-across-a-partition.md)
+- [The history of a listed entity answered 404](history-says-a-listed-entity-does-not-exist.md)
+- [A change in an ignored column doubled every record of a file with no ids](ignored-column-doubles-imported-records.md)
+- [A null inside an item made its row bad](import-refuses-a-null-inside-an-item.md)
+- [An import stored what the database's settings made of its values](import-rounds-floats-from-postgres.md)
+- [A revert that left the script's damage on show exited with 0](incomplete-revert-succeeds.md)
+- [Adding a step at the front over HTTP undid a colleague's reordering](insert-undoes-a-colleagues-reordering.md)
+- [An item that a program moved between two lists lost its hidden fields](item-moved-between-whole-lists-loses-hidden-fields.md)
+- [A provider's key was dropped for a fault in its certificate](jwks-key-with-a-negative-serial-is-dropped.md)
+- [To keep a side of a wrapped array dropped an item that both sides had](keep-drops-an-inspector-whom-both-sides-had.md)
+- [A kept location read null](kept-location-reads-null.md)
+- [A list that had been an array lost an item which the writer had not seen](list-made-from-an-array-loses-an-unseen-item.md)
+- [A move from a version that was rolled back empties a list](move-after-a-rollback-empties-a-list.md)
+- [A nested `set` wiped the rest of an object in a row](nested-set-wipes-the-rest-of-an-items-object.md)
+- [A new check showed the finding of one that had been dropped](new-item-inherits-a-dropped-items-hidden-values.md)
+- [An old app's correction moved the city into the postcode](old-apps-correction-moves-the-city-into-the-postcode.md)
+- [An old app's new child outlives the erasure of its parent](old-apps-new-child-of-an-erased-record-is-applied.md)
+- [An old app's new child stays behind when its parent has moved](old-apps-new-child-stays-behind-a-move.md)
+- [A rejected addition to a wrapped array took effect through the next edit](rejected-addition-to-a-wrapped-array-takes-effect.md)
+- [An item that was removed from a wrapped array came back, and nobody was told](removed-inspector-comes-back-untold.md)
+- [A node whose disk is from before an unsafe recovery reads one field as another](returned-disk-keeps-a-given-up-version.md)
+- [A revert deleted a site that an array of references named](revert-deletes-a-record-named-in-an-array.md)
+- [A revert deleted a colleague's item with the script's new job](revert-deletes-an-older-item-with-a-new-record.md)
+- [A revert listed a visit as in use, and deleted its job](revert-hides-a-record-that-it-lists-as-in-use.md)
+- [A revert put a visit back below a deleted job, and hid its report](revert-puts-a-child-under-a-deleted-parent.md)
+- [A cascade that was rolled back still rejects edits](rolled-back-cascade-still-rejects-edits.md)
+- [A new row of an extracted array lacked its default](row-of-an-array-ignores-its-default.md)
+- [A closed job's photos were replaced by moving them through an open job](rule-is-dodged-by-moving-an-item.md)
+- [A search over HTTP missed Greek words in another case](search-misses-greek-in-capitals.md)
+- [The sink never finished in a database that publishes all its tables](sink-hangs-in-a-published-database.md)
+- [The sink stored the last instant of a year as the first of the next](sink-rounds-a-time-into-the-next-year.md)
+- [Both sinks stayed with a node that had lost its peers](sinks-stay-on-a-cut-off-node.md)
+- [A stale save over HTTP brought back an item that a colleague had removed](stale-array-quietly-brings-back-a-removed-item.md)
+- [A stale delete silently hid a note from another form of the same program](stale-delete-hides-another-forms-work.md)
+- [A stale save over HTTP brought back a tag that a colleague had removed](stale-list-quietly-undoes-a-removal.md)
+- [A street vanished from a split address after a rejected edit](street-vanishes-after-a-rejected-edit.md)
+- [By default, tokens and records crossed the network in the clear](tokens-cross-the-network-in-the-clear.md)
+- [An edit to an unwrapped field is rejected for good after a move](unwrapped-field-is-rejected-for-good-after-a-move.md)
+- [A write to an unwrapped field silently overwrote the second item](unwrapped-field-overwrites-the-second-item.md)
+- [An upsert destroyed a visit that the file had given to another job](upsert-destroys-an-item-that-changes-rows.md)
+- [An import overlooked a key that had gone from an item's map](upsert-misses-keys-removed-inside-an-item.md)
+- [An unchanged file blanked a computed field on its second night](upsert-of-the-same-file-blanks-computed-fields.md)
+- [A rule on values was skipped when a child changed parents](valid-rule-skipped-when-a-child-changes-parent.md)
+- [A list that was saved with `seen` had its items twice](whole-list-with-seen-doubles-its-items.md)
+- [Saving a job's title over HTTP undid the work on its list's items](whole-record-save-undoes-work-on-list-items.md)
+- [One round with a wrong clock deleted the earlier restore points](wrong-clock-deletes-restore-points.md)
+- [The loss of one zone's disks loses acknowledged edits, if another zone has been down for 30 s](zone-loss-takes-a-quorum-after-an-outage.md)
+
 ## Limits
 
 [The manual](../../docs/limits.md) states each of these.
