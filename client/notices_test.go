@@ -91,7 +91,7 @@ func TestALoserIsToldOfAConflictThatAnAmendmentHasReopened(t *testing.T) {
 	}
 	must.Get(bo.Keep(bo.Conflicts()[0], client.Won))
 	w.sync(bo, ana)
-	w.holds(here, "jobs", "j", fields{"status": "done", "address": "Ash, Hull"})
+	w.holds(here, "jobs", "j", fields{"status": "unsafe", "address": "Ash, Hull"})
 	if told := ana.Conflicts(); len(told) != 1 || !told[0].Settled || len(bo.Conflicts()) > 0 {
 		t.Fatalf("Ana is told %v, and Bo %v", told, bo.Conflicts())
 	}

@@ -158,6 +158,28 @@ func (t *Translator) Started(s *Slot, id string, r *Record, src Source) []Cell {
 	return t.started(s.graph.newReading(s).formulas, subject{id, r, src})
 }
 
+// Sources returns the slots that the formulas of a slot's field read, directly or through other formulas.
+// isLocal says that they read no other record.
+func (t *Translator) Sources(s *Slot) (sources []*Slot, isLocal bool) {
+	isLocal = true
+	formulas := s.graph.newReading(s).formulas
+	for i := 0; i < len(formulas); i++ {
+		sources = append(sources, formulas[i].own.slots...)
+		for _, other := range formulas[i].others {
+			if other == nil {
+				continue
+			}
+			sources, isLocal = append(sources, other.slots...), false
+			for _, f := range other.formulas {
+				if !slices.Contains(formulas, f) {
+					formulas = append(formulas, f)
+				}
+			}
+		}
+	}
+	return sources, isLocal
+}
+
 // run returns the formula's value, which is null if it fails.
 func (f *formula) run(inputs []any) (_ value.Raw, failed bool) {
 	v, err := f.program.Eval(inputs)

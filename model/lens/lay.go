@@ -153,7 +153,7 @@ func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value
 	case same(base, present.Value):
 	case rule != schema.MergeSum:
 		v = withMembers(base, v, present.Value, rule == schema.MergeList)
-	case present.Value != nil || !t.IsWritten(s, cells): // to add to a sum that has been cleared is to replace it
+	case present.Value != nil || w.Increment || !t.IsWritten(s, cells): // a figure that is typed replaces a sum that has been cleared
 		figure := func(v any) float64 { n, _ := v.(float64); return n }
 		v = figure(present.Value) + (figure(v) - figure(base))
 	}

@@ -270,9 +270,3 @@ func (d *decision) Children(table, link schema.Slot, parent string) iter.Seq2[st
 		}
 	}
 }
-
-// mayRestOnAbsentEdit reports whether the base of a write may hold an edit that the record lacks: one that was rejected, or lost by a restore.
-func (d *decision) mayRestOnAbsentEdit(slot schema.Slot) bool {
-	cursor := d.op.Seen.Cursor
-	return cursor.Position != 0 && cursor.Epoch != d.by.Epoch || d.edit.FollowsRejection != nil && d.edit.FollowsRejection(d.index, slot)
-}

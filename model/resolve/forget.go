@@ -62,22 +62,26 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		revision uint64
 	}
 	start, resolved := r.start(), []use(nil)
-	for slot, revision := range r.Outlived() {
-		resolved = append(resolved, use{slot, revision})
-	}
-	for slot, revision := range r.RevertedAcross(res.t) { // the shorter history may no longer show it
+	add := func(slot schema.Slot, revision uint64) bool {
 		if u := (use{slot, revision}); !slices.Contains(resolved, u) {
 			resolved = append(resolved, u)
 		}
+		return true
 	}
+	r.Outlived()(add)
+	r.RevertedAcross(res.t)(add) // the shorter history may no longer show these
+	r.StartedFromOthers(res.t)(add)
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
 			return e.kind != outlivedEntry && e.kind != trimmedEntry
 		}
 		for _, slot := range res.resolvedSlots(e, start) {
-			if s, u := res.t.Slot(slot), (use{slot, max(e.revision, r.sound)}); s != nil && len(s.Field()) > 1 && !slices.Contains(resolved, u) {
-				resolved = append(resolved, u)
+			if s := res.t.Slot(slot); s != nil && len(s.Field()) > 1 {
+				add(slot, max(e.revision, r.sound))
 			}
+		}
+		for _, slot := range e.incrementedFormulas(res.t) {
+			add(slot, max(e.revision, r.sound))
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
 		n, settled := decodeNote(e.note), e.closedUnder(r)

@@ -12,14 +12,52 @@ import (
 // An amendment replaces a lens's functions. Plain cells then read correctly at once. But a write that was cut, merged or found
 // to conflict by the wrong lens was decided wrongly, so the record's history is decided again.
 
-// amendedSlots returns a slot of each lens that differs between two forms of a version.
-func amendedSlots(before, after *schema.Version) (slots []schema.Slot) {
+// amendedSlots returns a slot of each lens that differs between two forms of a version, and each figure whose formula may now give another.
+func (res *Resolver) amendedSlots(before, after *schema.Version) (slots []schema.Slot) {
 	for _, l := range after.Lenses {
 		if !slices.ContainsFunc(before.Lenses, func(old schema.Lens) bool { return reflect.DeepEqual(old, l) }) {
 			slots = append(slots, l.Introduces[0])
 		}
 	}
-	return slots
+	var unstored []schema.Slot
+	for _, f := range after.Formulas {
+		if slices.ContainsFunc(before.Formulas, func(old schema.Formula) bool { return reflect.DeepEqual(old, f) }) {
+			continue
+		} else if slots = append(slots, f.Slot); !isFigure(after, f.Slot) {
+			unstored = append(unstored, f.Slot)
+		}
+	}
+	return slices.DeleteFunc(WithDependents(res.t, slots), func(slot schema.Slot) bool {
+		return slices.Contains(unstored, slot) && len(res.t.Slot(slot).Field()) == 1
+	})
+}
+
+// isFigure reports whether a version's slot can be incremented. No other write stores what a formula gave.
+func isFigure(v *schema.Version, slot schema.Slot) bool {
+	return schema.MergeSum.Suits(&v.Slots[slot.Ordinal()].Type)
+}
+
+// WithDependents returns some slots, followed by the figures whose formulas read their fields.
+func WithDependents(t *lens.Translator, slots []schema.Slot) []schema.Slot {
+	all := slices.Clone(slots)
+	isAmong := func(s *lens.Slot) bool {
+		return slices.ContainsFunc(s.Field(), func(form *lens.Slot) bool { return slices.Contains(slots, form.ID) })
+	}
+	for _, v := range t.Catalog().Versions() {
+		for _, f := range v.Formulas {
+			if sources, _ := t.Sources(t.Slot(f.Slot)); isFigure(v, f.Slot) && slices.ContainsFunc(sources, isAmong) {
+				all = append(all, f.Slot)
+			}
+		}
+	}
+	return all
+}
+
+// IsAmended reports whether an amendment after a revision bears on a slot's field.
+func (res *Resolver) IsAmended(slot schema.Slot, after uint64) bool {
+	return slices.ContainsFunc(res.amendments, func(a amendment) bool {
+		return a.revision > after && slices.ContainsFunc(a.slots, func(amended schema.Slot) bool { return res.sameField(slot, amended) })
+	})
 }
 
 // LastAmendment returns the revision of the catalog's last amendment, or 0.
@@ -122,7 +160,7 @@ func (r *Repair) date(position uint64, before []lens.Conflict) {
 }
 
 // Repair decides a record's history again with the present lenses, each op among the versions that were published in its time.
-// It changes no record. Settled conflicts stay settled, unless their digests change. Overwrites are found anew, and work that now stands under a delete
+// It changes no record. Settled conflicts stay settled, except in amended fields if their digests change. Overwrites are found anew, and work that now stands under a delete
 // gains its conflict. position is where the repair is to be logged, and find gives the records above this one.
 func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(lens.Key) *Record) Repair {
 	replayed := map[lens.OpKey]bool{}
@@ -203,17 +241,7 @@ func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(
 	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
 	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
 	if e.op != nil && e.op.Settle != nil && isFoundAnew(e.op.Settle.Conflict) {
-		settle := e.op.Settle
-		c := s.conflict(settle.Conflict)
-		if c != nil && c.Digest != settle.Digest {
-			s.effect.Closed = nil
-		}
-		if settle.Lost && !isAboutItems(settle.Conflict) {
-			s.note.writes = nil // with the right lens, there may have been no conflict
-			if c != nil && len(s.effect.Closed) > 0 {
-				s.note.writes = s.undo(c)
-			}
-		}
+		s.settleAnew()
 	}
 	if s.deletes() {
 		buried = s.buriedWork(key.Table, r, lens.Key{})
@@ -221,4 +249,40 @@ func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(
 	s.run()
 	s.commit(0)
 	return buried
+}
+
+// settleAnew applies a settlement to its conflict as a repair has found that. If the digest has changed, its author chose between other
+// sides in the amended fields. So the conflict is open again in those, and stays settled in the rest.
+func (s *step) settleAnew() {
+	settle := s.op.Settle
+	c := s.conflict(settle.Conflict)
+	isChanged := c != nil && c.Digest != settle.Digest
+	if isAboutItems(settle.Conflict) {
+		if isChanged {
+			s.effect.Closed = nil
+		}
+		return
+	} else if s.note.writes = nil; c == nil { // with the right lens, there was no conflict
+		return
+	}
+	settled := *c
+	if isChanged {
+		isAmended := func(set lens.Set) bool { return s.IsAmended(set.Slot, s.revision) }
+		open := withoutSets(*c, func(set lens.Set) bool { return !isAmended(set) })
+		if settled = withoutSets(*c, isAmended); len(open.Lost.Sets) > 0 {
+			if s.effect.Closed = nil; len(settled.Lost.Sets) > 0 {
+				*c = open
+				s.setDigest(c)
+			}
+		}
+	}
+	if settle.Lost {
+		s.note.writes = s.undo(&settled)
+	}
+}
+
+// withoutSets returns a conflict whose sides lack some of their sets.
+func withoutSets(c lens.Conflict, isLeftOut func(lens.Set) bool) lens.Conflict {
+	c.Lost.Sets, c.Won.Sets = slices.DeleteFunc(slices.Clone(c.Lost.Sets), isLeftOut), slices.DeleteFunc(slices.Clone(c.Won.Sets), isLeftOut)
+	return c
 }

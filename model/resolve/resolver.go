@@ -82,7 +82,7 @@ func (res *Resolver) findEras(catalog *schema.Catalog) {
 		}
 		if before := published[e.Number]; e.Version != nil {
 			if published[e.Number] = e.Version; before != nil {
-				res.amendments = append(res.amendments, amendment{uint64(i + 1), amendedSlots(before, e.Version)})
+				res.amendments = append(res.amendments, amendment{uint64(i + 1), res.amendedSlots(before, e.Version)})
 			}
 		}
 		res.eras = append(res.eras, now)

@@ -200,41 +200,6 @@ func (s *step) racesBirth() bool {
 	return view.SawNothing() || !view.Saw(s.claims.birth)
 }
 
-// starts returns cells that stand for the formulas which a write ends. isNarrow says that the field has another, which must go on.
-//
-// A formula's value has no author and is never merged with, so the write's base stands for it. But the base of a write on top of a
-// rejected or lost edit has that edit in it. The formula is then evaluated, and its value is noted.
-func (s *step) starts(f *compiledField, w *lens.Write) (starts []lens.Cell, isNarrow bool) {
-	slot := f.index(w.Slot)
-	for _, i := range f.formulas {
-		formula := f.slots[i]
-		if s.t.IsWritten(formula, s.claims.cells) {
-			continue
-		} else if !f.Reaches(slot, i) {
-			isNarrow = true
-			continue
-		} else if s.decision != nil && s.decision.mayRestOnAbsentEdit(w.Slot) {
-			v := s.t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{formula.ID})[0]
-			s.note.starts = append(s.note.starts, lens.Set{Slot: formula.ID, Value: encode(v)})
-		}
-		if noted := slices.IndexFunc(s.note.starts, func(set lens.Set) bool { return set.Slot == formula.ID }); noted >= 0 {
-			starts = append(starts, lens.Cell{Set: s.note.starts[noted]})
-		} else if w.Base != "" && f.count(s.claims.cells) == 0 {
-			starts = append(starts, lens.Cell{Set: lens.Set{Slot: w.Slot, Value: w.Base.Apply(w.Value)}})
-		} else if w.Base != "" {
-			starts = append(starts, f.cell(f.Plain(f.fold(s.claims.cells), slot, w.Base.Apply(w.Value).Decode()), []int{i}))
-		}
-	}
-	return starts, isNarrow
-}
-
-func (s *step) cellsAfter(starts []lens.Cell) []lens.Cell {
-	if len(starts) == 0 {
-		return s.claims.cells
-	}
-	return slices.Concat(starts, s.claims.cells)
-}
-
 // addCell gives a write its cell, which has no stamp, or none if that is nil. w is nil for a cell that no write stands for.
 func (s *step) addCell(f *compiledField, w *lens.Write, c *lens.Cell) {
 	isOwn := w != nil && !s.writesFromNote()

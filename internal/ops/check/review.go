@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -61,6 +62,8 @@ type incident struct {
 	// They were in use from the first of these revisions, until the second.
 	published, amended uint64
 	wrong              []function
+	// spoiled has a slot of each of them, and the figures whose formulas read those.
+	spoiled []schema.Slot
 }
 
 // A function is a lens or a formula, as far as a review needs to know it.
@@ -107,6 +110,10 @@ func incidentOf(t *lens.Translator, version uint32) incident {
 		}
 		earlier = append(earlier, functions...)
 	}
+	for _, f := range in.wrong {
+		in.spoiled = append(in.spoiled, f.slots[0])
+	}
+	in.spoiled = resolve.WithDependents(t, in.spoiled)
 	return in
 }
 
@@ -148,8 +155,8 @@ type reviewer struct {
 func (p *reviewer) review(v *space.View, at Place) error {
 	hasLens := func(u space.Usage) bool { return slices.Contains(p.line, u.Version) }
 	narrows := slices.ContainsFunc(p.wrong, func(f function) bool { return f.narrows })
-	if at.Position == 0 && !narrows && !slices.ContainsFunc(v.Usage(), hasLens) {
-		return nil // nobody wrote through the lenses, so the older versions saw nothing wrong
+	if at.Position == 0 {
+		at.Unspoiled = !narrows && !slices.ContainsFunc(v.Usage(), hasLens)
 	}
 	trimmed := at.Position < v.Floor()
 	if trimmed {
@@ -157,7 +164,7 @@ func (p *reviewer) review(v *space.View, at Place) error {
 	}
 	for change := range v.Log(at.Position) {
 		if trimmed && change.Revision >= p.published {
-			p.Trimmed = append(p.Trimmed, at.Space)
+			p.Trimmed, at.Unspoiled = append(p.Trimmed, at.Space), false
 		}
 		if trimmed = false; p.edits <= 0 || p.bytes <= 0 {
 			p.Next = &at
@@ -167,8 +174,8 @@ func (p *reviewer) review(v *space.View, at Place) error {
 		if change.Revision < p.amended {
 			at.Amended = at.Position
 		}
-		if change.Revision >= p.published {
-			if err := p.take(change, at.Amended); err != nil {
+		if change.Revision >= p.published && (!at.Unspoiled || change.IsOwn() || slices.Contains(p.line, change.Version)) {
+			if err := p.take(change, &at); err != nil {
 				return err
 			}
 		}
@@ -179,15 +186,23 @@ func (p *reviewer) review(v *space.View, at Place) error {
 	return nil
 }
 
-func (p *reviewer) take(change *wire.Change, amendedAt uint64) error {
+// bringsWrongValues reports whether an effect puts a record in its space, which a version with the wrong functions may have written.
+func (in *incident) bringsWrongValues(e lens.Effect) bool {
+	return e.Whole != nil && slices.ContainsFunc(e.Whole.Cells, func(c lens.Cell) bool { return slices.Contains(in.line, c.Version) })
+}
+
+func (p *reviewer) take(change *wire.Change, at *Place) error {
 	late := change.Revision >= p.amended
 	return change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		if at.Unspoiled = at.Unspoiled && change.IsOwn() && !slices.ContainsFunc(e.Effects, p.bringsWrongValues); at.Unspoiled {
+			return nil
+		}
 		why := p.suspicion(change.Version, e.Ops)
 		if why == "" {
 			return nil
 		}
-		// An HTTP writer has no lenses of its own.
-		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && logged.Seen <= amendedAt {
+		// An HTTP writer has no lenses of its own. The cursor of an edit that has followed its record is from another log.
+		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && (change.Via != "" || logged.Seen <= at.Amended) {
 			p.Edits = append(p.Edits, model.Suspect{Space: change.Space, Logged: logged, Why: why, Late: late})
 			p.bytes -= len(e.Body)
 		}

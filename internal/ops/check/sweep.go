@@ -34,6 +34,8 @@ type Place struct {
 	// Position and Amended are those of a [Review].
 	Position uint64 `json:"p,omitempty"`
 	Amended  uint64 `json:"a,omitempty"`
+	// Unspoiled says that nothing in the space has yet been written through the wrong lenses, so the older versions saw nothing wrong.
+	Unspoiled bool `json:"u,omitempty"`
 }
 
 func (p Place) String() string {

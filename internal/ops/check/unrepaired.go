@@ -34,8 +34,8 @@ type Listed struct {
 var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *space.Reader, q Inquiry) (page Listed, _ error) {
 	in, catalog, deadline := incidentOf(r.Translator(), q.Version), r.Translator().Catalog(), time.Now().Add(maxSweep)
 	var tables []schema.Slot
-	for _, f := range in.wrong {
-		tables = append(tables, catalog.Slot(f.slots[0]).Table)
+	for _, slot := range in.spoiled {
+		tables = append(tables, catalog.Slot(slot).Table)
 	}
 	for name := range r.Spaces("") {
 		var after lens.Key
@@ -59,16 +59,18 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 	return page, nil
 }}
 
-// hasDecided reports whether a wrong lens may have had a part in a live record's expired ops, or in a revert of it.
+// hasDecided reports whether a wrong lens may have had a part in a live record's expired ops, in a revert of it,
+// or in a figure that it took from other records.
 func (in *incident) hasDecided(record *resolve.Record) bool {
-	return record.Public().IsLive() && (in.wasWrongFor(record.Outlived()) || in.wasWrongFor(record.RevertedAcross(in.t)))
+	return record.Public().IsLive() && (in.wasWrongFor(record.Outlived()) || in.wasWrongFor(record.RevertedAcross(in.t)) ||
+		in.wasWrongFor(record.StartedFromOthers(in.t)))
 }
 
 // wasWrongFor reports whether the field of any of some slots had a wrong lens at the revision that comes with it.
 func (in *incident) wasWrongFor(uses iter.Seq2[schema.Slot, uint64]) bool {
 	for slot, revision := range uses {
-		sharesField := func(f function) bool { return slices.Contains(in.t.Slot(slot).Field(), in.t.Slot(f.slots[0])) }
-		if revision >= in.published && revision < in.amended && slices.ContainsFunc(in.wrong, sharesField) {
+		sharesField := func(other schema.Slot) bool { return slices.Contains(in.t.Slot(slot).Field(), in.t.Slot(other)) }
+		if revision >= in.published && revision < in.amended && slices.ContainsFunc(in.spoiled, sharesField) {
 			return true
 		}
 	}

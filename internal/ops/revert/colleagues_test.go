@@ -52,15 +52,14 @@ func TestADevicesIncrementStaysOnTopOfTheFormerFigure(t *testing.T) {
 	s.do("revert bot\n" + `ana v1 sees jobs/j {"parts": 41}`)
 }
 
-// With no revert, two corrections are the same edits as two withdrawals: see "Conflicts" in docs/limits.md.
-func TestTwoTypedCorrectionsOfASumAddUpWithNoConflict(t *testing.T) {
+func TestTwoTypedCorrectionsThatTakeASumBelowZeroAreAConflict(t *testing.T) {
 	s := start(t)
 	s.do(`ana v1 create jobs/j {"parts": 500}`)
 	sendAna, sendBo := s.offline(`ana v1 update jobs/j {"parts": 12}`), s.offline(`bo v1 update jobs/j {"parts": 12}`)
 	sendAna()
 	sendBo()
 	s.do(`ana v1 sees jobs/j {"parts": -476}`)
-	s.hasConflicts(0)
+	s.hasConflicts(1)
 	s.offline(`bo v1 update jobs/j {"parts": 12}`)()
 	s.do(`ana v1 sees jobs/j {"parts": 12}`)
 }

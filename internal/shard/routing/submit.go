@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -103,6 +104,8 @@ type carrier struct {
 	// found is nil unless the records of the next edit have been looked for.
 	found *finding
 	waits int // how often that edit has had to wait for a move
+	// hasRejected says that some edit so far was rejected.
+	hasRejected bool
 }
 
 // step sends the next stretch to its leader, and deals with whatever stops that.
@@ -173,8 +176,29 @@ func (k *carrier) take(outcomes []wire.Outcome) (err error) {
 			k.rest = slices.Clone(k.rest)
 			k.rest[0], err = run.Slice(decided, run.Count())
 		}
+		if err == nil && !k.hasRejected && slices.ContainsFunc(outcome.Verdicts, func(v wire.Verdict) bool { return v.Code != "" }) {
+			err = k.noteRejection()
+		}
 	}
 	return err
+}
+
+// noteRejection tells the rest of a program's edits that an earlier one was rejected, since another transaction will decide them.
+func (k *carrier) noteRejection() error {
+	k.hasRejected, k.rest = true, slices.Clone(k.rest)
+	for i := range k.rest {
+		drafts := slices.Clone(k.rest[i].Drafts)
+		for j := range drafts {
+			draft, err := program.Decode(drafts[j].Text)
+			if err != nil {
+				return err
+			}
+			draft.AfterRejection = true
+			drafts[j].Text = draft.Encode()
+		}
+		k.rest[i].Drafts = drafts
+	}
+	return nil
 }
 
 // heed returns why the submission can go no further, if it cannot.

@@ -104,7 +104,7 @@ func TestAnAmendmentOpensASettledConflictThatItWidens(t *testing.T) {
 	bo.keepAll() // the addresses have merged, so it has only the status
 	w.expect(w.job()["status"], w.job()["address"], w.told())("begun", "Ash, York, LS1", "")
 	amend(w.Space, 2, fmt.Sprintf(split, ";"))
-	w.expect(w.job()["status"], w.job()["address"], w.told())("done", "Ash, Leeds, LS1", "overwrite")
+	w.expect(w.job()["status"], w.job()["address"], w.told())("begun", "Ash, Leeds, LS1", "overwrite")
 }
 
 func TestAKeepThatReturnsIsRejectedIfAWholeArrayHasGainedAChange(t *testing.T) {

@@ -37,7 +37,7 @@ func (r *resolution) changes(slot int, base, value any) []change {
 		return whole
 	case rule == "" && set < 0 && !g.slots[slot].fansOut:
 		return whole
-	case rule == schema.MergeSum && (value == nil || base != nil && r.isCleared(slot)):
+	case rule == schema.MergeSum && (value == nil || base != nil && !r.w.Increment && r.missesClearing(slot)):
 		return whole
 	case rule != "" && len(g.slots[slot].route) == 0: // there is no other form to choose
 		c := change{slot: slot, base: base, value: value, rule: rule}
@@ -85,6 +85,8 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 	narrows := g.narrows(slot)
 	for _, form := range forms {
 		if holds || !rule.Suits(g.slots[form].Type) || was[form].Untranslated || is[form].Untranslated || r.now[form].Untranslated {
+			continue
+		} else if r.now[form].Value == nil && r.now[slot].Value != nil { // it lacks the default that the writer's form shows
 			continue
 		}
 		returns := func(state State) bool { return form == slot || g.same(slot, g.alone(form, state[form].Value), state) }

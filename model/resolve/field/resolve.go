@@ -298,6 +298,7 @@ func (r *resolution) cause(slot int) int {
 func (r *resolution) finishLosses() (losses []Loss) {
 	restored := map[[2]*Actor]State{}
 	for _, l := range r.losses {
+		l.Lost.Value = r.withOtherKeys(l)
 		pair := [2]*Actor{l.Lost.By, l.Won.By}
 		state := restored[pair]
 		if state == nil {
@@ -310,4 +311,17 @@ func (r *resolution) finishLosses() (losses []Loss) {
 		losses = append(losses, l)
 	}
 	return losses
+}
+
+// withOtherKeys returns the value of a lost side. In a map, that has the winner's changes to the keys that the loser left alone.
+func (r *resolution) withOtherKeys(l Loss) value.Raw {
+	w, slot := r.w, l.Lost.Slot
+	if r.slots[slot].Type.Kind != schema.Map || l.Lost.By == l.Won.By || w.Replaces || w.By.WholeCopy || !r.isForm(w.Slot, slot) {
+		return l.Lost.Value
+	}
+	base, won, lost := r.alone(w.Slot, w.Base)[slot].Value, r.after.state[slot].Value, l.Lost.Value.Decode()
+	if merged, _ := threeway.Changes(base, won, lost); won != nil && !equal(merged, won) && r.holds(slot, merged) {
+		return encode(merged)
+	}
+	return l.Lost.Value
 }

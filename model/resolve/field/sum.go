@@ -58,9 +58,9 @@ func (g *Graph) carry(state State, slot int, figure any) State {
 	return next
 }
 
-// isCleared reports whether somebody has emptied a sum. One that was never set has no such claim.
-func (r *resolution) isCleared(slot int) bool {
-	return r.now[slot].Value == nil && slices.ContainsFunc(r.book.claims, func(c claim) bool { return c.kind <= side && c.value == value.Null })
+// missesClearing reports whether somebody has emptied a sum, and the write's author had not seen that.
+func (r *resolution) missesClearing(slot int) bool {
+	return r.now[slot].Value == nil && slices.ContainsFunc(r.book.claims, func(c claim) bool { return c.kind <= side && c.value == value.Null && r.misses(&c) })
 }
 
 // isHiddenByClamp reports whether an addition that has met no other would not show, behind a lens that does more than change units.
@@ -136,11 +136,14 @@ func (r *resolution) tally(next State) {
 // difference returns what the write adds, in the units of its own slot. A slot that shows a sum as text has no difference.
 func (r *resolution) difference() float64 { return number(r.w.Value) - number(r.w.Base) }
 
-// isDoubtful reports whether an assignment to a sum rests on a figure that the ops which its author had seen do not explain.
+// isDoubtful reports whether an assignment to a sum rests on a figure that the ops which its author had seen do not explain,
+// or may not be meant as a difference at all.
 func (r *resolution) isDoubtful(c change) bool {
 	w := r.w
-	if c.rule != schema.MergeSum || w.Increment || w.Keeps || !r.isForm(w.Slot, c.slot) || isNear(r.now[w.Slot].Value, w.Base) {
+	if c.rule != schema.MergeSum || w.Keeps || !r.isForm(w.Slot, c.slot) || isNear(r.now[w.Slot].Value, w.Base) {
 		return false
+	} else if isRecount := r.mayBeRecount(); isRecount || w.Increment {
+		return isRecount
 	}
 	i := r.tallyOf(w.Slot)
 	if w.By.Create || w.View.NoCursor || i < 0 {
@@ -153,6 +156,17 @@ func (r *resolution) isDoubtful(c change) bool {
 		}
 	}
 	return true
+}
+
+// mayBeRecount reports whether a typed figure, together with an unseen write, takes a sum below zero, where neither had it.
+// Two people who each count 12 where 500 was on show do not mean -476. A program's figure is typed if the sum has shown its base.
+func (r *resolution) mayBeRecount() bool {
+	w, now := r.w, number(r.now[r.w.Slot].Value)
+	if min(now, number(w.Value)) < 0 || now+r.difference() >= 0 || isNear(now, -r.difference()) || !r.missesAny() {
+		return false
+	}
+	_, wasShown := r.book.replaced.last(hashOf(r.slots[w.Slot].ID, encode(w.Base)))
+	return !w.Increment || w.By.Program && wasShown
 }
 
 // maxUnshown bounds the search for the edits that an author's figure left out.

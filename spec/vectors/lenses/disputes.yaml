@@ -83,3 +83,44 @@ vectors:
     - ana v1 updates: {parts: [{id: valve, qty: 1}]}
     - ana v1 updates: {parts: [{id: valve, qty: 1}, {id: seal, qty: 3}]}
     - conflicts: []
+---
+about: An amendment leaves a settlement as it is in the fields that have no amended lens.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string, notes: string}}]}
+  - {version: 2, steps: [{split: c.s, into: [p, q], separator: "-"}]}
+vectors:
+  the sides no longer clash in the amended field:
+    - v1 creates: {s: a b, notes: To do}
+    - bo goes offline
+    - ana v1 updates: {s: x b, notes: Gas leak}
+    - bo v1 updates: {s: a y, notes: Looks fine}
+    - ana keeps the lost side
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: " "}]}
+    - v1 reads: {s: x y, notes: Gas leak}
+    - open conflicts: []
+  they only now clash there, and that alone is a conflict:
+    - v1 creates: {s: a-b, notes: To do}
+    - bo goes offline
+    - ana v1 updates: {s: x-b, notes: Gas leak}
+    - bo v1 updates: {s: a-y, notes: Looks fine}
+    - ana keeps the lost side
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: " "}]}
+    - v1 reads: {s: a-y, notes: Gas leak}
+    - open conflicts: [v1 s over v1 s]
+    - ana keeps the lost side
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: "+"}]}
+    - v1 reads: {s: x-b, notes: Gas leak}
+    - open conflicts: []
+---
+about: The lost side of a map has the winner's changes to other keys.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {stock: {type: map, of: int}}}]}
+vectors:
+  to keep it undoes only what clashed:
+    - v1 creates: {stock: {bolts: 1, nuts: 1, pins: 1}}
+    - ana goes offline
+    - bo v1 updates: {stock: {bolts: 1, nuts: 2, seals: 7}}
+    - ana v1 updates: {stock: {bolts: 9, nuts: 3, pins: 1}}
+    - bo keeps the lost side
+    - v1 reads: {stock: {bolts: 9, nuts: 2, seals: 7}}
+    - open conflicts: []

@@ -54,7 +54,7 @@ func NewLayout(resolver *resolve.Resolver) *Layout {
 				continue
 			}
 			own.Class, own.isOrder, own.isLink = resolver.Class(s.ID), s.IsOrder(), t.IsLink(s.ID)
-			own.isAmended = slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
+			own.isAmended = resolver.IsAmended(s.ID, 0) || slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
 			own.mustMatch = own.Kind == resolve.Merging || own.Kind == resolve.Lensed && own.isAmended
 			if !s.IsStarted() && len(s.Field()) == 1 {
 				own.initial, _ = value.Encode(s.Initial())

@@ -164,7 +164,7 @@ function laid(
   if (equal(base, present)) return value;
   const rule = reader.rules.of(node.slot, version);
   if (rule !== "sum") return withMembers(base, value, present, rule === "list");
-  if (present === null && isWritten) return value; // to add to a sum that has been cleared is to replace it
+  if (present === null && isWritten && !write.increment) return value; // a typed figure replaces a sum that has been cleared
   const total = Number(present) + (Number(value) - Number(base));
   return holds(def.type, total) ? total : value;
 }

@@ -1,0 +1,97 @@
+package resolve
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// starts returns cells that stand for the formulas which a write ends. isNarrow says that the field has another, which must go on.
+//
+// A formula's value has no author and is never merged with, so the write's base stands for it. But the base of a write on top of a
+// rejected or lost edit has that edit in it, and that of an increment means nothing. The formula is then evaluated, and its value is noted.
+func (s *step) starts(f *compiledField, w *lens.Write) (starts []lens.Cell, isNarrow bool) {
+	slot := f.index(w.Slot)
+	for _, i := range f.formulas {
+		formula := f.slots[i]
+		if s.t.IsWritten(formula, s.claims.cells) {
+			continue
+		} else if !f.Reaches(slot, i) {
+			isNarrow = true
+			continue
+		}
+		s.evaluate(formula, w)
+		if noted := slices.IndexFunc(s.note.starts, func(set lens.Set) bool { return set.Slot == formula.ID }); noted >= 0 {
+			starts = append(starts, lens.Cell{Set: s.note.starts[noted]})
+		} else if w.Base != "" && f.count(s.claims.cells) == 0 {
+			starts = append(starts, lens.Cell{Set: lens.Set{Slot: w.Slot, Value: w.Base.Apply(w.Value)}})
+		} else if w.Base != "" {
+			starts = append(starts, f.cell(f.Plain(f.fold(s.claims.cells), slot, w.Base.Apply(w.Value).Decode()), []int{i}))
+		}
+	}
+	return starts, isNarrow
+}
+
+// evaluate notes the value of a formula that a write ends, unless the write's base stands for that.
+// A repair evaluates it again for an increment, if it has been amended and reads only its own record.
+func (s *step) evaluate(formula *lens.Slot, w *lens.Write) {
+	var space lens.Source
+	if s.decision != nil && (w.Increment || s.decision.mayRestOnAbsentEdit(w.Slot)) {
+		space = s.decision
+	} else if !w.Increment || s.record == nil || !s.IsAmended(formula.ID, s.revision) {
+		return
+	} else if _, isLocal := s.t.Sources(formula); !isLocal {
+		return
+	}
+	v := s.t.Values(s.key.ID, &s.record.Record, space, []schema.Slot{formula.ID})[0]
+	others := slices.DeleteFunc(s.note.starts, func(set lens.Set) bool { return set.Slot == formula.ID })
+	s.note.starts = append(others, lens.Set{Slot: formula.ID, Value: encode(v)})
+}
+
+// mayRestOnAbsentEdit reports whether the base of a write may hold an edit that the record lacks: one that was rejected, or lost by a restore.
+// A space does not hear of a rejection in another. There may have been one if the record has moved, or an earlier launch's edits were pending.
+func (d *decision) mayRestOnAbsentEdit(slot schema.Slot) bool {
+	cursor := d.op.Seen.Cursor
+	return cursor.Position != 0 && cursor.Epoch != d.by.Epoch || d.op.Home != "" || len(d.op.Seen.Mine) > 0 ||
+		d.edit.FollowsRejection != nil && d.edit.FollowsRejection(d.index, slot)
+}
+
+func (s *step) cellsAfter(starts []lens.Cell) []lens.Cell {
+	if len(starts) == 0 {
+		return s.claims.cells
+	}
+	return slices.Concat(starts, s.claims.cells)
+}
+
+// StartedFromOthers ranges over the slots that an increment started from a formula which reads other records, with the revision of
+// the catalog at that time. A repair cannot tell what those records held.
+func (r *Record) StartedFromOthers(t *lens.Translator) iter.Seq2[schema.Slot, uint64] {
+	return func(yield func(schema.Slot, uint64) bool) {
+		for _, raw := range r.entries(0) {
+			if raw.kind() != stepEntry {
+				continue
+			}
+			e := raw.decode()
+			for _, slot := range e.incrementedFormulas(t) {
+				if _, isLocal := t.Sources(t.Slot(slot)); !isLocal && !yield(slot, e.revision) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// incrementedFormulas returns the slots to whose formula's value an entry has added.
+func (e *entry) incrementedFormulas(t *lens.Translator) (slots []schema.Slot) {
+	for _, start := range decodeNote(e.note).starts {
+		adds := func(w lens.Write) bool {
+			return w.Increment && slices.Contains(t.Slot(w.Slot).Field(), t.Slot(start.Slot))
+		}
+		if e.op != nil && slices.ContainsFunc(e.op.Writes, adds) {
+			slots = append(slots, start.Slot)
+		}
+	}
+	return slots
+}

@@ -1,0 +1,124 @@
+about: A sum that is null shows a figure in another version.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}, m: {type: int, merge: sum}, k: {type: int, merge: sum, required: true}}}]}
+  - version: 2
+    steps:
+      - {alter: c.n, default: 5}
+      - {alter: c.m, from: "m == null ? 1 : m"}
+      - {alter: c.k, required: false, older: 1}
+given:
+  - v1 creates: {k: 3}
+vectors:
+  a figure that is typed over it reads as typed:
+    - v2 updates: {n: 41, m: 41, k: null}
+    - v1 updates: {k: 41}
+    - v1 reads: {n: 41, m: 41, k: 41}
+    - v2 reads: {n: 41, m: 41, k: 41}
+    - open conflicts: []
+  increments start from it:
+    - v2 updates: {k: null}
+    - ana goes offline
+    - v2 increments: {n: 2, m: 2}
+    - v1 increments: {k: 2}
+    - ana v2 increments: {n: 1, m: 1}
+    - v2 reads: {n: 8, m: 4, k: 3}
+    - open conflicts: []
+---
+about: A sum is empty.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
+given:
+  - v1 creates: {n: null}
+vectors:
+  an increment leaves out a rejected one:
+    - ana starts a backlog
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana v1 increments: {n: 2}
+    - v1 reads: {n: 2}
+    - ana retries
+    - v1 reads: {n: 502}
+    - open conflicts: []
+  increments that return from a restore in another order count once:
+    - back up
+    - ana v1 increments: {n: 12}
+    - bo v1 increments: {n: 2}
+    - restore
+    - bo comes back
+    - ana comes back
+    - v1 reads: {n: 14}
+    - open conflicts: []
+  so do typed figures:
+    - back up
+    - ana v1 updates: {n: 12}
+    - bo v1 updates: {n: 14}
+    - restore
+    - bo comes back
+    - ana comes back
+    - v1 reads: {n: 14}
+  an increment that had not seen it cleared adds only its amount, and the clearer is told:
+    - v1 updates: {n: 10}
+    - ana goes offline
+    - bo v1 updates: {n: null}
+    - ana v1 increments: {n: 2}
+    - v1 compares: [{lost: {n: null}, won: {n: 2}}]
+---
+about: An increment starts from what the formula gives when it arrives.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {hours: int}}]}
+  - {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 6}]}
+given:
+  - v1 creates: {hours: 2}
+  - ana goes offline
+vectors:
+  although its author saw another figure:
+    - v1 updates: {hours: 5}
+    - ana v2 increments: {minutes: 15}
+    - v2 reads: {minutes: 45}
+  whatever base a program gives:
+    - api v2 posts: [{op: update, collection: c, id: r, set: {minutes: 5}, base: {minutes: 0}}]
+    - v2 reads: {minutes: 17}
+  if the formula has been amended:
+    - amend: {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 60}]}
+    - ana v2 increments: {minutes: 15}
+    - v2 reads: {minutes: 135}
+  an amendment repairs it from the record as it was:
+    - v2 increments: {minutes: 15}
+    - v1 updates: {hours: 5}
+    - v2 increments: {minutes: 1}
+    - amend: {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 60}]}
+    - v2 reads: {minutes: 136}
+    - open conflicts: []
+  so it does if the formula reads a field that is amended:
+    - publish: {version: 3, steps: [{add: c.left, type: int, merge: sum, from: minutes}]}
+    - v3 increments: {left: -5}
+    - amend: {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 60}]}
+    - v3 reads: {left: 115}
+---
+about: Two people type figures over one sum.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
+given:
+  - v1 creates: {n: 500}
+  - bo goes offline
+vectors:
+  two recounts that would take it below zero are a conflict, which offers the count:
+    - ana v1 updates: {n: 12}
+    - bo v1 updates: {n: 12}
+    - v1 compares: [{lost: {n: 12}, won: {n: -476}}]
+    - ana keeps the lost side
+    - v1 reads: {n: 12}
+  so are those of two programs:
+    - ana v1 posts: [{op: update, collection: c, id: r, set: {n: 12}, base: {n: 500}}]
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 11}, base: {n: 500}}]
+    - v1 compares: [{lost: {n: 11}, won: {n: -477}}]
+  two withdrawals are not:
+    - ana v1 updates: {n: 490}
+    - bo v1 updates: {n: 490}
+    - conflicts: []
+    - v1 reads: {n: 480}
+  nor is an increment that overdraws it:
+    - ana v1 updates: {n: 12}
+    - bo v1 increments: {n: -20}
+    - conflicts: []
+    - v1 reads: {n: -8}
