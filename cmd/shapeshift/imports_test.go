@@ -41,6 +41,7 @@ var layers = [][]string{
 	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/revert", "internal/ops/sink", "internal/ops/webhook"},
 	{"internal/edge/files"},
 	{"internal/ops/backup", "internal/ops/erasure"},
+	{"internal/ops/lasting"},
 	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/ops/upgrade"},
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet", "lab/released"},

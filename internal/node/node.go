@@ -31,6 +31,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/lasting"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/pulse"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
@@ -152,7 +153,9 @@ func Start(config Config) (*Node, error) {
 
 	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
 	shards := routing.New(member, catalog, leader)
-	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: shards.SetAside})
+	var keeper atomic.Pointer[lasting.Keeper] // edits may arrive before it is made
+	setAside := func() (decide.SetAside, bool) { return keeper.Load().SetAside() }
+	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: setAside})
 	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
 	census.Serve(leader, shards.FirstCount)
 	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, upgrading: upgrading, failed: make(chan error, 1)}
@@ -176,9 +179,13 @@ func Start(config Config) (*Node, error) {
 	eraser := erasure.New(erasure.Config{
 		Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin, Logger: config.Cluster.Logger,
 	})
+	decisions := lasting.New(lasting.Config{
+		Cluster: member, Shards: shards, Revocations: revoked, Files: n.Files, Eraser: eraser, Dir: config.Cluster.Dir, Logger: config.Cluster.Logger,
+	})
+	keeper.Store(decisions)
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Leader: leader, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Files: n.Files, Eraser: eraser, Revocations: revoked, Lasting: decisions, Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.polling = polling.New(member, config.Cluster.Logger)
 	n.registerMetrics(registry, shared, sweeper, decider)
@@ -197,7 +204,7 @@ func Start(config Config) (*Node, error) {
 	n.Handler = api.LimitUnreadBodies(n.closedWhileUpgrading(mux))
 
 	n.run(
-		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, n.Shards.LearnRestored, revoked.Run,
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, n.Shards.LearnRestored, decisions.Run, decisions.RepeatErasures,
 		sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores, presence.NewGauges(leader, registry).Run,
 		func(ctx context.Context) { n.Files.Collect(ctx, cmp.Or(config.Retention, expiry.DefaultRetention)) },
 		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },

@@ -43,14 +43,14 @@ func (s *Server) backupInfo(c *call) error {
 	if err != nil {
 		return err
 	}
-	restored, err := s.Shards.Restored(ctx)
+	setAside, err := s.Lasting.LastSetAside(ctx)
 	if err != nil {
 		return err
 	}
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
 	return c.reply(model.BackupInfo{
 		Format: machine.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
-		FileStore: s.Files.Directory(), LastSetAside: model.SetAside(restored.SetAside),
+		FileStore: s.Files.Directory(), LastSetAside: setAside,
 	})
 }
 
@@ -161,14 +161,23 @@ func (s *Server) finishRestore(c *call) error {
 		return model.Refused.With("this cluster has the same epoch as the one that was backed up, so devices could not tell them apart: " +
 			"start its nodes on new data directories, and restore again")
 	}
-	if in.SetAside {
-		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli())}
+	if last := in.LastSetAside; in.SetAside {
+		in.LastSetAside = model.SetAside{Epoch: epoch, Time: max(uint64(time.Now().UnixMilli()), last.Time+1)}
+	} else if last.Epoch != 0 && !slices.Contains(restored.Epochs, last.Epoch) { // it came after the backup, so it covers all of that one's history
+		in.LastSetAside = model.SetAside{Epoch: epoch, Time: last.Time + 1, Origin: cmp.Or(last.Origin, last.Epoch)}
 	}
 	if in.RevokeAll && c.grant.HasToken() {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, c.grant)
 	}
-	revoke := func() error { return s.Revocations.Adopt(ctx, in.Revoked) }
-	if err := s.Shards.FinishRestore(ctx, in.Backup, t, decide.SetAside(in.LastSetAside), in.Erasing, revoke); err != nil {
+	keep := func() error {
+		return s.Lasting.Keep(ctx, model.Lists{Revoked: in.Revoked, LastSetAside: in.LastSetAside})
+	}
+	if restored.Backup == in.Backup && restored.Erasing && in.Erasing { // the command has been run again, and may know of more
+		err = keep()
+	} else {
+		err = s.Shards.FinishRestore(ctx, in.Backup, t, decide.SetAside(in.LastSetAside), in.Erasing, keep)
+	}
+	if err != nil {
 		return restoreProblem(err)
 	}
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)

@@ -43,10 +43,7 @@ func (s *Server) erase(c *call) error {
 	c.w.Header().Del(model.CursorHeader) // it is from before the erasure
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	spaces, err := s.Eraser.Erase(ctx, erasure.Order{
-		Space: q.Space, Record: found.Body.Record, Home: in.Home, Subject: c.grant.Subject, Reserve: in.Reserve, Childless: in.Childless, Spared: in.Spared,
-		Repeats: erasure.Origin{Epoch: in.Epoch, IsInferred: in.Inferred},
-	})
+	spaces, err := s.Eraser.Erase(ctx, erasure.OrderOf(q.Space, found.Body.Record, c.grant.Subject, in))
 	refusal, isRefused := errors.AsType[*erasure.Refusal](err)
 	switch {
 	case errors.Is(err, erasure.ErrUnknown):

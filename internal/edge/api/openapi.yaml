@@ -979,7 +979,7 @@ paths:
                   lastSetAside: &lastSetAside
                     type: object
                     description: The epoch and the time of the last restore which set lost edits aside, if there was one.
-                    properties: { epoch: { type: integer }, time: { type: integer } }
+                    properties: { epoch: { type: integer }, time: { type: integer }, origin: { type: integer } }
         default: *problem
 
   /v1/admin/backup/{shard}:
@@ -1034,7 +1034,7 @@ paths:
                 properties:
                   notes:
                     type: array
-                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, erased: { type: array, items: { type: object } } } }
+                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, lastSetAside: *lastSetAside, erased: { type: array, items: { type: object } } } }
         default: *problem
 
   /v1/admin/restore/begin:

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,7 +16,8 @@ import (
 
 func TestARevocationOutlivesARestore(t *testing.T) {
 	t.Parallel()
-	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "its file store", "nothing that is left", "nothing in a new data directory"} {
+	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "its file store", "nothing that is left", "nothing in a new data directory",
+		"nothing in that of a lagging node"} {
 		t.Run(knownTo, func(t *testing.T) {
 			t.Parallel()
 			key, backups, data, quiet := newKey(t), t.TempDir(), "", func(backup.Progress) {}
@@ -32,6 +34,12 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				return must.Get(backup.Open(filepath.Join(backups, name)))
 			}
 			stolen, other, b := restored.as(ana), restored.as(auth.Grant{Subject: "bo", Admin: true}), take("monday")
+			lagging := t.TempDir()
+			if strings.Contains(knownTo, "lagging") {
+				old.do("POST", "/v1/admin/tokens/revoke", `{"subject": "cy"}`).has(`{}`)
+				must.Do(t, os.Mkdir(lagging+"/state", 0o700))
+				must.Do(t, os.WriteFile(lagging+"/revocations.json", must.Get(os.ReadFile(data+"/revocations.json")), 0o600))
+			}
 			old.do("POST", "/v1/admin/tokens/revoke", `{"subject": "ana"}`).has(`{}`)
 			switch knownTo {
 			case "the backup":
@@ -45,10 +53,12 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				must.Do(t, b.LearnFromDirectory(data))
 			case "nothing in a new data directory":
 				must.Do(t, b.LearnFromDirectory(newData))
+			case "nothing in that of a lagging node":
+				must.Do(t, b.LearnFromDirectory(lagging))
 			case "its file store":
 				must.Do(t, b.LearnFromFileStores(t.Context(), restored.client()))
 			}
-			b.KeepTokens = strings.Contains(knownTo, "backup")
+			b.KeepTokens = strings.Contains(knownTo, "backup") || knownTo == "an old data directory"
 			must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
 			if restored.get(crew + "/log").has(`{}`); strings.HasPrefix(knownTo, "nothing") {
 				other.get(crew + "/log").fails(model.NeedsAuth)

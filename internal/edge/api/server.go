@@ -37,6 +37,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/lasting"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
@@ -79,6 +80,7 @@ type Config struct {
 	Budget      *budget.Node
 	Trail       *trail.Trail
 	Revocations *revocation.List
+	Lasting     *lasting.Keeper
 	Repairs     *repair.Sweeper
 	// Ready returns nil once the node should be sent traffic.
 	Ready   func() error

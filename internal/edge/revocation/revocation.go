@@ -16,7 +16,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -50,14 +49,15 @@ type List struct {
 	opened time.Time
 	read   chan struct{} // closed once the directory's list has been read
 
-	mu    sync.Mutex
-	epoch uint64 // in which items were read; the list may be shorter in the next
-	items uint64
+	mu     sync.Mutex
+	epoch  uint64 // in which items were read; the list may be shorter in the next
+	items  uint64
+	listed auth.Cutoffs // what those items have
 }
 
 // Open returns the list as the node last knew it. It needs [List.Run].
 func Open(node *cluster.Node, dir string, logger *slog.Logger) *List {
-	l := &List{node: node, path: filepath.Join(dir, fileName), logger: logger, opened: time.Now(), read: make(chan struct{})}
+	l := &List{node: node, path: filepath.Join(dir, fileName), logger: logger, opened: time.Now(), read: make(chan struct{}), listed: auth.Cutoffs{}}
 	known, err := Stored(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the revocations cannot be read, and will be fetched again", "error", err)
@@ -77,11 +77,18 @@ func Stored(dir string) (known auth.Cutoffs, _ error) {
 
 // Run keeps the list level with the directory's until ctx ends.
 func (l *List) Run(ctx context.Context) {
+	var given uint64
 	for more, every := true, firstPollEvery; more; more = pause.For(ctx, every) {
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
-		if _, err := l.refresh(poll); err == nil && every != pollEvery {
+		_, err := l.refresh(poll)
+		if err == nil && every != pollEvery {
 			every = pollEvery
 			close(l.read)
+		}
+		if epoch := l.node.Identity().Epoch; err == nil && epoch != given { // a recovery may have lost some that the copy has
+			if _, err := l.give(poll, l.All()); err == nil {
+				given = epoch
+			}
 		}
 		cancel()
 	}
@@ -136,7 +143,7 @@ func (l *List) refresh(ctx context.Context) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if epoch := l.node.Identity().Epoch; epoch != l.epoch {
-		l.epoch, l.items = epoch, 0
+		l.epoch, l.items, l.listed = epoch, 0, auth.Cutoffs{}
 	}
 	items, err := l.node.List(ctx, listName, l.items)
 	if err != nil || len(items) == 0 {
@@ -149,22 +156,24 @@ func (l *List) refresh(ctx context.Context) (uint64, error) {
 		}
 	}
 	l.Add(more)
+	maps.Copy(l.listed, more)
 	l.items += uint64(len(items))
-	if err := l.save(); err != nil {
+	if err := WriteCopy(l.path, l.All()); err != nil {
 		l.logger.Warn("the copy of the revocations cannot be written", "error", err)
 	}
 	return l.items, nil
 }
 
-func (l *List) save() error {
-	data, err := json.Marshal(l.All())
+// WriteCopy replaces a node's copy of some list. A loss of power leaves the old copy or the new.
+func WriteCopy(path string, list any) error {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
-		err = os.WriteFile(l.path+".new", data, 0o600)
+		err = errors.Join(json.NewEncoder(file).Encode(list), file.Sync(), file.Close())
 	}
 	if err != nil {
 		return err
 	}
-	return os.Rename(l.path+".new", l.path)
+	return os.Rename(file.Name(), path)
 }
 
 // Revoke takes back every token that has been issued to a subject so far. A token says when it was issued
@@ -192,28 +201,40 @@ func (l *List) Latest(ctx context.Context) (auth.Cutoffs, error) {
 	return l.All(), err
 }
 
-// Adopt takes in the revocations of a backup. It returns once the other nodes have had time to read them.
+// Adopt takes in the revocations of another copy. It returns once the other nodes have had time to read them.
 func (l *List) Adopt(ctx context.Context, cutoffs auth.Cutoffs) error {
-	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(cutoffs)), subjectsInItem) {
-		for appended := false; !appended; {
-			length, err := l.refresh(ctx)
-			if err != nil {
-				return err
-			}
-			some := auth.Cutoffs{}
-			for _, subject := range subjects {
-				some[subject] = max(cutoffs[subject], l.All()[subject])
-			}
-			item, _ := json.Marshal(some) // it holds only text and whole numbers
-			err = l.node.Append(ctx, listName, length, item)
-			if appended = err == nil; !appended && !errors.Is(err, cluster.ErrConflict) {
-				return err
-			}
-		}
-	}
-	_, err := l.refresh(ctx)
-	if err == nil && len(cutoffs) > 0 && !pause.For(ctx, 2*pollEvery) {
+	wereNew, err := l.give(ctx, cutoffs)
+	if err == nil && wereNew && !pause.For(ctx, 2*pollEvery) {
 		return ctx.Err()
 	}
 	return err
+}
+
+// give adds to the directory's list those of some revocations that it lacks.
+func (l *List) give(ctx context.Context, cutoffs auth.Cutoffs) (wereNew bool, _ error) {
+	for ; len(cutoffs) > 0; wereNew = true {
+		length, err := l.refresh(ctx)
+		some := l.unlisted(cutoffs)
+		if err != nil || len(some) == 0 {
+			return wereNew, err
+		}
+		item, _ := json.Marshal(some) // it holds only text and whole numbers
+		if err := l.node.Append(ctx, listName, length, item); err != nil && !errors.Is(err, cluster.ErrConflict) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// unlisted returns one item's worth of the cutoffs that go beyond the directory's.
+func (l *List) unlisted(cutoffs auth.Cutoffs) auth.Cutoffs {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	some := auth.Cutoffs{}
+	for subject, cutoff := range cutoffs {
+		if cutoff > l.listed[subject] && len(some) < subjectsInItem {
+			some[subject] = cutoff
+		}
+	}
+	return some
 }

@@ -63,9 +63,8 @@ type Manifest struct {
 	Catalog  []schema.Entry `json:"catalog"`
 	Files    Files          `json:"files"`
 	Lists
-	// These are those of [model.BackupInfo].
-	FileStore    string         `json:"fileStore,omitempty"`
-	LastSetAside model.SetAside `json:"lastSetAside,omitzero"`
+	// FileStore is that of [model.BackupInfo].
+	FileStore string `json:"fileStore,omitempty"`
 }
 
 // A Part is the file of one shard.
@@ -176,7 +175,7 @@ func copyCluster(ctx context.Context, client *admin.Client, before *model.Backup
 	} else if after.Shards != before.Shards {
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
-	m.Catalog, m.FileStore, m.LastSetAside, m.Finished = after.Catalog, after.FileStore, after.LastSetAside, time.Now().UTC()
+	m.Catalog, m.FileStore, m.Finished = after.Catalog, after.FileStore, time.Now().UTC()
 	m.Lists, err = listsOf(ctx, client, &after)
 	return m, err
 }

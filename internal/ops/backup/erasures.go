@@ -54,7 +54,7 @@ func (b *Backup) learnFromList(path string) error {
 	for lines := json.NewDecoder(text); ; {
 		var line erasureLine
 		if err := lines.Decode(&line); err == io.EOF {
-			b.add(all)
+			b.Add(all)
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("%s lists the cluster's erasures, and is damaged, so mend it or move it away: %w", path, err)

@@ -21,7 +21,7 @@ import (
 )
 
 // Lists are what a restore must not undo. They only grow, so a restore takes the union of every copy that it can find.
-type Lists model.Lists
+type Lists = model.Lists
 
 // RevokesAll reports whether a restore is to revoke all tokens, because it cannot know which have been revoked.
 func (b *Backup) RevokesAll() bool {
@@ -30,7 +30,7 @@ func (b *Backup) RevokesAll() bool {
 
 func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {
 	erased, err := erasuresOf(ctx, client)
-	return Lists{Revoked: info.Revoked, Erased: erased}, err
+	return Lists{Revoked: info.Revoked, Erased: erased, LastSetAside: info.LastSetAside}, err
 }
 
 func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure, _ error) {
@@ -44,39 +44,15 @@ func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure,
 	return all, nil
 }
 
-// without returns those of some erasures that others lack.
-func without(erasures, others []model.Erasure) []model.Erasure {
-	nameOf := func(e model.Erasure) string {
-		return fmt.Sprintf("%d %q", e.Version, []string{e.Field, e.Home, e.Collection, e.ID})
-	}
-	isKnown := map[string]bool{}
-	for _, e := range others {
-		isKnown[nameOf(e)] = true
-	}
-	return slices.DeleteFunc(slices.Clone(erasures), func(e model.Erasure) bool { return isKnown[nameOf(e)] })
-}
-
 // Unerased returns the erasures in the lists that a restored cluster lacks.
 func (b *Backup) Unerased(ctx context.Context, client *admin.Client) ([]model.Erasure, error) {
 	done, err := erasuresOf(ctx, client)
-	return without(b.Erased, done), err
-}
-
-func (l *Lists) add(more Lists) {
-	if len(more.Erased) > 0 {
-		l.Erased = append(l.Erased, without(more.Erased, l.Erased)...)
-	}
-	if l.Revoked == nil {
-		l.Revoked = model.Revoked{}
-	}
-	for subject, cutoff := range more.Revoked {
-		l.Revoked[subject] = max(l.Revoked[subject], cutoff)
-	}
+	return model.Lacking(done, b.Erased), err
 }
 
 // Learn adds lists that were current at some time.
 func (b *Backup) Learn(more Lists, asOf time.Time) {
-	if b.add(more); asOf.After(b.ListsAsOf) {
+	if b.Add(more); asOf.After(b.ListsAsOf) {
 		b.ListsAsOf = asOf
 	}
 }
@@ -122,13 +98,8 @@ func isFile(path string) bool {
 
 // learnNotes adds what a file store holds.
 func (b *Backup) learnNotes(notes []model.Note, err error) error {
-	var all Lists
-	for _, note := range notes {
-		b.add(Lists{Revoked: note.Revoked})
-		all.Erased = append(all.Erased, note.Erased...)
-	}
 	isComplete := func(n model.Note) bool { return !n.CompleteSince.IsZero() && !n.CompleteSince.After(b.ListsAsOf) }
-	if b.add(all); slices.ContainsFunc(notes, isComplete) && err == nil {
+	if b.Add(model.ListsIn(notes)); slices.ContainsFunc(notes, isComplete) && err == nil {
 		b.HasAllRevoked, b.HasAllErased = true, true
 	}
 	return err
@@ -171,13 +142,7 @@ func (b *Backup) LearnFromDirectory(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// A new node's directory has no revocations, and a stale one may lack some that are known. Neither speaks for the old cluster.
-	isCurrent := len(revoked) > 0
-	for subject, cutoff := range b.Revoked {
-		isCurrent = isCurrent && revoked[subject] >= cutoff
-	}
-	b.add(Lists{Revoked: revoked})
-	b.HasAllRevoked = b.HasAllRevoked || isCurrent
+	b.Add(Lists{Revoked: revoked}) // the node may have missed the last, so its copy never counts as complete
 	return b.learnNotes(b.notesIn(filepath.Join(dir, "files")))
 }
 
@@ -198,7 +163,7 @@ func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error 
 		return errors.New("it is not the cluster that the backup was taken from")
 	}
 	lists, err := listsOf(ctx, old, &info)
-	b.add(lists)
+	b.Add(lists)
 	b.HasAllRevoked, b.HasAllErased = true, err == nil
 	return err
 }

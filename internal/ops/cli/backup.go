@@ -171,6 +171,8 @@ func fateOfLaterWork(b *backup.Backup) string {
 	edits := "Devices send their later edits again when they reconnect."
 	if b.SetAside {
 		edits = "Devices' later edits are handed back to their apps."
+	} else if b.LastSetAside.Time != 0 {
+		edits += " Those that an earlier restore set aside stay aside."
 	}
 	return fmt.Sprintf("Everything that was acknowledged before %s is back. %s\n"+
 		"Other work since then may be lost, and must be repeated: HTTP edits, imports, reverts, moves, uploads of files,\n"+
@@ -211,12 +213,10 @@ func reportErasures(cmd *cobra.Command, b *backup.Backup, failures []error) erro
 
 // EraseAgain applies some erasures as "shapeshift erase again" does, and returns an error for each that has failed.
 func EraseAgain(ctx context.Context, client *admin.Client, erasures []model.Erasure) (failures []error) {
-	var all []listedErasure
-	for i, e := range erasures {
-		all = append(all, listedErasure{Erasure: e, line: i + 1})
-	}
-	for _, e := range eraseAgain(ctx, client, all) {
-		failures = append(failures, fmt.Errorf("%s: %w", cmp.Or(e.Field, e.Space), e.err))
+	for i, err := range eraseAgain(ctx, client, erasures) {
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", cmp.Or(erasures[i].Field, erasures[i].Space), err))
+		}
 	}
 	return failures
 }

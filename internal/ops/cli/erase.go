@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
 )
 
 func newEraseCommand() *cobra.Command {
@@ -111,19 +111,21 @@ give that child another parent, or erase it, and run the command again.`,
 				return err
 			}
 			defer file.Close()
-			var all []listedErasure
+			var all []model.Erasure
 			for lines := json.NewDecoder(file); ; {
-				e := listedErasure{line: len(all) + 1}
-				if err = lines.Decode(&e.Erasure); err == io.EOF {
+				var e model.Erasure
+				if err = lines.Decode(&e); err == io.EOF {
 					break
 				} else if err != nil {
-					return fmt.Errorf("%s, line %d: %w", args[0], e.line, err)
+					return fmt.Errorf("%s, line %d: %w", args[0], len(all)+1, err)
 				}
 				all = append(all, e)
 			}
 			var failures []error
-			for _, e := range eraseAgain(cmd.Context(), client, all) {
-				failures = append(failures, fmt.Errorf("%s, line %d: %w", args[0], e.line, e.err))
+			for i, err := range eraseAgain(cmd.Context(), client, all) {
+				if err != nil {
+					failures = append(failures, fmt.Errorf("%s, line %d: %w", args[0], i+1, err))
+				}
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d erasures are in force.\n", len(all)-len(failures), len(all))
 			return errors.Join(failures...)
@@ -131,38 +133,14 @@ give that child another parent, or erase it, and run the command again.`,
 	}
 }
 
-type listedErasure struct {
-	model.Erasure
-	line int
-	err  error
-}
-
-// eraseAgain returns those that have failed. The list has each child that went with its parent, and the restored cluster may
-// give that parent others. So each record is erased alone, and one that is refused is tried again once others have gone.
-func eraseAgain(ctx context.Context, client *admin.Client, due []listedErasure) (failed []listedErasure) {
-	spared := map[[2]string][]string{} // the backup may have a record in another space than the one where it gave an item away
-	for _, e := range due {
-		spared[[2]string{e.Collection, e.ID}] = append(spared[[2]string{e.Collection, e.ID}], e.Spared...)
-	}
-	for {
-		var refused []listedErasure
-		for _, e := range due {
-			if e.Field != "" {
-				_, e.err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
-			} else {
-				how := model.Erase{Reserve: true, Home: e.Home, Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}]}
-				_, e.err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
-			}
-			if problem, ok := errors.AsType[*model.Problem](e.err); ok && problem.Code == model.Refused.Code && e.Field == "" {
-				refused = append(refused, e)
-			} else if e.err != nil {
-				failed = append(failed, e)
-			}
+// eraseAgain returns the error of each erasure.
+func eraseAgain(ctx context.Context, client *admin.Client, all []model.Erasure) []error {
+	return erasure.Again(all, func(e model.Erasure, how model.Erase) (err error) {
+		if e.Field != "" {
+			_, err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
+		} else {
+			_, err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
 		}
-		if len(refused) == len(due) {
-			return slices.SortedFunc(slices.Values(append(failed, refused...)), func(a, b listedErasure) int { return a.line - b.line })
-		}
-		slices.Reverse(refused) // so that a chain takes few rounds, whichever end of it is listed first
-		due = refused
-	}
+		return err
+	})
 }

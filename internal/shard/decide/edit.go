@@ -31,6 +31,8 @@ type edit struct {
 	lowering *Lowering
 	// isOvertaken says that a later number of its writer has a verdict.
 	isOvertaken bool
+	// isSetAside says that a restore has lost it, whose operator asked for such edits to be set aside.
+	isSetAside bool
 	// hasForeign says that it names a record whose home is another space.
 	hasForeign bool
 	// first is the position at which it was held, or 0, and firstEpoch the epoch.
@@ -76,10 +78,7 @@ func (w *work) decideEdit(e *edit) Stop {
 			problem = w.apply(e)
 		}
 	}
-	if problem != nil && problem.Code == lens.Restored && isSetAside {
-		problem = rejection(lens.Restored, "the server was restored from a backup that lacks this edit, and its operator asked for such edits to be set aside")
-	}
-	if problem != nil {
+	if e.isSetAside = isSetAside; problem != nil {
 		return w.reject(e, problem)
 	}
 	return NotStopped

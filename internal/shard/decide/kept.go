@@ -201,7 +201,11 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		problem = rejection(lens.Invalid, "an op has a wrong field or value, or cannot be made at this version: "+
 			"the details could quote a record that has moved to another space, so send the edit there to get them")
 	}
-	if w.run.Redo != nil || w.isTrespass(problem) {
+	isTrespass := w.isTrespass(problem)
+	if e.isSetAside && (problem.Code == lens.Restored || problem.Code == lens.Forbidden) { // a device retries the second unasked
+		problem = rejection(lens.Restored, "the server was restored from a backup that lacks this edit, and its operator asked for such edits to be set aside")
+	}
+	if w.run.Redo != nil || isTrespass {
 		w.flush()
 		e.verdict = w.verdictAt(e, 0)
 		e.verdict.Code, e.verdict.Reason = problem.Code, shortReason(problem)

@@ -14,7 +14,8 @@ func (w *work) hasReturned() bool {
 }
 
 // A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
-type SetAside struct{ Epoch, Time uint64 }
+// If a later restore has taken the order over, Epoch is that one's, and Origin is the first one's.
+type SetAside struct{ Epoch, Time, Origin uint64 }
 
 // epochSlack is how far the name of an epoch may be ahead of its time. Each recovery adds up to a minute, and clocks differ.
 const epochSlack = uint64(time.Hour / time.Millisecond)
@@ -25,7 +26,7 @@ func (s SetAside) covers(epoch uint64, lineage []uint64) bool {
 	if at := slices.Index(lineage, epoch); at >= 0 {
 		return at < slices.Index(lineage, s.Epoch)
 	}
-	return s.Epoch != 0 && epoch < s.Time+epochSlack
+	return s.Epoch != 0 && epoch != s.Origin && epoch < s.Time+epochSlack
 }
 
 // setAside marks the ops of an edit that has returned, if the restore that lost it was to set such edits aside. The resolver then

@@ -140,15 +140,6 @@ func (c *Client) LearnRestored(ctx context.Context) {
 	}
 }
 
-// SetAside is for [decide.Config]. It does not wait for the directory, but has that read.
-func (c *Client) SetAside() (_ decide.SetAside, isKnown bool) {
-	if r := c.restored.Load(); r != nil {
-		return r.SetAside, true
-	}
-	c.informing.DoChan(restoreList, func() (any, error) { return c.Restored(context.Background()) })
-	return decide.SetAside{}, false
-}
-
 // refuseWhileRestoring keeps migrations out of a catalog whose place is kept for a backup's.
 func (c *Client) refuseWhileRestoring(ctx context.Context) error {
 	r, err := c.restore(ctx)

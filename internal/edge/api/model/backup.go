@@ -26,12 +26,15 @@ type BackupInfo struct {
 type SetAside struct {
 	Epoch uint64 `json:"epoch"`
 	Time  uint64 `json:"time"`
+	// Origin is set if a later restore has taken the order over, and has put its own epoch in Epoch. It is the first one's.
+	Origin uint64 `json:"origin,omitempty"`
 }
 
-// Lists are what a restore must not undo.
+// Lists are what no recovery may undo.
 type Lists struct {
-	Revoked Revoked   `json:"revoked,omitempty"`
-	Erased  []Erasure `json:"erased,omitempty"`
+	Revoked      Revoked   `json:"revoked,omitempty"`
+	Erased       []Erasure `json:"erased,omitempty"`
+	LastSetAside SetAside  `json:"lastSetAside,omitzero"`
 }
 
 // A Note adds to a cluster's lists, or says that the other notes have all that has been added since some time.
@@ -65,7 +68,7 @@ type RestoreEnd struct {
 	Backup  string         `json:"backup"`
 	Catalog []schema.Entry `json:"catalog"`
 	Revoked Revoked        `json:"revoked,omitempty"`
-	// SetAside has the edits that the backup lacks handed back to their devices. LastSetAside is that of the backup.
+	// SetAside has the edits that the backup lacks handed back to their devices. LastSetAside is the last order that is known.
 	SetAside     bool     `json:"setAside,omitempty"`
 	LastSetAside SetAside `json:"lastSetAside,omitzero"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.

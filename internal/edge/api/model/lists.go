@@ -1,0 +1,49 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+)
+
+// OrLater returns the later of two orders, which covers the edits of both.
+func (s SetAside) OrLater(other SetAside) SetAside {
+	if other.Time > s.Time {
+		return other
+	}
+	return s
+}
+
+// Add makes the lists the union of both.
+func (l *Lists) Add(more Lists) {
+	if len(more.Erased) > 0 {
+		l.Erased = append(l.Erased, Lacking(l.Erased, more.Erased)...)
+	}
+	if l.Revoked == nil {
+		l.Revoked = Revoked{}
+	}
+	for subject, cutoff := range more.Revoked {
+		l.Revoked[subject] = max(l.Revoked[subject], cutoff)
+	}
+	l.LastSetAside = l.LastSetAside.OrLater(more.LastSetAside)
+}
+
+// ListsIn returns the union of some notes.
+func ListsIn(notes []Note) (all Lists) {
+	for _, note := range notes {
+		all.Erased, note.Erased = append(all.Erased, note.Erased...), nil
+		all.Add(note.Lists)
+	}
+	return all
+}
+
+// Lacking returns those of some wanted erasures that are not among the known.
+func Lacking(known, wanted []Erasure) []Erasure {
+	nameOf := func(e Erasure) string {
+		return fmt.Sprintf("%d %q", e.Version, []string{e.Field, e.Home, e.Collection, e.ID})
+	}
+	isKnown := map[string]bool{}
+	for _, e := range known {
+		isKnown[nameOf(e)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(wanted), func(e Erasure) bool { return isKnown[nameOf(e)] })
+}

@@ -1,0 +1,183 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// An issuer is the file of the key that signs a cluster's tokens.
+type issuer string
+
+func newIssuer(t *testing.T) issuer {
+	key := filepath.Join(t.TempDir(), "key")
+	must.Do(t, auth.GenerateKey(key))
+	return issuer(key)
+}
+
+func (key issuer) sign(grant auth.Grant) string {
+	grant.Expires = time.Now().Add(time.Hour)
+	return must.Get(must.Get(auth.NewSigner(string(key))).Sign(auth.Claims{Grant: grant}))
+}
+
+func (key issuer) admit(s *site) *site {
+	s.Token = key.sign(auth.Grant{Subject: "ops", Admin: true})
+	return s
+}
+
+// replaceDisks stops every node, has a function change their data directories, and recovers the cluster.
+func (s *site) replaceDisks(key issuer, change func(*local.Node)) {
+	for _, n := range s.cluster.Nodes {
+		must.Do(s.t, n.Kill())
+	}
+	for _, n := range s.cluster.Nodes {
+		change(n)
+		must.Do(s.t, n.Start())
+	}
+	for _, url := range s.URLs { // an admin's token must be newer than the node
+		for _, err := admin.New(url, key.admit(s).Token).Metrics(s.ctx); err != nil && pause.For(s.ctx, 10*time.Millisecond); {
+			_, err = admin.New(url, key.admit(s).Token).Metrics(s.ctx)
+		}
+	}
+	must.Do(s.t, s.AbandonNodes(s.ctx))
+	must.Do(s.t, s.cluster.WaitReady(s.ctx))
+}
+
+// loseDirectory empties the disks that hold the directory.
+func (s *site) loseDirectory(key issuer) {
+	holders := must.Get(s.Cluster(s.ctx)).Directory.Replicas
+	s.replaceDisks(key, func(n *local.Node) {
+		if slices.ContainsFunc(holders, func(r cluster.ReplicaStatus) bool { return r.Address == n.Peer }) {
+			must.Do(s.t, os.RemoveAll(n.Dir))
+		}
+	})
+}
+
+func (s *site) isRevokedAt(url, token string) bool {
+	_, err := (&admin.Client{URLs: []string{url}, Token: token, Patience: patience}).Catalog(s.ctx)
+	return err != nil && strings.Contains(err.Error(), "revoked")
+}
+
+func TestATokenStaysRevokedWhenTheDirectoryIsLost(t *testing.T) {
+	t.Parallel()
+	key := newIssuer(t)
+	s := key.admit(start(t, local.Config{Nodes: 3, Shards: 3, Replicas: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", ""}}))
+	stolen := key.sign(auth.Grant{Subject: "thief"})
+	must.Get(s.Revoke(s.ctx, "thief"))
+	for _, url := range s.URLs {
+		for !s.isRevokedAt(url, stolen) && pause.For(s.ctx, 10*time.Millisecond) {
+		}
+	}
+	s.loseDirectory(key)
+	for _, url := range s.URLs {
+		if !s.isRevokedAt(url, stolen) {
+			t.Errorf("%s takes the token", url)
+		}
+	}
+}
+
+func TestAnOldDiskUndoesNoRevocationAndNoErasure(t *testing.T) {
+	t.Parallel()
+	key, saved := newIssuer(t), filepath.Join(t.TempDir(), "disk")
+	s := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key)}))
+	stolen, node := key.sign(auth.Grant{Subject: "thief"}), s.cluster.Nodes[0]
+	s.write(crew, "ana", edit(1, "create", "gone", fields{"title": "a", "photos": []any{fields{"url": "u"}}}), edit(2, "create", "kept", fields{"title": "b"}))
+	must.Do(t, errors.Join(node.Kill(), os.CopyFS(saved, os.DirFS(node.Dir)), node.Start(), s.cluster.WaitReady(s.ctx)))
+	must.Get(s.EraseRecord(s.ctx, crew, "inspections", "gone", 1, model.Erase{}))
+	must.Get(s.Revoke(s.ctx, "thief"))
+
+	s.replaceDisks(key, func(n *local.Node) { must.Do(t, errors.Join(os.RemoveAll(n.Dir), os.Rename(saved, n.Dir))) })
+	if !s.isRevokedAt(s.URLs[0], stolen) {
+		t.Fatal("the token works again")
+	}
+	for len(must.Get(s.AllRecords(s.ctx, crew, "inspections", 1))) != 1 {
+		pause.For(s.ctx, 10*time.Millisecond)
+	}
+}
+
+func (s *site) setsAside(tablet *client.Client, want ...any) {
+	s.t.Helper()
+	if s.sync(tablet); len(tablet.Aside()) != 1 || !slices.Equal(titles(tablet), want) {
+		s.t.Errorf("the device shows %v, with %d edits set aside", titles(tablet), len(tablet.Aside()))
+	}
+}
+
+func TestEditsStayAsideWhenTheDirectoryIsLost(t *testing.T) {
+	old, storages, ana, _ := withRecord(t)
+	dir := old.backUpTo()
+	must.Get(ana.Space(crew).Create("inspections", "b", fields{"title": "Damage"}))
+	old.sync(ana)
+	fresh := start(t, local.Config{Nodes: 3, Shards: 3, Replicas: 1, Args: []string{"--files", ""}})
+	fresh.run(true, "Restored backup", "restore", dir, "--set-aside")
+	fresh.loseDirectory(newIssuer(t))
+	ana = fresh.tablet(clones(storages, 0)[0])
+	if fresh.sync(ana); slices.Contains(titles(ana), any("Damage")) || len(ana.Aside()) == 0 {
+		t.Errorf("the device shows %v, with %d edits set aside", titles(ana), len(ana.Aside()))
+	}
+}
+
+func TestEditsStayAsideWhenTheSameBackupIsRestoredAgain(t *testing.T) {
+	old, storages, ana, _ := withRecord(t)
+	dir, store := old.backUpTo(), t.TempDir()
+	old.retitle(ana, "Damage")
+	second, bos := start(t, local.Config{Shards: 1, Args: []string{"--files", store}}), client.NewMemory()
+	second.run(true, "Restored backup", "restore", dir, "--set-aside")
+	bo := second.tablet(bos)
+	must.Get(bo.Space(crew).Create("inspections", "b", fields{"title": "Later"}))
+	second.sync(bo)
+	for _, source := range []string{store, second.URLs[0], second.backUpTo()} {
+		third := start(t, local.Config{Shards: 1})
+		third.run(true, "stay aside", "restore", dir, "--since", source)
+		third.sync(third.tablet(bos.Clone()))
+		third.setsAside(third.tablet(clones(storages, 0)[0]), "Dover", "Later")
+	}
+}
+
+func TestARestoreThatIsRunAgainObeysItsNewOrder(t *testing.T) {
+	old, storages, ana, _ := withRecord(t)
+	b, fresh, interrupted := old.backUp(), start(t, local.Config{Shards: 1}), errors.New("interrupted")
+	old.retitle(ana, "Damage")
+	if b.Erase = func() error { return interrupted }; b.Restore(fresh.ctx, fresh.Client, quiet) != interrupted {
+		t.Fatal("the restore did not reach its erasures")
+	}
+	b.SetAside, b.Erase = true, func() error { return nil }
+	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	fresh.setsAside(fresh.tablet(clones(storages, 0)[0]), "Dover")
+}
+
+func TestAnEditIsSetAsideEvenIfItsAuthorMayNotWrite(t *testing.T) {
+	t.Parallel()
+	key, storage := newIssuer(t), client.NewMemory()
+	launch := func(s *site, write ...string) *client.Client {
+		token := key.sign(auth.Grant{Subject: "ana", Read: []string{crew}, Write: write})
+		return must.Get(client.Open(client.Config{
+			Network: session.Network{URLs: s.URLs, Token: func(context.Context) (string, error) { return token, nil }},
+			Bundle:  must.Get(migration.Catalog(migrations)).Bundle(1), Storage: storage, Spaces: []string{crew}, Offline: true,
+		}))
+	}
+	old := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key)}))
+	old.write(crew, "office", edit(1, "create", "a", fields{"title": "Dover"}))
+	b := old.backUp()
+	old.retitle(launch(old, crew), "Damage")
+	fresh := key.admit(start(t, local.Config{Shards: 1, AuthKey: string(key)}))
+	b.SetAside, b.KeepTokens = true, true
+	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	fresh.setsAside(launch(fresh), "Dover")
+	fresh.setsAside(launch(fresh, crew), "Dover")
+}

@@ -1,0 +1,194 @@
+// Package lasting keeps the decisions that no recovery may undo: revocations, erasures, and a restore's order to set lost edits aside.
+//
+// They are [model.Lists], which only grow, so a recovery takes the union of every copy that is left. The file store has all of them.
+// Each node's disk has those that the directory holds, which is all but the erasures. A restore gathers the copies in package backup.
+// After an unsafe recovery the nodes gather them here, and note in the directory that they have.
+package lasting
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+)
+
+const (
+	listName   = "lasting"
+	fileName   = "set-aside.json"
+	copyMethod = "lasting.copy"
+
+	// askTimeout is how long another node may take to give its copy. One that misses it gives that back by itself later.
+	askTimeout = 2 * time.Second
+)
+
+// Config describes one node's part.
+type Config struct {
+	Cluster     *cluster.Node
+	Shards      *routing.Client
+	Revocations *revocation.List
+	Files       *files.Service
+	Eraser      *erasure.Eraser
+	Dir         string
+	Logger      *slog.Logger
+}
+
+// A Keeper is safe for concurrent use.
+type Keeper struct {
+	Config
+
+	saving   sync.Mutex
+	saved    model.SetAside
+	mu       sync.Mutex
+	setAside model.SetAside
+	settled  uint64 // the epoch in which setAside is known to be final
+}
+
+// An item of the directory's list has an order to set edits aside, or the epoch of a recovery after which a step has been done.
+type item struct {
+	SetAside model.SetAside `json:"setAside,omitzero"`
+	Gathered uint64         `json:"gathered,omitempty"`
+	Erased   uint64         `json:"erased,omitempty"`
+}
+
+// New returns a keeper that answers other nodes at once. It needs [Keeper.Run] and [Keeper.RepeatErasures].
+func New(config Config) *Keeper {
+	k := &Keeper{Config: config}
+	data, err := os.ReadFile(filepath.Join(k.Dir, fileName))
+	if err == nil {
+		err = json.Unmarshal(data, &k.saved)
+	}
+	if k.setAside = k.saved; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		k.Logger.Warn("the copy of the order to set edits aside cannot be read, and will be fetched again", "error", err)
+	}
+	k.Cluster.Peers().Handle(copyMethod, func(ctx context.Context, offered []byte) ([]byte, error) {
+		var order model.SetAside
+		if err := json.Unmarshal(offered, &order); err != nil {
+			return nil, err
+		}
+		return json.Marshal(model.Lists{Revoked: k.Revocations.All(), LastSetAside: k.learn(order)})
+	})
+	return k
+}
+
+// SetAside is for [decide.Config]. A nil keeper does not know yet.
+func (k *Keeper) SetAside() (_ decide.SetAside, isKnown bool) {
+	if k == nil {
+		return decide.SetAside{}, false
+	}
+	epoch := k.Cluster.Identity().Epoch
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return decide.SetAside(k.setAside), k.settled == epoch && epoch != 0
+}
+
+// learn takes in an order, and returns the last that the node knows.
+func (k *Keeper) learn(order model.SetAside) model.SetAside {
+	k.saving.Lock()
+	defer k.saving.Unlock()
+	k.mu.Lock()
+	order = k.setAside.OrLater(order)
+	k.setAside = order
+	k.mu.Unlock()
+	if order == k.saved {
+		return order
+	} else if err := revocation.WriteCopy(filepath.Join(k.Dir, fileName), order); err != nil {
+		k.Logger.Warn("the copy of the order to set edits aside cannot be written", "error", err)
+	} else {
+		k.saved = order
+	}
+	return order
+}
+
+// read returns the latest of each member in the directory's list, and the length of that.
+func (k *Keeper) read(ctx context.Context) (latest item, length uint64, _ error) {
+	items, err := k.Cluster.List(ctx, listName, 0)
+	for i := 0; i < len(items) && err == nil; i++ {
+		var next item
+		err = json.Unmarshal(items[i], &next)
+		latest = latest.with(next)
+	}
+	return latest, uint64(len(items)), err
+}
+
+func (a item) with(b item) item {
+	return item{a.SetAside.OrLater(b.SetAside), cmp.Or(b.Gathered, a.Gathered), cmp.Or(b.Erased, a.Erased)}
+}
+
+// exchange gives the directory an item and the node's order, unless it has those, and takes in the directory's order.
+func (k *Keeper) exchange(ctx context.Context, next item) error {
+	for {
+		latest, length, err := k.read(ctx)
+		if next.SetAside = k.learn(latest.SetAside); err != nil || latest.with(next) == latest {
+			return err
+		}
+		encoded, _ := json.Marshal(next) // it has only whole numbers
+		if err := k.Cluster.Append(ctx, listName, length, encoded); !errors.Is(err, cluster.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// LastSetAside returns the order that is in force, for a backup.
+func (k *Keeper) LastSetAside(ctx context.Context) (model.SetAside, error) {
+	restored, err := k.Shards.Restored(ctx) // which is the only place where release 0.2 puts it
+	if k.learn(model.SetAside(restored.SetAside)); err == nil {
+		err = k.exchange(ctx, item{})
+	}
+	return k.learn(model.SetAside{}), err
+}
+
+// Keep puts the revocations and the order of a restore in force, and in all their copies.
+func (k *Keeper) Keep(ctx context.Context, lists model.Lists) error {
+	if len(lists.Revoked) == 0 && lists.LastSetAside == (model.SetAside{}) {
+		return nil
+	} else if err := k.adopt(ctx, lists, item{}); err != nil {
+		return err
+	} else if err := k.Shards.Refresh(ctx); err != nil { // the catalog names the cluster's folder in the file store
+		return err
+	}
+	k.askOthers(ctx)
+	return k.Files.Note(ctx, lists)
+}
+
+func (k *Keeper) adopt(ctx context.Context, lists model.Lists, done item) error {
+	k.learn(lists.LastSetAside)
+	if err := k.Revocations.Adopt(ctx, lists.Revoked); err != nil {
+		return err
+	}
+	return k.exchange(ctx, done)
+}
+
+// askOthers offers the node's order to the others, and returns the copies of those that answer.
+func (k *Keeper) askOthers(ctx context.Context) []model.Lists {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	nodes, self := k.Cluster.Nodes(), k.Cluster.Self().Address
+	copies := make([]model.Lists, len(nodes))
+	offer, _ := json.Marshal(k.learn(model.SetAside{})) // it has only whole numbers
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		if node.Address != self {
+			asking.Go(func() {
+				if answer, err := k.Cluster.Peers().Call(ctx, node.Address, copyMethod, offer); err == nil {
+					_ = json.Unmarshal(answer, &copies[i])
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return copies
+}

@@ -1,0 +1,123 @@
+package lasting
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+)
+
+const (
+	// pollEvery is how often a node looks whether there has been a recovery, and tries again to settle.
+	pollEvery = 50 * time.Millisecond
+	// readTimeout bounds a read of the directory, and gatherTimeout the gathering of all the copies.
+	readTimeout   = 2 * time.Second
+	gatherTimeout = 5 * time.Minute
+	// After a failure to gather or to erase, a node rests for firstRest. For erasures that doubles up to longestRest.
+	firstRest   = time.Second
+	longestRest = 5 * time.Minute
+)
+
+// Run keeps the node level with the directory in each epoch, until ctx ends. It also runs the list of revocations, but only
+// once any recovery has been made good, since a node serves as soon as it has read that list.
+func (k *Keeper) Run(ctx context.Context) {
+	var revoking sync.WaitGroup
+	defer revoking.Wait()
+	serve := sync.OnceFunc(func() { revoking.Go(func() { k.Revocations.Run(ctx) }) })
+	for gathered, more := uint64(0), true; more; more = pause.For(ctx, pollEvery) {
+		epoch := k.Cluster.Identity().Epoch
+		if epoch != gathered && k.gather(ctx, epoch) == nil && k.Cluster.Identity().Epoch == epoch {
+			gathered = epoch
+			serve()
+		}
+		if _, isKnown := k.SetAside(); !isKnown && epoch == gathered && k.Shards.Revision() > 0 {
+			k.settle(ctx, epoch)
+		}
+	}
+}
+
+// settle learns the order to set edits aside, unless a restore may yet change it.
+func (k *Keeper) settle(ctx context.Context, epoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if k.Shards.CheckOpen(ctx) != nil {
+		return
+	} else if _, err := k.LastSetAside(ctx); err == nil {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.settled = epoch
+	}
+}
+
+func (k *Keeper) progress(ctx context.Context) (item, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	done, _, err := k.read(ctx)
+	return done, err
+}
+
+// gather gives the directory back what the other copies have, if an unsafe recovery began the epoch and no node has done so.
+func (k *Keeper) gather(ctx context.Context, epoch uint64) error {
+	if done, err := k.progress(ctx); err != nil || done.Gathered == epoch || !k.Cluster.Overridden() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
+	all, err := k.noted(ctx)
+	if err == nil {
+		for _, theirs := range k.askOthers(ctx) {
+			all.Add(theirs)
+		}
+		all.Add(model.Lists{Revoked: k.Revocations.All()})
+		err = k.adopt(ctx, all, item{Gathered: epoch})
+	}
+	if err != nil && ctx.Err() != context.Canceled {
+		k.Logger.Warn("the revocations and set-aside edits from before the unsafe recovery are not known yet", "error", err)
+		pause.For(ctx, firstRest)
+	}
+	return err
+}
+
+// noted returns the lists in the file store.
+func (k *Keeper) noted(ctx context.Context) (model.Lists, error) {
+	for shard := 0; shard < k.Shards.Count() && k.Shards.Revision() == 0; shard++ {
+		if err := k.Shards.Learn(ctx, uint32(shard)); err != nil {
+			return model.Lists{}, err
+		}
+	}
+	notes, err := files.Noted(ctx, k.Files.Store, files.ClusterOf(k.Shards.Translator().Catalog().Entries()))
+	return model.ListsIn(notes), err
+}
+
+// RepeatErasures makes again those in the file store that an unsafe recovery has undone, until ctx ends. The first shard's leader does it.
+func (k *Keeper) RepeatErasures(ctx context.Context) {
+	for repeated, rest := uint64(0), firstRest; pause.For(ctx, rest); {
+		epoch := k.Cluster.Identity().Epoch
+		if epoch == repeated || !k.Cluster.Overridden() || !k.Cluster.Leads(0) {
+			continue
+		} else if err := k.repeat(ctx, epoch); err == nil {
+			repeated, rest = epoch, firstRest
+		} else if rest = min(2*rest, longestRest); ctx.Err() == nil {
+			k.Logger.Warn("some erasures from before the unsafe recovery are not in force, and will be tried again", "error", err)
+		}
+	}
+}
+
+func (k *Keeper) repeat(ctx context.Context, epoch uint64) error {
+	if done, err := k.progress(ctx); err != nil || done.Erased == epoch {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
+	all, err := k.noted(ctx)
+	if err == nil {
+		err = k.Eraser.Repeat(ctx, all.Erased)
+	}
+	if err != nil {
+		return err
+	}
+	return k.exchange(ctx, item{Erased: epoch})
+}
