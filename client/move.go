@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +20,13 @@ const (
 	movePause   = 500 * time.Millisecond
 )
 
-// A MoveError is the server's refusal of a move. docs/http.md lists the codes.
+// maxStrangers is how often something else may answer in a node's place, although the device syncs in between, before a move fails.
+const maxStrangers = 5
+
+// errStranger may be from a captive portal, which ends, or from a proxy that will never pass the request on.
+var errStranger = errors.New("something other than a node answered")
+
+// A MoveError is the server's refusal of a move. docs/http.md lists the codes. It has none if a proxy keeps answering instead.
 type MoveError struct{ Code, Detail string }
 
 func (e *MoveError) Error() string { return e.Detail }
@@ -43,16 +50,22 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 	defer transport.CloseIdleConnections()
 	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d", url.PathEscape(s.name), url.PathEscape(collection),
 		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number)
-	for try := 0; ; try++ {
+	for try, strangers := 0, 0; ; try++ {
 		node := strings.TrimSuffix(network.URLs[try%len(network.URLs)], "/")
 		if rest, ok := strings.CutPrefix(node, "ws"); ok {
 			node = "http" + rest
 		}
-		refusal, err := c.askToMove(ctx, &http.Client{Transport: transport, Timeout: moveTimeout}, node+path, body)
+		refusal, err := c.askToMove(ctx, &http.Client{Transport: transport, Timeout: moveTimeout}, node+path, to, body)
 		if refusal != nil {
 			return refusal
 		} else if err == nil {
 			return c.Sync(ctx)
+		} else if errors.Is(err, errStranger) {
+			if strangers++; strangers == maxStrangers {
+				return &MoveError{Detail: err.Error()}
+			} else if err := c.Sync(ctx); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -63,7 +76,7 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 }
 
 // askToMove asks one node. Its error is a delay.
-func (c *Client) askToMove(ctx context.Context, client *http.Client, target string, body []byte) (*MoveError, error) {
+func (c *Client) askToMove(ctx context.Context, client *http.Client, target, to string, body []byte) (*MoveError, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -80,13 +93,23 @@ func (c *Client) askToMove(ctx context.Context, client *http.Client, target stri
 		return nil, err
 	}
 	defer response.Body.Close()
-	refusal, status := &MoveError{Detail: response.Status}, response.StatusCode
-	_ = json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(refusal) // a proxy may answer in its own words
-	switch {
-	case status == http.StatusOK:
+	text, err := io.ReadAll(io.LimitReader(response.Body, 64<<10))
+	if err != nil {
+		return nil, err
+	}
+	answer := struct {
+		MoveError
+		To      string
+		Arrived any
+	}{MoveError: MoveError{Detail: response.Status}}
+	_ = json.Unmarshal(text, &answer) // a proxy may answer in its own words
+	switch status := response.StatusCode; {
+	case status == http.StatusOK && answer.To == to && answer.Arrived != nil:
 		return nil, nil
 	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
-		return nil, refusal
+		return nil, &answer.MoveError
+	case answer.Code != "" && strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json"):
+		return &answer.MoveError, nil
 	}
-	return refusal, nil
+	return nil, fmt.Errorf("%w %d", errStranger, response.StatusCode)
 }

@@ -7,15 +7,12 @@ test("a move is asked of the next node if one never answers", async () => {
   vi.stubGlobal("fetch", (url: string, { signal }: RequestInit) =>
     url.includes("frozen")
       ? new Promise((_, fail) => signal?.addEventListener("abort", fail))
-      : Promise.resolve(Response.json({})),
+      : Promise.resolve(Response.json({ to: "south:crew", arrived: "1.1" })),
   );
   const done = vi.fn();
-  void askToMove(
-    ["http://frozen", "http://sound"],
-    "/move",
-    { to: "south:crew" },
-    async () => "",
-  ).then(done);
+  const urls = ["http://frozen", "http://sound"];
+  const mover = { urls, token: async () => "", synced: async () => {} };
+  void askToMove(mover, "/move", { to: "south:crew" }).then(done);
   await vi.advanceTimersByTimeAsync(60_000);
   expect(done).toHaveBeenCalled();
 });

@@ -54,6 +54,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private readonly waiting = new Set<() => void>();
   private readonly handles = new Map<string, Space<C>>();
   private readonly urls: string[];
+  private readonly fetch: Options<C>["fetch"];
   private followed: readonly string[];
   /** The user as of the last call to the listeners. Another's records must leave the screen at once. */
   private shownTo?: string;
@@ -72,6 +73,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     keepFiles?: KeepFiles,
   ) {
     this.urls = [options.url ?? []].flat().map(String);
+    this.fetch = options.fetch;
     this.followed = Object.freeze([...new Set(options.spaces)]);
     this.listeners = new Listeners(options.onError);
     this.queries = new Listeners(options.onError);
@@ -413,7 +415,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
     const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
     const path = `/v1/spaces/${parts.join("/")}/move?version=${this.version}`;
-    await askToMove(this.urls, path, { to, cutOff }, token);
+    const { urls, fetch } = this;
+    await askToMove({ urls, fetch, token, synced: () => this.synced() }, path, { to, cutOff });
     await this.synced();
   }
 

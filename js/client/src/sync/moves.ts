@@ -1,31 +1,56 @@
 // Asking for a record to move to another space. arrivals.ts has what a device does when one has.
 
 import { ShapeshiftError } from "../base/errors.js";
+import type { Fetch } from "./polling.js";
 
 const RETRY_MS = 1000;
 /** How long the first node has to answer. Each later one has that much longer, in case it is the link that is slow. */
 const PATIENCE_MS = 15_000;
+/** How often something else may answer in a node's place, although the device syncs in between, before the move fails. */
+const MAX_STRANGERS = 5;
+
+export interface Mover {
+  urls: readonly string[];
+  fetch?: Fetch;
+  token(): Promise<string>;
+  synced(): Promise<void>;
+}
 
 /** Asks one node after another, until one moves the record or refuses to. */
 export async function askToMove(
-  urls: string[],
+  { urls, fetch = globalThis.fetch, token, synced }: Mover,
   path: string,
   body: { to: string; cutOff?: boolean },
-  token: () => Promise<string>,
 ): Promise<void> {
-  for (let i = 0; ; i++) {
+  for (let i = 0, strangers = 0; ; i++) {
     const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + path;
     const headers = { Authorization: `Bearer ${await token()}` };
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);
     const request = { method: "POST", headers, body: JSON.stringify(body), signal: late.signal };
-    const response = await fetch(url, request).catch(() => {});
+    const answer = await fetch(url, request)
+      .then(read)
+      .catch(() => {});
     clearTimeout(timer);
-    if (response && response.status < 500 && response.status !== 429) {
-      const problem = await response.json().catch(() => ({}));
-      if (response.ok) return;
-      throw new ShapeshiftError("refused", problem.detail, { cause: problem });
+    if (answer && answer.status < 500 && answer.status !== 429) {
+      const { status, type, json } = answer;
+      if (status === 200 && json?.to === body.to && json.arrived) return;
+      if (type?.startsWith("application/problem+json") && json?.code)
+        throw new ShapeshiftError("refused", json.detail, { cause: json });
+      // It may be a captive portal, which ends, or a proxy that will never pass the request on.
+      if (++strangers === MAX_STRANGERS)
+        throw new ShapeshiftError("refused", `something other than a node answered ${status}`);
+      await synced();
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+async function read(response: Response) {
+  const [{ status, headers }, text] = [response, await response.text()];
+  try {
+    return { status, type: headers.get("Content-Type"), json: JSON.parse(text) };
+  } catch {
+    return { status };
   }
 }
