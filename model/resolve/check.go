@@ -32,8 +32,13 @@ func (d *decision) isRepeated() bool {
 
 // isMoot reports whether the present op's record is missing, and that is no reason to reject the edit. Either it only gives a position
 // to an entry of a list, which a device does beside entries that its user never touched. Or it was applied, and has since been erased.
+// A position that a restore has lost is not moot, since its entry may be yet to return.
 func (d *decision) isMoot() bool {
-	return (d.OnlyPlaces(d.op) || d.op.IsBare() && WasApplied(d.op)) && d.Record(d.op.Table, d.op.ID) == nil
+	isIdle := d.OnlyPlaces(d.op)
+	if WasApplied(d.op) {
+		isIdle = d.op.IsBare() || isIdle && !d.op.Needs.IsZero() // its own device's create would have returned first
+	}
+	return isIdle && d.Record(d.op.Table, d.op.ID) == nil
 }
 
 // WasApplied reports whether an op says that it was applied in a history which a restore may have lost.

@@ -243,16 +243,9 @@ func TestAValueThatIsTypedAgainAfterARestoreStillOutranksWhatItHadReplaced(t *te
 	}
 }
 
-// This is expected to fail. docs/known-issues.md describes it.
-func TestBothCopiesOfAWordInOneReturningEditAreStillKeptOut(t *testing.T) {
-	h := newLostHistory()
-	saveKnowingly(h.ana, "j", values{"notes": "valve not tight and not safe"})
-	saveKnowingly(h.bo, "j", values{"notes": "valve tight and not safe"})
-	h.restore("ba")
-	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["notes"] != "valve tight and safe" {
-		t.Errorf("the notes are now %q: update this test and the known issues", job["notes"])
-	}
-	if !slices.Contains(h.conflicts(), "ana 1 lost to bo") {
-		t.Errorf("Ana is not told: the conflicts are %q", h.conflicts())
-	}
+func TestARemovalKeepsOutOnlyOneOfTwoCopiesThatOneEditAdded(t *testing.T) {
+	inAnyOrder(t, "notes", func(h *lostHistory) {
+		saveKnowingly(h.ana, "j", values{"notes": "valve not tight and not safe"})
+		saveKnowingly(h.bo, "j", values{"notes": "valve tight and not safe"})
+	}, needSameConflicts)
 }

@@ -17,7 +17,7 @@ const maxCells = 16
 //   - To decide a new op. Only then is there a decision, through which it may read other records.
 //   - To replay an op after an amendment. It has its record, and its note.
 //   - To derive claims from a logged op. It has its note and its logged effect, and no record. Its own effect is thrown away.
-//   - To find the conflicts of a lost history: see [step.meetRivals]. It has only its note.
+//   - To replay a field in turn: see [step.replayInTurn]. It has only its note.
 type step struct {
 	*Resolver
 	key      lens.Key // it has no id while claims are derived
@@ -147,7 +147,13 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 		s.followCell(f, w)
 		write.Logged = f.fold(s.cellsAfter(starts))
 	}
-	result := f.Resolve(own.book, now, &write)
+	result, rivalries := f.Resolve(own.book, now, &write), []lens.Conflict(nil)
+	if result.IsOvertaken && s.record != nil && f != deletedField {
+		result, rivalries = s.takeTurn(f, w, result, func(inTurn field.State) field.Result {
+			write.InTurn = inTurn
+			return f.Resolve(own.book, now, &write)
+		})
+	}
 	if own.book = result.Book; s.logged != nil {
 		return
 	}
@@ -166,8 +172,8 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 			s.report(lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)})
 		}
 	}
-	if result.IsOvertaken && s.by.Made().IsLost && s.record != nil && f != deletedField && f.Rule(write.Slot) == "" {
-		s.meetRivals(f, result.Next)
+	for _, c := range rivalries {
+		s.report(c)
 	}
 }
 

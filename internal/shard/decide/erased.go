@@ -59,7 +59,7 @@ func (w *work) blankErased(e *edit) *lens.Error {
 		op := &w.edit.Ops[i]
 		named := w.named(op)
 		at := slices.IndexFunc(named, w.isErased)
-		if at < 0 || w.resolver.OnlyPlaces(op) || at > 0 && w.hadLeft(op, named[at]) {
+		if at < 0 || w.resolver.OnlyPlaces(op) && !resolve.WasApplied(op) || at > 0 && w.hadLeft(op, named[at]) {
 			continue
 		}
 		problem := rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key))

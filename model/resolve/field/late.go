@@ -58,12 +58,12 @@ func (r *resolution) mayMake(c change) bool {
 
 // yield reports a change that has given way, unless the later op's author had seen it, and surely meant to replace it.
 func (r *resolution) yield(later *claim, lost Side, isGuess bool) {
-	if isGuess || later.by.WholeCopy || !r.w.SeenBy(later.by) {
+	if isSure := later.by.WholeCopy || !r.w.SeenBy(later.by); isSure || isGuess {
 		won := Side{By: later.by, Slot: lost.Slot}
 		if s := r.Index(later.slot); r.isForm(lost.Slot, s) {
 			won.Slot = s
 		}
-		r.report(Loss{Lost: lost, Won: won})
+		r.report(Loss{Lost: lost, Won: won, IsGuess: !isSure})
 	}
 }
 

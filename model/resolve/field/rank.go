@@ -34,6 +34,14 @@ func compareCursors(a, b lens.Cursor) int {
 	return cmp.Or(lens.CompareEpochs(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position))
 }
 
+// Turn returns the op's place among the writes of a field. One that a restore has lost keeps its place even if it had to be retried.
+func (a *Actor) Turn() Rank {
+	if len(a.Former) > 0 && !a.First.IsLost && a.Kept.Position == 0 {
+		return Rank{a.Former[0], true}
+	}
+	return a.Made()
+}
+
 // GivesWayTo reports whether an op must leave the changes of another standing. Ops return from a restore in any order, so the
 // answer does not depend on which of two has arrived first.
 func (a *Actor) GivesWayTo(other *Actor) bool {

@@ -31,6 +31,8 @@ type Write struct {
 	Crowded, Narrow bool
 	// Logged is nil unless the write was decided before. It is then the state after its logged cell, and only the book is worked out.
 	Logged State
+	// InTurn, unless it is nil, is the state to which the write must lead. Only its cell and the book are then worked out.
+	InTurn State
 }
 
 // A Result is what becomes of a write.
@@ -46,11 +48,15 @@ type Result struct {
 	// IsOvertaken says that the write has met the claim of a later op.
 	IsOvertaken bool
 	Losses      []Loss
+	// OutOfTurn are the further losses of an overtaken write, unless its field can be replayed in turn.
+	OutOfTurn []Loss
 }
 
 // A Loss is something that one op wrote, and that the field does not show because of another. The two are the same op in a doubt.
 type Loss struct {
 	Lost, Won Side
+	// IsGuess says that a late op has given way to one that had seen it, and may not have meant that.
+	IsGuess bool
 }
 
 // A Side is what one op of a [Loss] would have a slot hold. To write the lost side's value brings it back.
@@ -92,16 +98,21 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 			r.lose(w.By, c.slot, r.before.raw(c.slot))
 		}
 	}
+	wanted, later := r.made, r.laterClaims()
 	isWhole := r.giveWay() && r.keepsFigure()
 	result := Result{Next: w.Logged}
-	if w.Logged == nil {
+	if w.InTurn != nil {
+		result = r.cellFor(w.InTurn)
+	} else if w.Logged == nil {
 		result = r.cellFor(r.makeAll(isWhole))
 	}
-	result.IsOvertaken = w.By.IsLate() && slices.ContainsFunc(r.book.claims, func(c claim) bool { return w.By.GivesWayTo(c.by) })
+	result.IsOvertaken = len(later) > 0
 	r.after = snapshot{Graph: g, state: result.Next}
 	r.updateBook()
-	if result.Book = r.book; w.Logged == nil && !g.slots[w.Slot].Quiet {
+	r.carryClaims(later)
+	if result.Book = r.book; w.Logged == nil && w.InTurn == nil && !g.slots[w.Slot].Quiet {
 		result.Losses = r.finishLosses()
+		result.OutOfTurn = r.lossesOutOfTurn(wanted, later)
 	}
 	return result
 }

@@ -1,0 +1,72 @@
+package field
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+)
+
+// Package resolve replays the field of an overtaken write in turn. These are the parts of that which need the book.
+
+// Agree reports whether two states read alike in every slot.
+func (g *Graph) Agree(a, b State) bool { return g.agreeWholly(a, b) }
+
+// DifferInOrder reports whether two states give a text or a list the same words or members, in another order.
+func (g *Graph) DifferInOrder(a, b State, slot int) bool {
+	rule := g.slots[slot].rule
+	if rule != schema.MergeText && rule != schema.MergeList || g.same(slot, a, b) || g.IsDelicate(slot) {
+		return false
+	}
+	added, removed := difference(change{rule: rule, base: a[slot].Value, value: b[slot].Value})
+	return slices.Equal(slices.Sorted(slices.Values(added)), slices.Sorted(slices.Values(removed)))
+}
+
+// laterClaims returns the claims of the ops that have overtaken the write.
+func (r *resolution) laterClaims() (later []claim) {
+	if by := r.w.By; !by.IsLate() && len(by.Former) == 0 {
+		return nil
+	}
+	for _, c := range r.book.claims {
+		if r.isLater(c.by) {
+			later = append(later, c)
+		}
+	}
+	return later
+}
+
+// carryClaims moves each later claim on a value to the value that its op would have left, had the write come in its turn.
+func (r *resolution) carryClaims(later []claim) {
+	for _, c := range later {
+		if slot := r.Index(c.slot); c.kind <= side && !r.w.Keeps && !r.after.stands(&c) {
+			c.value = r.after.raw(slot)
+			r.book.claims = append(r.book.claims, c)
+		}
+	}
+}
+
+// lossesOutOfTurn returns the losses of the changes on top of which a later op was made. That op was merged without them. So a change
+// inside an array, a map or JSON has given way although nobody undid it, and words may now be in any order.
+func (r *resolution) lossesOutOfTurn(wanted []change, later []claim) (losses []Loss) {
+	for _, c := range wanted {
+		isOnTop := func(other claim) bool {
+			return r.isForm(c.slot, r.Index(other.slot)) && (c.rule == "" || other.onRejected || c.rule == schema.MergeList) && r.w.SeenBy(other.by)
+		}
+		at := slices.IndexFunc(later, isOnTop)
+		if at < 0 || r.w.Keeps || slices.ContainsFunc(r.losses, func(l Loss) bool { return l.Lost.By == r.w.By && l.Lost.Slot == c.slot }) {
+			continue
+		}
+		now, lost := r.after.state[c.slot].Value, c.value
+		if c.rule == "" && isComposite(r.slots[c.slot].Type) {
+			if merged, _ := threeway.Changes(c.base, now, c.value); merged != nil && r.holds(c.slot, merged) {
+				lost = merged
+			}
+		} else if c.rule != schema.MergeText && c.rule != schema.MergeList {
+			continue
+		}
+		if !equal(lost, now) {
+			losses = append(losses, Loss{Lost: Side{r.w.By, c.slot, encode(lost)}, Won: Side{later[at].by, c.slot, encode(now)}})
+		}
+	}
+	return losses
+}

@@ -1,0 +1,199 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An op that was held, or that a restore lost, may arrive after ops that were made on top of it. Those were merged without it, and no
+// merge of its own can tell what they meant. So the field's writes are replayed in turn, and the field takes the value that they give.
+
+// A replay looks at so many of a field's last steps, and decides again only those that write so many bytes in all.
+const maxTurns, maxTurnBytes = 128, 4 << 20
+
+// turns is what becomes of a field if its writes come in turn.
+type turns struct {
+	state     field.State
+	conflicts []lens.Conflict
+	steps     []*step
+	// isWhole says that no step was left out, and isSure that their order and meaning are beyond doubt.
+	isWhole, isSure bool
+}
+
+// takeTurn revises the result of a write that later ops have overtaken. resolve resolves it again, so that it leads to a given state.
+func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, resolve func(field.State) field.Result) (field.Result, []lens.Conflict) {
+	r := s.replayInTurn(f, w)
+	// These losses do not come from the order of arrival.
+	standing := slices.DeleteFunc(slices.Clone(result.Losses), func(l field.Loss) bool {
+		return l.IsGuess || s.by.GivesWayTo(l.Lost.By) || l.Lost.By == l.Won.By && (f.Rule(l.Lost.Slot) != schema.MergeSum || len(s.by.Former) > 0)
+	})
+	isExact := r.isWhole && r.isSure && (len(s.by.Former) > 0 || len(standing) == 0 && !s.onlyRaces(f, w, &r))
+	isRevised := isExact && (!f.Agree(r.state, result.Next) || len(standing) < len(result.Losses))
+	if !isExact {
+		standing = result.Losses
+	} else if isRevised && f.Rule(f.index(w.Slot)) == schema.MergeText {
+		standing = nil // on arrival a word gives way to the removal of any copy, and the replay knows which was meant
+	}
+	switch {
+	case isRevised || r.isWhole && f.DifferInOrder(r.state, result.Next, f.index(w.Slot)):
+		result = resolve(r.state)
+		for i := range standing {
+			standing[i].Won.Value = encode(result.Next[standing[i].Won.Slot].Value)
+		}
+		result.Losses = standing
+	case !r.isWhole || !f.Agree(r.state, result.Next):
+		result.Losses = append(result.Losses, result.OutOfTurn...)
+	}
+	if isExact && len(r.conflicts) == 0 {
+		s.closeDoubts(f, &r)
+	}
+	return result, s.conflictsInTurn(f, &r, &result, isRevised)
+}
+
+// onlyRaces reports whether a held op seems to race with the later ones. It has had no turn, so they need not have been made on top of it.
+func (s *step) onlyRaces(f *compiledField, w *lens.Write, r *turns) bool {
+	isOnTop := func(turn *step) bool {
+		view := turn.by.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
+		return turn.by != s.by && view.Saw(s.by) && turn.by.Seen.Cursor.Position < s.by.First.Position
+	}
+	return slices.ContainsFunc(r.conflicts, func(c lens.Conflict) bool { return !s.hasHad(c.ID()) }) ||
+		f.Rule(f.index(w.Slot)) == schema.MergeText && !slices.ContainsFunc(r.steps, isOnTop)
+}
+
+// conflictsInTurn returns those of a replay that must be opened besides a result's own. isRevised says that the result is the replay's.
+func (s *step) conflictsInTurn(f *compiledField, r *turns, result *field.Result, isRevised bool) (found []lens.Conflict) {
+	for _, c := range r.conflicts {
+		isOwn := c.Lost.Op == s.by.Op || c.Won.Op == s.by.Op
+		// The last op of a lost history may have ended every claim before two rivals have met.
+		isNews := func(lost lens.Set) bool {
+			i := f.index(lost.Slot)
+			if isRevised && f.Rule(i) != "" {
+				return f.Rule(i) != schema.MergeSum || isOwn || c.Lost.Op != c.Won.Op
+			}
+			return f.Rule(i) == "" && lost.Value != encode(result.Next[i].Value) && !s.isTold(f, result, c.Lost.Op, i)
+		}
+		isDue := isRevised && (isOwn || !s.hasHad(c.ID())) || isOwn && c.Lost.Author != c.Won.Author && s.by.Made().IsLost
+		if isDue && slices.ContainsFunc(c.Lost.Sets, isNews) {
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+// replayInTurn replays a field's writes up to one of this step's.
+func (s *step) replayInTurn(f *compiledField, last *lens.Write) turns {
+	entries, steps := s.turnsAt(f)
+	first := firstOutOfTurn(steps)
+	oldest := max(len(entries)-maxTurns, 0)
+	r := turns{isWhole: first >= oldest, isSure: true}
+	first = max(first, oldest)
+	for i, bytes := len(entries)-1, 0; i >= first; i-- {
+		if bytes += entries[i].leastBytes(); bytes > maxTurnBytes {
+			first, r.isWhole = i+1, false
+		}
+	}
+	trial := s.claimsAfter(entries[:oldest], entries[oldest:first])
+
+	r.steps = steps[first:]
+	slices.SortStableFunc(r.steps, func(a, b *step) int { return a.by.Turn().Compare(b.by.Turn()) })
+	var starts []lens.Set // whichever write comes first ends the formula
+	for _, turn := range r.steps {
+		starts = append(starts, turn.note.starts...)
+	}
+	for i, turn := range r.steps {
+		turn.claims, turn.note.starts = trial, starts
+		isDisputed := slices.ContainsFunc(r.steps[:i], func(earlier *step) bool { return turn.by.GivesWayTo(earlier.by) })
+		if r.isSure = r.isSure && !isDisputed && !turn.writesFromNote(); turn.op == nil || turn.op.Move != nil {
+			r.isWhole = false
+			continue
+		}
+		for _, w := range slices.Concat(turn.op.Writes, turn.note.writes) {
+			if !f.has(w.Slot) || w.Fill {
+				continue
+			} else if turn.fieldOf(w.Slot).items != nil {
+				r.isWhole = false
+			} else if turn.write(&w); turn.by == s.by && w.Slot == last.Slot {
+				break
+			}
+		}
+		trial.cells = s.t.Prune(s.key.Table, trial.cells)
+		r.conflicts = append(r.conflicts, turn.effect.Opened...)
+	}
+	r.state = f.fold(trial.cells)
+	return r
+}
+
+// turnsAt returns the entries of the history that wrote to a field. It also returns a new step, with no claims, for each of them
+// and then for this step's op.
+func (s *step) turnsAt(f *compiledField) (entries []*entry, steps []*step) {
+	for _, raw := range s.record.entries(0) {
+		if raw.kind() != stepEntry {
+			continue
+		} else if e := raw.decode(); slices.ContainsFunc(e.written(), f.has) {
+			entries, steps = append(entries, e), append(steps, s.stepOf(s.key, nil, e))
+		}
+	}
+	own := &step{Resolver: s.Resolver, key: s.key, op: s.op, by: s.by, revision: s.revision, note: s.note}
+	own.note.blank = nil
+	return entries, append(steps, own)
+}
+
+// firstOutOfTurn returns the index from which some steps must be sorted, for the last to have its turn.
+func firstOutOfTurn(steps []*step) int {
+	first := len(steps) - 1
+	earliest := steps[first].by.Turn()
+	passed := earliest // the earliest of all that have been looked at
+	for i := first - 1; i >= 0; i-- {
+		turn := steps[i].by.Turn()
+		if turn.Before(passed) {
+			passed = turn
+		}
+		if earliest.Before(turn) {
+			first, earliest = i, passed
+		}
+	}
+	return first
+}
+
+// claimsAfter returns the claims that the record had after some entries. The old ones leave only those that their cells imply.
+func (s *step) claimsAfter(old, recent []*entry) *claims {
+	cells := s.record.start()
+	for _, e := range old {
+		cells = s.t.Prune(s.key.Table, e.appendCells(cells))
+	}
+	c := s.record.claimsOn(s.t, cells)
+	for _, e := range recent {
+		s.follow(s.key.Table, c, e)
+	}
+	return c
+}
+
+// closeDoubts closes the conflicts over a field that arose only because ops had come out of turn.
+func (s *step) closeDoubts(f *compiledField, r *turns) {
+	for i := range s.record.Conflicts {
+		c := &s.record.Conflicts[i]
+		isReplayed := func(op lens.OpKey) bool {
+			return slices.ContainsFunc(r.steps, func(turn *step) bool { return turn.by.Op == op && (c.Lost.Op == c.Won.Op || len(turn.by.Former) > 0) })
+		}
+		isOfField := len(c.Lost.Sets) > 0 && !slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool { return !f.has(set.Slot) })
+		if c.Kind == lens.Overwrite && isOfField && isReplayed(c.Lost.Op) && isReplayed(c.Won.Op) {
+			s.close(c.ID())
+		}
+	}
+}
+
+// hasHad reports whether the record has a conflict, or has had it.
+func (s *step) hasHad(id lens.ConflictID) bool {
+	return s.conflict(id) != nil || s.record.indexed(s.by.Position).closed[id]
+}
+
+// isTold reports whether an op's value for a slot, or for a whole that has it, is the lost side of an open conflict, or is about to be.
+func (s *step) isTold(f *compiledField, result *field.Result, op lens.OpKey, slot int) bool {
+	covers := func(set lens.Set) bool { return f.has(set.Slot) && f.Reaches(f.index(set.Slot), slot) }
+	tells := func(c lens.Conflict) bool { return c.Lost.Op == op && slices.ContainsFunc(c.Lost.Sets, covers) }
+	return slices.ContainsFunc(s.record.Conflicts, tells) || slices.ContainsFunc(s.effect.Opened, tells) ||
+		slices.ContainsFunc(result.Losses, func(l field.Loss) bool { return l.Lost.By.Op == op && f.Reaches(l.Lost.Slot, slot) })
+}
