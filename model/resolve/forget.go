@@ -87,12 +87,17 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		n, settled := decodeNote(e.note), e.closedUnder(r)
 		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: n.first, held: e.actor().Kept, items: expireItemNote(n.items)}).encode()}
 		e.effect.Closed = settled
-		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != "" || len(settled) > 0
+		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != "" || len(settled) > 0 || e.isLosingDelete(r)
 	})
 	for _, u := range resolved {
 		r.append(&entry{kind: outlivedEntry, revision: u.revision, effect: lens.Effect{Omitted: []schema.Slot{u.slot}}})
 	}
 	r.startWith(start)
+}
+
+// isLosingDelete reports whether an entry is a delete that may yet be kept. What it had seen then says who must be told.
+func (e *entry) isLosingDelete(r *Record) bool {
+	return e.op != nil && e.op.Kind() == lens.Delete && slices.ContainsFunc(r.Conflicts, func(c lens.Conflict) bool { return c.Lost.Op == e.stamp.Op })
 }
 
 // closedUnder returns the conflicts over hidden work that an entry closed, if its record is still deleted.

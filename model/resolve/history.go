@@ -91,6 +91,9 @@ func (e *entry) storedOp() lens.Op {
 		if cursor := e.op.Seen.Cursor; cursor.Epoch != e.stamp.Epoch { // it may have been applied in a lost history too
 			op.Seen.Cursor = cursor
 		}
+		if e.op.Kind() == lens.Delete {
+			op.Writes, op.Seen = e.op.Writes, e.op.Seen
+		}
 	}
 	return op
 }

@@ -146,6 +146,7 @@ type jobJudge struct {
 	owners map[string][]claimant
 	// removals has each removal of a member, even if that has been added since.
 	removals []claimant
+	cuts     [][2]string // each user who has cut a word, and that word
 	sums     []addition
 	past     []map[string]string
 	totals   []int
@@ -187,12 +188,35 @@ func (j *jobJudge) apply(d *deed, changes []fieldChange, book *verdictBook) {
 			j.add(d, c, book)
 		} else if c.name == "notes" && j.mixesWords {
 			continue
+		} else if c.name == "notes" {
+			j.allowRivals(d, c, book)
 		}
 		for _, x := range c.intents() {
 			j.set(claimant{x, d}, book)
 		}
 	}
 	j.past, j.totals = append(j.past, maps.Clone(j.facts)), append(j.totals, j.total)
+}
+
+// allowRivals allows a conflict if a change replaces a word that is not there. It is with the unseen words of somebody else who has
+// cut that word, or with itself if the word had never come.
+func (j *jobJudge) allowRivals(d *deed, c fieldChange, book *verdictBook) {
+	replaces := len(without(members(c.value), members(c.shown))) > 0
+	for _, word := range without(members(c.shown), members(c.value)) {
+		if j.cuts = append(j.cuts, [2]string{d.user, word}); !replaces || j.facts["notes "+word] != "" {
+			continue
+		} else if len(j.owners["notes "+word]) == 0 {
+			book.allow(d, d)
+		}
+		for _, owners := range j.owners {
+			for _, o := range owners {
+				isRival := slices.Contains(j.cuts, [2]string{o.user, word})
+				if o.topic == "notes" && o.value != "" && !d.screens[d.id].sure[o.key] && isRival {
+					book.allow(o.deed, d)
+				}
+			}
+		}
+	}
 }
 
 func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {

@@ -51,3 +51,23 @@ func TestAKeptDeleteTellsEverybodyWhoseWorkItHides(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeptDeleteTellsNobodyWhomItHadSeenAlthoughItsHistoryIsTrimmed(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.bo, "j", values{"status": "done"})
+	h.cy.Sync()
+	for _, op := range []string{"delete", "restore"} {
+		must.Get(h.ana.Edit(1, []lens.NamedOp{{Op: op, Collection: "jobs", ID: "j"}}, false))
+	}
+	saveJob(h.cy, 1, "delete", nil)
+	h.ana.Sync()
+	h.server.Trim(h.server.Head().Position)
+	h.cy.Sync()
+	for key, c := range h.cy.Conflicts {
+		must.Get(h.cy.Settle(1, key, c.ID(), true))
+	}
+	h.cy.Sync()
+	if got, jobs := h.conflicts(), h.server.Public.List(1, "jobs"); len(got)+len(jobs) > 0 {
+		t.Errorf("the conflicts are %v, and the jobs are %v", got, jobs)
+	}
+}

@@ -87,6 +87,15 @@ func sameViews(res *resolve.Resolver, key lens.Key, a, b *lens.Record) bool {
 
 func TestInstallingTheLogGivesTheClaimsThatDecidingGave(t *testing.T) { holdTo(t, 24, followLog) }
 
+func TestAWholeCopyLeavesAFollowerTheLeadersClaims(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{465, 487} {
+		if broken := try(&trial{seed: seed}, followLog); broken != nil {
+			t.Errorf("seed %d breaks the law that %s", seed, broken.law)
+		}
+	}
+}
+
 func TestAHistoryCanBeReplayedExpiredAndErased(t *testing.T) {
 	holdTo(t, 24, func(t *trial) {
 		var player story.Player

@@ -56,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749} {
+	for _, seed := range []int{507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -78,7 +78,7 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 41186, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
+		{playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
 		{playValues, 60993, conflictsAreReal}, {playValues, 702124, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {

@@ -69,6 +69,7 @@ type known struct {
 	owners, everyone []*owner
 	total            int
 	removers         map[string]*meaning // the last of each member
+	cutters          map[string][]string // all who have removed each
 }
 
 type loss struct {
@@ -85,7 +86,7 @@ type valuesJudge struct {
 
 func (j *valuesJudge) of(f *fact) *known {
 	if j.facts[f] == nil {
-		j.facts[f] = &known{values: map[*spelling][]string{}, removers: map[string]*meaning{}}
+		j.facts[f] = &known{values: map[*spelling][]string{}, removers: map[string]*meaning{}, cutters: map[string][]string{}}
 	}
 	return j.facts[f]
 }
@@ -144,6 +145,10 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 			return slices.Contains(gone, o.value)
 		})
 		for _, member := range gone {
+			if c.kind == "text" && len(without(members(change.value), members(change.shown))) > 0 {
+				j.allowRivals(c.thing, member, edit)
+			}
+			bag.cutters[member] = append(bag.cutters[member], edit.author)
 			bag.removers[member] = edit
 		}
 		for _, member := range without(members(change.value), members(change.shown)) {
@@ -152,6 +157,15 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 				continue // this is a retry, and its author has since changed her mind
 			}
 			bag.owners = append(bag.owners, &owner{author: edit.author, at: edit.at, value: member})
+		}
+	}
+}
+
+// allowRivals allows an edit that replaces a word to conflict with the unseen words of those who have cut that word too.
+func (j *valuesJudge) allowRivals(f *fact, word string, edit *meaning) {
+	for _, o := range j.of(f).owners {
+		if slices.Contains(j.of(f).cutters[word], o.author) {
+			j.lose(f, o, edit, false)
 		}
 	}
 }

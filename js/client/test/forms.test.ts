@@ -363,8 +363,10 @@ test.each(Object.keys(COVERED).flatMap((kind) => [[kind, true] as const, [kind, 
     if (dismissed) await db.rejected[0].dismiss();
     await jobs.update(shown, { ...shown, [field]: saved });
     await db.synced();
-    // The base of a sum is checked, so a figure that was typed over a rejected one is in doubt.
-    expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(field === "hours" ? [saved] : []);
+    // A figure or a word that was typed over a rejected one does not read as typed, so it is in doubt.
+    expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(
+      field === "hours" || field === "log" ? [saved] : [],
+    );
     expect(jobs.get("j")[field]).toEqual(stored ?? expect.stringMatching(/^pump is .*fine/));
   },
 );

@@ -42,6 +42,28 @@ test("a keep in a deleted job may undo the other side's value, and nobody else's
   story(hidden).sync("ana", right).sync("bo").finds("untold");
 });
 
+test("a keep in a deleted job may bring back a third person's value, if its conflict offers that", () => {
+  const story = (offered: string) => {
+    const overwritten = conflict("ana", "bo", "status", { markers: [offered] });
+    const hidden = hid("ana", "cy", "notes");
+    return new Story()
+      .save("ana", [status("k4")])
+      .save("bo", [status("k5")])
+      .sync("ana", { status: "k4" })
+      .save("ana", [note("k7")])
+      .sync("bo", { status: "k5" }, told(overwritten))
+      .sync("cy")
+      .save("cy", [deleteJob])
+      .sync("cy", GONE)
+      .sync("ana", {}, told(overwritten, hidden))
+      .add(keeps("ana", overwritten, hidden))
+      .sync("ana", { ...BACK, status: "k1", notes: ["k7"] })
+      .sync("bo");
+  };
+  story("k1").finds();
+  story("k4").finds("untold");
+});
+
 test("to undo a job's delete brings back a removed item only for somebody who had worked on it", () => {
   const hidden = hid("ana", "bo", "checks");
   const story = (worked: string) =>

@@ -8,7 +8,7 @@ import "github.com/shapeshift-sync/shapeshift/model/schema"
 // findUndoing finds the changes of a whole copy that may only be old, and reports a sum that has gone back to an old figure.
 func (r *resolution) findUndoing() {
 	w := r.w
-	if !w.By.WholeCopy || w.Logged != nil {
+	if !w.By.WholeCopy {
 		return
 	}
 	for _, c := range r.made {

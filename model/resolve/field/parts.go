@@ -6,6 +6,7 @@ import (
 	"unicode"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -68,6 +69,9 @@ func hasMoved(was, is [][]string) bool {
 
 // mayMeanAnotherPiece reports whether a change that clashes in a part may not be about what that part now holds.
 func (r *resolution) mayMeanAnotherPiece(h *hop, part int, from, to State) bool {
+	if s := h.to[part]; r.slots[s].rule == schema.MergeText && h.literals != nil { // a merge of its words drops none
+		return h.separators(part, from[s].Value) != h.separators(part, r.now[s].Value)
+	}
 	return h.maySlide(part, from, r.now) ||
 		(h.maySlide(part, from, to) || h.reorders(from, to) || h.reorders(from, r.now) && r.missesAny()) && !r.missesAPart()
 }
@@ -87,9 +91,10 @@ func (h *hop) maySlide(part int, from, to State) bool {
 		return h.wraps()
 	}
 	was, is := h.pieces(from), h.pieces(to)
+	areFilled := count(was) > 0 && count(is) > 0
 	for _, step := range [...]int{-1, 1} {
 		for i := part; i >= 0 && i < len(was) && !slices.Equal(was[i], is[i]); i += step {
-			if len(was[i]) != len(is[i]) && (i != part || max(len(was[i]), len(is[i])) > 1) {
+			if len(was[i]) != len(is[i]) && (i != part && areFilled || max(len(was[i]), len(is[i])) > 1) {
 				return true
 			}
 		}

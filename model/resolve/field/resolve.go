@@ -174,6 +174,7 @@ func (r *resolution) makeAll(isWhole bool) State {
 			r.reportClash(c)
 		} else {
 			r.checkRetry(c, merged)
+			r.reportRivalWords(c, merged)
 		}
 		state = r.put(state, c.slot, merged)
 	}

@@ -365,3 +365,33 @@ vectors:
     - rejected: record_in_use
     - open conflicts: []
     - v3 lists orders: [a, b]
+---
+about: a word that is replaced in two ways
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
+given:
+  - v1 creates: {notes: Valve is untested}
+  - bo goes offline
+vectors:
+  the first to replace it loses, and her side has the other changes:
+    - ana v1 writes: {notes: Valve is safe}
+    - cy v1 writes: {notes: Old Valve is safe}
+    - bo v1 writes: {notes: Valve 4 is unsafe}
+    - v1 compares: [{lost: {notes: Old Valve 4 is safe}, won: {notes: Old Valve 4 is safe unsafe}}]
+    - ana keeps the lost side
+    - v1 reads: {notes: Old Valve 4 is safe}
+    - open conflicts: []
+  two equal replacements agree:
+    - ana v1 writes: {notes: Valve is safe}
+    - bo v1 writes: {notes: Valve is safe now}
+    - conflicts: []
+  a removal and somebody else's addition are no replacement:
+    - ana v1 writes: {notes: Valve is}
+    - cy v1 writes: {notes: Valve is new}
+    - bo v1 writes: {notes: Valve is unsafe}
+    - conflicts: []
+  to replace a rejected replacement offers what was typed:
+    - bo v1 edits: [{op: update, collection: c, id: r, set: {notes: Valve is safe}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - bo v1 writes: {notes: Valve is unsafe}
+    - v1 compares: [{lost: {notes: Valve is unsafe}, won: {notes: Valve is untested unsafe}}]

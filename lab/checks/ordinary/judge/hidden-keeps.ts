@@ -66,6 +66,8 @@ export class HiddenKeep {
     // To undo a delete does nothing else.
     if (conflict.kind === "delete") return false;
     if (this.ledger.on(entry.fact).some((own) => isKept(own) && own.value === value)) return true;
+    // Her side may be an earlier `keep` of somebody else's value. The conflict then says which.
+    if (this.keep.side === "lost" && !entry.item && conflict.markers.join() === value) return true;
     // A plain list is one value, so to keep one side's undoes the other's additions and removals.
     const list = isInPlainList(entry) && changesList(entry) ? this.ledger.inTopic(entry) : [];
     // What a `keep` has brought back has the same rivals as it had at first.
