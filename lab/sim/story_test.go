@@ -156,6 +156,8 @@ func (s *story) act(words []string) {
 		each(func(n *node) { n.disk, n.copy, n.badLog = n.copy, n.synced(), true })
 	case "empty-disk":
 		each(func(n *node) { n.disk, n.badLog = vfs.NewCrashableMem(), true })
+	case "flush-state": // as a store may at any time
+		each(func(n *node) { sure(n.process.worker(shard).Run(replica.Task{Kind: replica.Flush}, nil)) })
 	case "spoil-state":
 		each(func(n *node) { s.spoilState(n, shard) })
 	case "sync-takes":

@@ -619,13 +619,17 @@ func (r *Replica) decree(term uint64, members Members) {
 
 // forked reports whether a leader has committed other entries than this replica has, and if so gives up the log.
 func (r *Replica) forked(m *raftpb.Message) bool {
-	shared := min(r.head.Commit, m.Commit)
+	known := r.head.Commit
+	if r.outdated() && r.sound {
+		known = max(known, min(r.handed, r.log.last.Index)) // it has applied those, and may have acknowledged them
+	}
+	shared := min(known, m.Commit)
 	if r.outdated() && !r.core.conditions.UnsafeRecovery {
-		shared = r.head.Commit // the leader's history has been chosen, however little it knows to be committed
+		shared = known // the leader's history has been chosen, however little it knows to be committed
 	}
 	differs := func(p Position) bool {
 		return p.Index <= shared &&
-			(p.Index >= r.log.base.Index && !r.log.holds(p) || p.Term > r.log.at(r.head.Commit).Term)
+			(p.Index >= r.log.base.Index && !r.log.holds(p) || p.Term > r.log.at(known).Term)
 	}
 	if m.Term < r.head.Term || r.log.empty() || !differs(Position{m.LogTerm, m.Index}) &&
 		!slices.ContainsFunc(m.Entries, func(e Entry) bool { return differs(Position{e.Term, e.Index}) }) {

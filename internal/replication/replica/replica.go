@@ -265,8 +265,7 @@ func (r *Replica) onRaft(from string, envelope *Message) {
 	defer func() { r.replyTo, r.quietly = "", false }()
 	switch m.Type {
 	case raftpb.MsgApp:
-		isCommand := func(e Entry) bool { return e.Type == EntryCommand }
-		if r.core.conditions.Full && r.Group != placement.Directory && slices.ContainsFunc(m.Entries, isCommand) || r.forked(&m) {
+		if !r.fitToDisk(&m) || r.forked(&m) {
 			return
 		}
 		m.Commit = min(m.Commit, envelope.Permit)
@@ -287,6 +286,19 @@ func (r *Replica) onRaft(from string, envelope *Message) {
 	default:
 		r.onElection(m)
 	}
+}
+
+// fitToDisk cuts from an append the commands that there is no room for, and reports whether the rest is worth taking. Those that an earlier
+// leader has left uncommitted are stored even so. Until they are committed, this leader can confirm no read.
+func (r *Replica) fitToDisk(m *raftpb.Message) bool {
+	if !r.core.conditions.Full || r.Group == placement.Directory {
+		return true
+	}
+	first := slices.IndexFunc(m.Entries, func(e Entry) bool { return e.Type == EntryCommand && (e.Term == m.Term || e.Index <= m.Commit) })
+	if first >= 0 {
+		m.Entries = m.Entries[:first]
+	}
+	return first != 0
 }
 
 // startRaft begins Raft anew from the log, as a follower. That forgets nothing which Raft needs, so it is
@@ -344,6 +356,10 @@ func (r *Replica) store(ready *raft.Ready) {
 	if promises {
 		first := ready.Entries[0].Index
 		assert(first > r.head.Commit, "a committed entry is never replaced")
+		// The stored commit index can lag behind the state, so a history that was given up may pass for an uncommitted tail.
+		if r.sound && first <= r.handed {
+			r.Overrule()
+		}
 		for i := range r.unsynced {
 			r.unsynced[i].index = min(r.unsynced[i].index, first-1)
 		}

@@ -113,16 +113,15 @@ func (c *Client) learn(ctx context.Context, shard uint32) (revision uint64, err 
 
 // Refresh brings the node's catalog up to the directory's. If the two differ, it stops the node.
 func (c *Client) Refresh(ctx context.Context) error {
-	epoch, ours := c.node.Identity().Epoch, c.Translator().Catalog().Entries()
-	var after uint64
+	epoch, after := c.node.Identity().Epoch, uint64(0)
 	if c.confirmed.Load() == epoch {
-		after, ours = uint64(len(ours)), nil
+		after = c.Revision()
 	}
 	items, err := c.node.List(ctx, catalogList, after)
 	if err != nil {
 		return err
 	}
-	entries := make([]schema.Entry, len(items))
+	ours, entries := c.Translator().Catalog().Entries()[after:], make([]schema.Entry, len(items))
 	for i, item := range items {
 		if err := json.Unmarshal(item, &entries[i]); err != nil {
 			return err
