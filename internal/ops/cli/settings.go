@@ -287,11 +287,11 @@ func statNearest(path string) (string, fs.FileInfo, error) {
 	return path, info, err
 }
 
-// checkReplicas passes over a node that joins, which takes the number from its cluster.
+// checkReplicas passes over a node that joins or has joined, which takes the number from its cluster.
 func (s *settings) checkReplicas() error {
 	c := &s.node.Cluster
 	joins, founders := len(c.Seeds) > 0 && !slices.Contains(c.Seeds, c.Advertise), max(len(c.Seeds), 1)
-	if c.Replicas > founders && !joins {
+	if c.Replicas > founders && !joins && !cluster.HasJoined(c.Dir) {
 		return fmt.Errorf("--replicas: %d copies do not fit on %d founding nodes; ask for fewer, or give more --seeds",
 			c.Replicas, founders)
 	}

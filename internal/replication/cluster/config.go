@@ -127,8 +127,8 @@ func (c Config) complete() (_ Config, err error) {
 	switch {
 	case c.Shards < 1 || c.Shards > MaxShards:
 		return c, fmt.Errorf("the number of shards must be from 1 to %d", MaxShards)
-	case c.Replicas < 1 || c.Replicas > founders && c.founder():
-		return c, fmt.Errorf("%d replicas cannot be placed on %d founding nodes", c.Replicas, founders)
+	case c.Replicas < 1:
+		return c, errors.New("a shard needs at least one replica")
 	}
 	return c, nil
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,7 +80,7 @@ func loadLabel(c Config) (label, error) {
 	}
 	defer file.Close()
 	content, err := io.ReadAll(file)
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EIO) { // a lost sector is damage like any other
 		return label{}, err
 	}
 	var l label
@@ -128,6 +129,12 @@ func HoldsOnlyCopy(config Config) (bool, error) {
 	}
 	l, err := readLabel(config)
 	return l.onlyCopy(config), err
+}
+
+// HasJoined reports whether a data directory belongs to a node that has had seeds, and so will found nothing.
+func HasJoined(dir string) bool {
+	l, err := loadLabel(Config{Dir: dir, FS: vfs.Default})
+	return err == nil && l.used && l.Address != peer.LocalAddress
 }
 
 func writeLabel(c Config, l label) error {

@@ -1,8 +1,10 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,6 +30,13 @@ var harms = map[string]harm{
 	"damaged files": garble("/data"),
 	"old log":       graft("/data/log"),
 	"old state":     graft("/data/state"),
+}
+
+func loseSector(path string) harm {
+	return func(_ testing.TB, now, _ *disk) *disk {
+		now.lost.Store(&path)
+		return now
+	}
 }
 
 func erase(dir string) harm {
@@ -65,7 +74,9 @@ func garble(path string) harm {
 
 func TestHarmedDiskIsRefilled(t *testing.T) {
 	t.Parallel()
-	for name, harm := range harms {
+	all := map[string]harm{"lost sector in the log": loseSector("/data/log/0"), "lost sector in the label": loseSector("/data/NODE")}
+	maps.Copy(all, harms)
+	for name, harm := range all {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 3, cluster.Config{Shards: 3, TrimBytes: 2 << 10})
 			f.write(0, 5)
@@ -80,6 +91,36 @@ func TestHarmedDiskIsRefilled(t *testing.T) {
 			f.verifyReplicas()
 		})
 	}
+}
+
+func TestACopyOfAnotherNodesDiskIsRefusedAlthoughItsLabelIsDamaged(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.crash(2)
+	f.disks[2] = garble("/data/NODE")(t, f.disks[1].synced(), nil)
+	for range 2 { // the first start must not have made the disk its own
+		f.start(2)
+		f.awaitUnready(2, "belongs to the node "+address(1))
+		f.crash(2)
+	}
+}
+
+func TestReadsGoOnAfterAnElectionWhileAWriteWaitsForRoom(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, second, third := f.roles(0)
+	f.write(leader, 1)
+	f.verifyReplicas()
+	for _, i := range []int{second, third} {
+		f.disks[i].full.Store(true)
+		f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[i].Problem == "disk nearly full" })
+	}
+	ctx, cancel := context.WithTimeout(f.context(), time.Second)
+	defer cancel()
+	if _, err := f.put(ctx, f.node(leader), 0, 0); err == nil {
+		t.Fatal("full disks have taken a write")
+	}
+	f.crash(leader)
+	f.start(leader)
+	f.verify()
 }
 
 func TestCorruptionAtRunTimeRebuildsTheReplica(t *testing.T) {

@@ -144,6 +144,9 @@ func (n *Node) form() error {
 		return err
 	}
 	if m != nil && !n.outgrows(m) {
+		if err := n.refuseOthersLog(m); err != nil {
+			return err
+		}
 		n.founding.mu.Lock()
 		defer n.founding.mu.Unlock()
 		return n.belong(m)
@@ -166,6 +169,17 @@ func (n *Node) form() error {
 			return ErrClosed
 		}
 	}
+}
+
+// refuseOthersLog fails if the stored map gives the stored replicas to another node. The label, which would have said so, may be damaged.
+func (n *Node) refuseOthersLog(m *placement.Map) error {
+	stored := n.storage.log.Stored()
+	for group, g := range m.Groups {
+		if member, ok := g.Member(stored[uint64(group)].Head.ID); ok && member.Address != n.config.Advertise {
+			return fmt.Errorf("the log in %s belongs to the node %s, not to %s", n.config.Dir, member.Address, n.config.Advertise)
+		}
+	}
+	return nil
 }
 
 // outgrows reports whether m is a single node's, and that node has now been given seeds.
@@ -296,6 +310,9 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 	}
 	if !founds {
 		return nil, false, n.config.Seeds[0] + " to found the cluster"
+	}
+	if n.config.Replicas > len(founders) {
+		return nil, false, fmt.Sprintf("other settings, since %d replicas cannot be placed on %d founding nodes", n.config.Replicas, len(founders))
 	}
 	if single != nil {
 		return placement.Widen(single, n.config.Advertise, n.config.Replicas, founders), true, ""

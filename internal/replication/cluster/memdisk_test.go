@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,13 +17,18 @@ type disk struct {
 	memory   *vfs.MemFS
 	failSync atomic.Bool
 	full     atomic.Bool
-	syncTime atomic.Int64 // of the log, as a time.Duration
-	hang     sync.RWMutex // syncs of the log wait while it is locked
+	lost     atomic.Pointer[string] // the next read under this path meets a lost sector
+	syncTime atomic.Int64           // of the log, as a time.Duration
+	hang     sync.RWMutex           // syncs of the log wait while it is locked
 }
 
 func newDisk(memory *vfs.MemFS) *disk {
 	d := &disk{memory: memory}
 	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+		if lost := d.lost.Load(); reads && lost != nil && strings.HasPrefix(op.Path, *lost) && d.lost.CompareAndSwap(lost, nil) {
+			return syscall.EIO
+		}
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if !syncs || !strings.HasSuffix(op.Path, ".log") {
 			return nil

@@ -44,9 +44,12 @@ func Open(dir string, options *pebble.Options) (*pebble.DB, error) {
 	return pebble.Open(dir, options)
 }
 
-// IsDamage reports whether an error from opening a store is due to what its files hold, or to the lack
-// of one. Pebble calls only some of those corruption. The rest are failures of the system's calls.
+// IsDamage reports whether an error from opening a store is due to what its files hold, to the lack of one, or to a sector
+// that cannot be read. Pebble calls only some of those corruption. The rest are failures of the system's calls.
 func IsDamage(err error) bool {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && failed.Op == "read" && failed.Err == syscall.EIO {
+		return true
+	}
 	var errno syscall.Errno
 	return err != nil && (!errors.As(err, &errno) || errors.Is(err, fs.ErrNotExist))
 }

@@ -2,12 +2,15 @@ package integrity
 
 import (
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
@@ -121,5 +124,20 @@ func TestAStoreThatIsInUseIsLeftAlone(t *testing.T) {
 	}
 	if after := must.Get(files.List("db")); len(after) != len(before) {
 		t.Errorf("the files were %v, and are %v", before, after)
+	}
+}
+
+func TestASectorThatCannotBeReadIsDamageButOneThatCannotBeWrittenIsNot(t *testing.T) {
+	for kind, op := range map[errorfs.OpKind]string{errorfs.OpFileRead: "read", errorfs.OpFileWrite: "write"} {
+		file := map[string]string{"read": manifestPrefix, "write": ".dbtmp"}[op]
+		files := errorfs.Wrap(crashed(t, Open), errorfs.InjectorFunc(func(call errorfs.Op) error {
+			if call.Kind == kind && strings.Contains(call.Path, file) {
+				return &fs.PathError{Op: op, Path: call.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		if _, err := Open("db", options(files)); err == nil || IsDamage(err) != (op == "read") {
+			t.Errorf("for %v, IsDamage is %t", err, IsDamage(err))
+		}
 	}
 }

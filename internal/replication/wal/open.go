@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,9 @@ func segmentName(start uint64) string { return fmt.Sprintf("%016x%s", start, seg
 func Open(files vfs.FS, dir string, segmentBytes uint64) (*Log, error) {
 	l := &Log{files: files, dir: dir, segmentBytes: segmentBytes, groups: map[uint64]*group{}, values: map[string][]byte{}}
 	if err := l.load(); err != nil {
+		if errors.Is(err, syscall.EIO) { // the disk has lost a sector
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), l.Close())
 	}
 	return l, nil
