@@ -1,6 +1,7 @@
 package pause
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"time"
@@ -20,20 +21,35 @@ const stretch = 500 * time.Microsecond
 type Yielder struct {
 	// Waited is how long it has spent in Yield.
 	Waited time.Duration
-	woke   time.Time
+	// Line, if set, is shared by computations of which the oldest should be finished first. Otherwise all take turns.
+	Line *Turnstile
+	woke time.Time
+	rank int64
 }
+
+// yielders keeps hundreds of computations from all going on in one round.
+var yielders = Turnstile{Slice: 4 * time.Millisecond, PerCore: 2}
 
 // Yield lets other work go first, if it has not done so for a while. Its first call only starts the clock.
 func (y *Yielder) Yield() {
 	if y.woke.IsZero() {
-		y.woke = time.Now()
+		y.woke, y.rank = time.Now(), Arrival()
 	} else if time.Since(y.woke) > stretch {
 		began := time.Now()
-		if awaitPoller() != nil { // the process may be out of descriptors
-			runtime.Gosched()
+		if Round(); y.Line != nil {
+			_ = y.Line.Pass(context.Background(), y.rank)
+		} else {
+			_ = yielders.Pass(context.Background(), Arrival())
 		}
 		y.woke = time.Now()
 		y.Waited += y.woke.Sub(began)
+	}
+}
+
+// Round returns once the scheduler has looked at the network, and has run the goroutines that were waiting for a core.
+func Round() {
+	if awaitPoller() != nil { // the process may be out of descriptors
+		runtime.Gosched()
 	}
 }
 

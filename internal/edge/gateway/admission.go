@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +23,9 @@ const (
 
 	// What one node has in flight to one shard. The limits are by shard so that one which has
 	// stalled, or is hot, holds up nobody else.
-	backlogsPerShard = 2
-	pullsPerShard    = 16
+	backlogsPerShard    = 2
+	pullsPerShard       = 16
+	livePerShardAndCore = 128
 
 	// Long backlogs that wait may take one part in queueShare of the node's budget. A subject's own share is not enough of a
 	// limit, since thousands of subjects would together leave nothing for live edits, changes and downloads.
@@ -35,7 +37,7 @@ const (
 	retryWait = 500 * time.Millisecond
 )
 
-// admission queues backlogs and pulls, before any work is done on them.
+// admission queues pushes and pulls, before any work is done on them.
 type admission struct {
 	lanes  sync.Map // shard -> *lanes
 	window *window
@@ -63,14 +65,34 @@ func (a *admission) hold(p *push, bytes int) error {
 	return nil
 }
 
-type lanes struct{ short, long, begun, pulls *lane }
+type lanes struct {
+	short, long, begun, pulls *lane
+	live                      rota
+}
 
 func (a *admission) lanesOf(shard uint32) *lanes {
 	l, ok := a.lanes.Load(shard)
 	if !ok {
-		l, _ = a.lanes.LoadOrStore(shard, &lanes{newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(pullsPerShard)})
+		l, _ = a.lanes.LoadOrStore(shard, &lanes{
+			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(pullsPerShard),
+			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
+		})
 	}
 	return l.(*lanes)
+}
+
+// enterLive waits until a live push may go to its shard, and returns where it has taken a place. A push that has waited for shardTimeout is
+// given up here, where nothing has been spent on it. One that goes on has all of that time again.
+func (a *admission) enterLive(shard uint32, space string) (*rota, error) {
+	places := &a.lanesOf(shard).live
+	if waiter := places.join([]string{wire.Group(space), space}); waiter != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
+		defer cancel()
+		if err := places.await(ctx, ctx, waiter); err != nil {
+			return nil, err
+		}
+	}
+	return places, nil
 }
 
 // A backlog is a push on its way through admission. It goes to its shards in parts, one after another.

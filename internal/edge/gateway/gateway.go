@@ -165,7 +165,7 @@ func (g *Gateway) add(c *conn) *wire.Close {
 	switch {
 	case g.draining:
 		return elsewhere(stoppingReason)
-	case g.Cluster.Serving() != nil:
+	case g.Cluster.IsCutOff():
 		return elsewhere(cutOffReason)
 	case len(g.conns) >= g.MaxConnections && !g.evictStranger():
 		return elsewhere("the node has all the connections that it takes")

@@ -280,6 +280,11 @@ func (c *conn) submit(p *push) (outcomes []wire.Outcome, _ error) {
 		}
 		return c.submitInTurns(ctx, p.Submission)
 	}
+	places, err := g.admission.enterLive(g.Shards.Of(p.Runs[0].Space), p.Runs[0].Space)
+	if err != nil {
+		return nil, err
+	}
+	defer places.release()
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
 	return g.Shards.Submit(ctx, p.Submission)

@@ -31,10 +31,14 @@ type party struct {
 // take waits for a place, which must be released, or fails once either context has ended. The names
 // are those of the waiter's parties, the outermost first.
 func (r *rota) take(ctx, moving context.Context, names ...string) error {
-	waiter := r.join(names)
-	if waiter == nil {
-		return nil
+	if waiter := r.join(names); waiter != nil {
+		return r.await(ctx, moving, waiter)
 	}
+	return nil
+}
+
+// await is [rota.take] for a waiter that has joined.
+func (r *rota) await(ctx, moving context.Context, waiter *party) error {
 	select {
 	case <-waiter.given:
 		return nil

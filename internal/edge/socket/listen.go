@@ -2,6 +2,7 @@ package socket
 
 import (
 	"container/list"
+	"context"
 	"log/slog"
 	"net"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/descriptors"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 // When the process runs out of descriptors, a listener closes one connection in shedShare, and at least minShed.
@@ -25,7 +27,7 @@ const (
 // While limit of them are open it accepts no more, and newcomers wait in the kernel's queue.
 func Listen(tcp *net.TCPListener, limit int, logger *slog.Logger) net.Listener {
 	l := &listener{TCPListener: tcp, logger: logger, notice: rate.Sometimes{Interval: shedNotice}, limit: limit}
-	l.changed.L = &l.mu
+	l.changed.L, l.accepting.Slice, l.accepting.PerCore = &l.mu, time.Millisecond, 32
 	l.recovery = time.AfterFunc(shedFor, func() { l.update(func() { l.limit = limit }) })
 	l.stopShedding = descriptors.OnShortage(l.shed)
 	return l
@@ -37,6 +39,7 @@ type listener struct {
 	notice       rate.Sometimes
 	recovery     *time.Timer // restores the limit
 	stopShedding func()
+	accepting    pause.Turnstile
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -54,6 +57,7 @@ func (l *listener) update(change func()) {
 
 // Accept must be called from one goroutine at a time.
 func (l *listener) Accept() (net.Conn, error) {
+	_ = l.accepting.Pass(context.Background(), 0)
 	conn, err := descriptors.Retry(func() (*net.TCPConn, error) {
 		l.awaitRoom()
 		return l.AcceptTCP()
@@ -61,7 +65,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &transport{Conn: conn, listener: l}
+	t := &transport{Conn: conn, listener: l, isNew: true}
 	l.update(func() { t.place = l.open.PushBack(t) })
 	return t, nil
 }

@@ -21,3 +21,9 @@ func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
 	}
 	return int(n), nil
 }
+
+// isHungUp reports whether the peer has closed its end.
+func isHungUp(fd int) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+	return n > 0
+}

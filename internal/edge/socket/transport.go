@@ -35,6 +35,7 @@ type transport struct {
 	// These belong to the goroutine that reads.
 	in      *bufio.Reader // nil until the upgrade
 	polling bool          // a read must not wait
+	isNew   bool          // it came from a listener, and nothing has been read
 
 	mu        sync.Mutex
 	fd        int // valid from the upgrade until closed is set
@@ -73,6 +74,8 @@ func (t *transport) await() error {
 
 func (t *transport) Read(p []byte) (int, error) {
 	switch {
+	case t.isNew:
+		return t.readFirst(p)
 	case t.in == nil:
 		return t.Conn.Read(p)
 	case t.polling && t.in.Buffered() == 0:

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -167,6 +168,31 @@ func TestANodeIsReadyWhileItCanServeSomeShard(t *testing.T) {
 	f.awaitUnready(survivor, "no shard has a leader that this node can reach")
 	f.wires.isolate(address(survivor), false)
 	f.eventually(f.node(survivor).Ready)
+}
+
+// Under overload every node may lack leaders at once. To send all devices from each to the others would keep it so.
+func TestANodeThatReachesItsPeersIsNotCutOffForWantOfLeaders(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.crash(0, 1, 2)
+	f.start(0, 1)
+	f.awaitUnready(0, "no shard has a leader")
+	for _, isAlone := range []bool{false, true} {
+		f.wires.isolate(address(1), isAlone)
+		f.eventually(func() error {
+			if f.node(0).IsCutOff() != isAlone {
+				return fmt.Errorf("IsCutOff() is not %t", isAlone)
+			}
+			return nil
+		})
+	}
+}
+
+func TestAMemberRestartsWithFewerSeedsThanReplicas(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, Replicas: 3})
+	f.crash(0)
+	f.base.Seeds = f.base.Seeds[:2]
+	f.start(0)
+	f.settle()
 }
 
 func TestADestroyedDiskIsDeclaredWithNoNewEpoch(t *testing.T) {

@@ -26,14 +26,23 @@ type reach struct {
 	mu sync.Mutex
 	// silence is for how many ticks the node has been out of touch with every leader that is in touch with a quorum.
 	silence int
-	next    int // the shard to ask about
+	// isolation is the same, but counts from when most of some shard's voters last answered, even if none of them led.
+	isolation int
+	next      int // the shard to ask about
 }
 
 // note takes word of a shard's leader that is so many ticks old.
 func (r *reach) note(silence int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.silence = min(r.silence, silence)
+	r.silence, r.isolation = min(r.silence, silence), min(r.isolation, silence)
+}
+
+// noteVoters takes word that most of a shard's voters have just answered.
+func (r *reach) noteVoters() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isolation = 0
 }
 
 func (r *reach) tick(n *Node) {
@@ -46,7 +55,7 @@ func (r *reach) tick(n *Node) {
 			r.silence = min(r.silence, v.Silence)
 		}
 	}
-	if r.silence == cutOffTicks {
+	if r.isolation = min(r.isolation+1, r.silence); r.isolation == cutOffTicks {
 		n.logger.Warn("sending devices elsewhere", "reason", errCutOff)
 		n.cutOff.raise()
 	}
@@ -58,20 +67,30 @@ func (r *reach) tick(n *Node) {
 	}
 }
 
-// Serving returns nil unless the node has lately been unable to serve any shard, as when it is cut off from its peers.
-// Its clients are then better off elsewhere.
+// Serving returns nil unless the node has lately been unable to serve any shard.
 func (n *Node) Serving() error {
-	if !isClosed(n.formed) {
-		return nil
-	}
-	r := &n.loop.reach
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.silence >= cutOffTicks {
+	if silence, _ := n.outOfTouch(); silence >= cutOffTicks {
 		return errCutOff
 	}
 	return nil
 }
 
-// CutOff delivers a value, to one receiver, each time that Serving begins to fail.
+// IsCutOff reports whether the node can neither serve any shard nor reach the nodes that could. Its clients are then better off elsewhere.
+// They are not while the shards only lack leaders, and to move them all would take the time that the elections need.
+func (n *Node) IsCutOff() bool {
+	_, isolation := n.outOfTouch()
+	return isolation >= cutOffTicks
+}
+
+func (n *Node) outOfTouch() (silence, isolation int) {
+	if !isClosed(n.formed) {
+		return 0, 0
+	}
+	r := &n.loop.reach
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.silence, r.isolation
+}
+
+// CutOff delivers a value, to one receiver, each time that [Node.IsCutOff] becomes true.
 func (n *Node) CutOff() <-chan struct{} { return n.cutOff }

@@ -169,8 +169,7 @@ func (n *Node) atLeader(ctx context.Context, era, group uint64, method string, s
 		}
 		h := route.hop.Load()
 		if h.leader == "" {
-			n.seek(group)
-			pause.Until(ctx, 2*seekInterval, h.ctx.Done())
+			n.awaitLeader(ctx, group, h)
 			continue
 		}
 		try, cancel := context.WithCancel(ctx)

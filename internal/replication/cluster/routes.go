@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -15,7 +16,7 @@ import (
 const (
 	// seekInterval is how often a group's members are asked who leads, while requests wait.
 	seekInterval = 20 * time.Millisecond
-	// seekRounds is how many times they are asked on behalf of one waiting request.
+	// seekRounds is how many times they are asked if no request waits.
 	seekRounds = 10
 	// suspectInterval is how long a request waits on a leader before they are asked anyway.
 	suspectInterval = time.Second
@@ -34,7 +35,8 @@ type hop struct {
 type route struct {
 	hop     atomic.Pointer[hop]
 	seeking atomic.Bool
-	mu      sync.Mutex // orders replacements
+	waiting atomic.Int32 // requests that wait for a leader to be known
+	mu      sync.Mutex   // orders replacements
 }
 
 func (r *route) init() { r.replace("", 0) }
@@ -77,7 +79,7 @@ func (n *Node) seek(group uint64) {
 	}
 	go func() {
 		defer route.seeking.Store(false)
-		for range seekRounds {
+		for round := 0; round < seekRounds || route.waiting.Load() > 0; round++ {
 			n.askClaims(group)
 			if !pause.For(n.ctx, seekInterval) || route.hop.Load().leader != "" {
 				return
@@ -86,13 +88,28 @@ func (n *Node) seek(group uint64) {
 	}()
 }
 
+// awaitLeader waits until h, which names no leader, is replaced. Thousands of requests may do so at once, so they seldom wake before that.
+func (n *Node) awaitLeader(ctx context.Context, group uint64, h *hop) {
+	route := &n.groups[group].route
+	route.waiting.Add(1)
+	defer route.waiting.Add(-1)
+	n.seek(group)
+	pause.Until(ctx, suspectInterval, h.ctx.Done())
+}
+
 func (n *Node) askClaims(group uint64) {
-	for _, member := range n.layout.Load().Groups[group].Voters() {
-		go n.askClaim(group, member.Address) // one that is paused must not hold up the others
+	voters, answers := n.layout.Load().Groups[group].Voters(), new(atomic.Int32)
+	for _, member := range voters {
+		go func() { // one that is paused must not hold up the others
+			if n.askClaim(group, member.Address) && int(answers.Add(1)) > len(voters)/2 && group != placement.Directory {
+				n.loop.reach.noteVoters()
+			}
+		}()
 	}
 }
 
-func (n *Node) askClaim(group uint64, addr string) {
+// askClaim asks a member whether it leads, and reports whether its node has answered.
+func (n *Node) askClaim(group uint64, addr string) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, controlTimeout)
 	defer cancel()
 	claim, err := relay{n, group}.Call(ctx, addr, methodLeads, addressed(group, nil))
@@ -102,6 +119,8 @@ func (n *Node) askClaim(group uint64, addr string) {
 			n.loop.reach.note(int(silence))
 		}
 	}
+	_, isDenied := err.(peer.RemoteError)
+	return err == nil || isDenied && !n.peers.Down(addr) // a relay says the same of a node that it cannot reach
 }
 
 // suspect seeks a group's leader at intervals, until the function that it returns is called.

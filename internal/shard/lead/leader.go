@@ -1,6 +1,7 @@
 // Package lead runs transactions at a shard's leader, and lets any node call a handler there.
 //
-// Transactions run off the Raft loop. Each space has at most one proposal in flight, and the next takes all the work that has waited
+// Transactions run off the Raft loop, and begin a few at a time so as not to starve it.
+// Each space has at most one proposal in flight, and the next takes all the work that has waited
 // meanwhile. So no transaction is ever computed from a state that may not come true, and a busy space needs few proposals.
 // Nothing here relies on being the only leader: a replica installs a transaction only if the space is still as it was.
 package lead

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -28,6 +29,9 @@ const (
 	// maxStale is how many times work is computed again because the space has changed, before its caller is told to come back.
 	maxStale = 8
 )
+
+// computing paces transactions, since thousands of spaces may have work at once.
+var computing = pause.Turnstile{Slice: 8 * time.Millisecond, PerCore: 4}
 
 // A queue is the work that waits for one space. While there is any, one goroutine does it, and that alone uses the memos.
 type queue struct {
@@ -125,6 +129,7 @@ func (l *Leader) drain(q *queue, jobs []*job) {
 	q.worked = 0
 	prefetch.Stack()
 	for more := true; more; {
+		_ = computing.Pass(l.ctx, pause.Arrival()) // if the leader has closed, transact fails the jobs
 		jobs = l.transact(q, jobs)
 		l.mu.Lock()
 		jobs, q.waiting = append(jobs, q.waiting...), nil

@@ -14,6 +14,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -140,13 +141,16 @@ func Of(tx *lead.Tx, layout *Layout) *Space {
 // isOutgrown reports whether the tables are too large to be sure of 32-bit places in them.
 func (s *Space) isOutgrown() bool { return max(len(s.ids), len(s.tail.chunks)*chunkBytes) >= 3<<30 }
 
+// catchingUp is for a new leader, which must read the tails of all its busy spaces. If they took turns, none would be served until all were.
+var catchingUp = pause.Turnstile{Slice: 8 * time.Millisecond, PerCore: 2}
+
 // CatchUp takes in whatever has been appended to the log without being given to [Space.Add].
 func (s *Space) CatchUp() {
 	if s.last >= s.tx.Head() {
 		return
 	}
 	var entry wire.Entry
-	var yielder pause.Yielder // a new leader reads the tails of all its busy spaces at once
+	yielder := pause.Yielder{Line: &catchingUp}
 	for change, notes := range s.tx.Log(s.last) {
 		s.tx.Unreadable(change.Each(nil, &entry, func(e *wire.Entry) error {
 			if yielder.Yield(); e.Stamp.Position > s.last {

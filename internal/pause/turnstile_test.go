@@ -1,0 +1,59 @@
+package pause
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause/pausetest"
+)
+
+func TestACrowdOfComputationsThatYieldLeavesRoom(t *testing.T) {
+	pausetest.LeavesRoom(t, func(work func()) {
+		for range pausetest.Crowd {
+			go func() {
+				y := Yielder{woke: origin.Add(-time.Second)}
+				y.Yield()
+				work()
+			}()
+		}
+	})
+}
+
+func TestAShutTurnstileLetsWaitersLeaveAndCallsTheRestByRank(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	gate := Turnstile{inRound: true}
+	var all sync.WaitGroup
+	leaving, leave := context.WithCancel(t.Context())
+	for _, rank := range []int64{3, 1, 4, 2} {
+		ctx := t.Context()
+		if rank == 1 {
+			ctx = leaving
+		}
+		all.Go(func() {
+			if err := gate.Pass(ctx, rank); (err != nil) != (rank == 1) {
+				t.Errorf("rank %d got %v", rank, err)
+			}
+		})
+	}
+	awaitLine := func(length int, first int64) {
+		for ; ; runtime.Gosched() {
+			gate.mu.Lock()
+			line := slices.Clone(gate.line)
+			if gate.mu.Unlock(); len(line) == length {
+				if line[0].rank != first {
+					t.Errorf("of %d waiters, rank %d is next", length, line[0].rank)
+				}
+				return
+			}
+		}
+	}
+	awaitLine(4, 1)
+	leave()
+	awaitLine(3, 2)
+	gate.awaitRound()
+	all.Wait()
+}
