@@ -98,7 +98,8 @@ func fitting(records []model.Reversal) int {
 
 // send submits the edits of some records, as a caller at a version.
 func (s *spaceRun) send(ctx context.Context, version uint32, records []model.Reversal) error {
-	request := model.Edits{Version: version, Writer: s.writer}
+	// OnlyNew keeps an edit from being held. A later plan would not know of it, and would undo the same work again.
+	request := model.Edits{Version: version, Writer: s.writer, OnlyNew: true}
 	for _, record := range records {
 		for i := range record.Edits {
 			s.seq++

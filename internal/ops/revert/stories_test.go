@@ -210,6 +210,17 @@ var stories = [][2]string{
 		revert bot v:in_use
 		ana v1 sees visits/v {}
 		ana v1 sees visits/w`},
+	{"a new record stays if a reference that stands names it", `
+		bot v1 create jobs/a
+		bot v1 create jobs/b
+		bot v1 create jobs/c
+		ana v1 create visits/v {"job": "j", "after": "a"}
+		bot v1 update visits/v {"after": "c"}
+		bot v1 create visits/w {"job": "j", "after": "b"}
+		ana v1 create bills/b {"visit": "w"}
+		revert bot a:in_use b:in_use w:in_use
+		ana v1 sees visits/v {"after": "a"}
+		ana v1 sees jobs/c`},
 	{"formulas, entities, partitions and unions", `
 		ana v1 create orders/o {"customer": "Cy", "address": "5 High St"}
 		ana v1 create calls/c {"text": "rang"}
@@ -229,10 +240,11 @@ var stories = [][2]string{
 func TestASummaryCountsWhatMayStillShowOfTheScriptsWork(t *testing.T) {
 	s := start(t)
 	s.do(valve + `
-		bot v1 update jobs/j {"title": "x", "address": "x, y", "notes": "x"}
+		bot v1 update jobs/j {"title": "x", "address": "x, y", "notes": "x", "fax": "x"}
+		bo v1 update jobs/j {"fax": "x"}
 		bo v2 update jobs/j {"title": "Pump", "city": "Hull", "notes": "x leaks"}`)
-	if got := s.run(s.job("bot"), "j.title:changed", "j.address:changed", "j.notes:changed").Remaining; got != 2 {
-		t.Errorf("the address and the notes are still spoiled, and the summary counts %d", got)
+	if got := s.run(s.job("bot"), "j.title:changed", "j.address:changed", "j.notes:changed", "j.fax:changed").Remaining; got != 3 {
+		t.Errorf("the address, the fax and the notes are still spoiled, and the summary counts %d", got)
 	}
 }
 

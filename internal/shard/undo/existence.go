@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -52,7 +53,9 @@ func (p *Planner) existenceOf(r *record) *existence {
 			}
 			return e
 		}
-		shownFrom = stamps[last+undelete].Position
+		if shownFrom = stamps[last+undelete].Position; slices.ContainsFunc(r.Steps, func(s resolve.PastStep) bool { return hasReturned(&s) }) {
+			shownFrom = stamps[last].Position // the work that followed may have come back first
+		}
 	}
 	if p.hasWork(r, shownFrom, map[lens.Key]bool{}) {
 		e.deleted, e.left = false, model.LeftInUse
@@ -65,6 +68,19 @@ func (p *Planner) existenceOf(r *record) *existence {
 // takesItsChildren reports whether the new records below one go or stay with it.
 func (p *Planner) takesItsChildren(r *record) bool {
 	return p.selects(&r.Birth) && !p.isEntity(r.Table)
+}
+
+// hasChildToDelete reports whether a record below one needs a delete of its own, which must come first.
+func (p *Planner) hasChildToDelete(r *record) bool {
+	for _, link := range p.t.BoundBelow(r.Table) {
+		for id, child := range p.view.Children(link.Table, link.Slot, r.ID) {
+			below := p.load(lens.Key{Table: link.Table, ID: id})
+			if below != nil && !child.Deleted() && p.existenceOf(below).deleted && !slices.Contains(p.parents(below), r) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isEntity reports whether a table's records show before anybody has created them, so that their first update is a create.
@@ -93,7 +109,7 @@ func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bo
 			return true
 		}
 	}
-	for _, link := range p.t.Below(r.Table) {
+	for _, link := range p.t.BoundBelow(r.Table) {
 		for id, child := range p.view.Children(link.Table, link.Slot, r.ID) {
 			below := p.load(lens.Key{Table: link.Table, ID: id})
 			if below == nil || child.Deleted() && p.existenceOf(below).deleted {
@@ -105,16 +121,20 @@ func (p *Planner) hasWork(r *record, after uint64, visited map[lens.Key]bool) bo
 			}
 		}
 	}
-	return p.lastReference(r) > after
+	return p.isReferredTo(r, after)
 }
 
-// parents returns the records whose deletes would hide one, in any version.
+// parents returns the records whose deletes would hide one in every version that is in use.
 func (p *Planner) parents(r *record) (parents []*record) {
-	for _, table := range p.tables(r.Table) {
-		for _, link := range table.Parents() {
-			if parent := p.load(lens.Key{Table: link.Table, ID: r.now.Text(link.Slot)}); parent != nil && !slices.Contains(parents, parent) {
-				parents = append(parents, parent)
-			}
+	links := slices.Clone(p.t.BoundAbove(r.Table))
+	for v, table := range p.tables(r.Table) {
+		if p.isInUse(v) && table.Source == nil {
+			links = slices.DeleteFunc(links, func(link schema.Link) bool { return !slices.Contains(table.Parents(), link) })
+		}
+	}
+	for _, link := range links {
+		if parent := p.load(lens.Key{Table: link.Table, ID: r.now.Text(link.Slot)}); parent != nil && !slices.Contains(parents, parent) {
+			parents = append(parents, parent)
 		}
 	}
 	return parents
@@ -132,12 +152,12 @@ func (p *Planner) hidden(r *record, visited map[lens.Key]bool) (now, afterwards 
 	return now, afterwards
 }
 
-// wouldHide reports whether a record that was put below a parent would be out of sight once the revert is done.
-func (p *Planner) wouldHide(key lens.Key) bool {
-	parent := p.load(key)
-	if parent == nil {
+// endsHidden reports whether a record will be out of sight once the revert is done.
+func (p *Planner) endsHidden(key lens.Key) bool {
+	r := p.load(key)
+	if r == nil {
 		return false
 	}
-	_, staysHidden := p.hidden(parent, map[lens.Key]bool{})
-	return staysHidden || p.existenceOf(parent).deleted
+	_, staysHidden := p.hidden(r, map[lens.Key]bool{})
+	return staysHidden || p.existenceOf(r).deleted
 }

@@ -8,40 +8,49 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// lastReference returns the position at which somebody else last made a live record refer to this one, by a reference that does not
-// cascade. It is zero if there is none.
-func (p *Planner) lastReference(r *record) (position uint64) {
+// A reference is a record's naming of another, which the revert leaves in place.
+type reference struct {
+	from     lens.Key
+	position uint64
+}
+
+// isReferredTo reports whether a record that outlives the revert has come to refer to this one after a position, by a reference
+// that does not cascade.
+func (p *Planner) isReferredTo(r *record, after uint64) bool {
+	stands := func(ref reference) bool { return ref.position > after && !p.endsHidden(ref.from) }
 	for _, v := range p.versions {
 		for i := range v.Tables {
 			for _, ref := range v.Tables[i].Refs {
-				if ref.Table == r.Table && !ref.Cascade {
-					position = max(position, p.referredBy(p.t.Slot(ref.Slot))[r.ID])
+				if ref.Table == r.Table && !ref.Cascade && slices.ContainsFunc(p.referredBy(p.t.Slot(ref.Slot))[r.ID], stands) {
+					return true
 				}
 			}
 		}
 	}
-	return position
+	return false
 }
 
-// referredBy returns the ids that others have put in a reference, in any form that a version gives it, and when they did.
-func (p *Planner) referredBy(ref *lens.Slot) map[string]uint64 {
+// referredBy returns, by id, what a field will refer to once the revert is done, in any form that a version gives it.
+func (p *Planner) referredBy(ref *lens.Slot) map[string][]reference {
 	if p.referred[ref.ID] != nil {
 		return p.referred[ref.ID]
 	}
-	ids, field := map[string]uint64{}, ref.Field()
-	for _, r := range p.view.Scan(ref.Def.Table, "") {
-		if r.Deleted() {
-			continue
-		}
-		others, written := slices.DeleteFunc(slices.Clone(r.Cells), func(c lens.Cell) bool { return p.selects(&c.Stamp) }), uint64(1)
-		for _, c := range others {
-			if slices.Contains(field, p.t.Slot(c.Slot)) {
-				written = max(written, c.Position)
+	ids, field := map[string][]reference{}, ref.Field()
+	for id, r := range p.view.Scan(ref.Def.Table, "") {
+		found, cells, values := reference{lens.Key{Table: ref.Def.Table, ID: id}, 1}, r.Cells, p.t.FoldField(ref, r.Cells)
+		if slices.ContainsFunc(r.Cells, func(c lens.Cell) bool { return p.selects(&c.Stamp) && slices.Contains(field, p.t.Slot(c.Slot)) }) {
+			if whole := p.load(found.from); whole != nil && !p.selects(&whole.Birth) { // a new record keeps all its values
+				y := p.replayField(whole, ref)
+				cells, values = y.standing, y.wanted
 			}
 		}
-		values := p.t.FoldField(ref, others)
+		for _, c := range cells {
+			if slices.Contains(field, p.t.Slot(c.Slot)) {
+				found.position = max(found.position, c.Position)
+			}
+		}
 		for _, s := range field {
-			eachText(values[s.Index].Value, func(id string) { ids[id] = max(ids[id], written) })
+			eachText(values[s.Index].Value, func(id string) { ids[id] = append(ids[id], found) })
 		}
 	}
 	p.referred[ref.ID] = ids

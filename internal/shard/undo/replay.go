@@ -32,11 +32,18 @@ type replay struct {
 func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 	y := &replay{Planner: p, table: r.Table, slots: slot.Field()}
 	var steps []*resolve.PastStep
-	var stamps []*lens.Stamp
 	for i := range r.Steps {
 		if step := &r.Steps[i]; slices.ContainsFunc(step.Cells, y.has) || len(y.writesOf(step)) > 0 {
-			steps, stamps = append(steps, step), append(stamps, &step.Stamp)
+			steps = append(steps, step)
 		}
+	}
+	isInTurn := slices.IsSortedFunc(steps, compareTurns)
+	if !isInTurn && y.isIndivisible(slot) {
+		steps, isInTurn = y.inTurn(steps), true
+	}
+	var stamps []*lens.Stamp
+	for _, step := range steps {
+		stamps = append(stamps, &step.Stamp)
 	}
 	y.actual = p.t.FoldField(slot, append(y.formulaCells(r), r.Start...))
 	y.wanted = slices.Clone(y.actual)
@@ -64,6 +71,9 @@ func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 		if role == kept && !y.keep(step, before) && y.was != nil {
 			y.left = cmp.Or(y.left, model.LeftChanged)
 		}
+	}
+	if !isInTurn && slices.Contains(p.roles(stamps), kept) { // each step's cells may hold the work of those that followed it
+		y.wanted, y.was, y.left = y.actual, nil, model.LeftChanged
 	}
 	// If the history has lost an op that is to be left out, the replay has started from a value that includes it.
 	for _, stamp := range stamps {

@@ -27,7 +27,7 @@ type Planner struct {
 	versions []*schema.Version
 	records  map[lens.Key]*record
 	// referred has, for each reference that has been searched, what [Planner.referredBy] found.
-	referred map[schema.Slot]map[string]uint64
+	referred map[schema.Slot]map[string][]reference
 	// Work counts the bytes of the records and histories that have been loaded.
 	Work int
 }
@@ -36,12 +36,11 @@ type Planner struct {
 func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Record) *lens.Record) *Planner {
 	p := &Planner{
 		view: view, t: view.Translator(), selection: request.Selection(), dryRun: request.DryRun, redact: redact,
-		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string]uint64{},
+		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string][]reference{},
 	}
-	catalog := p.t.Catalog()
 	var unused []*schema.Version
-	for _, v := range slices.Backward(catalog.Versions()) {
-		if catalog.Retired(v.Number) || catalog.Withdrawn(v.Number) {
+	for _, v := range slices.Backward(p.t.Catalog().Versions()) {
+		if !p.isInUse(v.Number) {
 			unused = append(unused, v)
 		} else {
 			p.versions = append(p.versions, v)
@@ -49,6 +48,10 @@ func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Recor
 	}
 	p.versions = append(p.versions, unused...)
 	return p
+}
+
+func (p *Planner) isInUse(version uint32) bool {
+	return !p.t.Catalog().Retired(version) && !p.t.Catalog().Withdrawn(version)
 }
 
 // A record is a stored record with its history.
@@ -152,6 +155,7 @@ func (p *Planner) Plan(key lens.Key) (model.Reversal, bool) {
 	}
 	if plan.Edits = append(plan.Edits, updates...); e.deleted {
 		plan.Edits = append(plan.Edits, p.wholeEdit(r, lens.Delete))
+		plan.Waits = plan.Waits || p.hasChildToDelete(r)
 	}
 	return plan, len(plan.Edits)+len(plan.Left) > 0
 }

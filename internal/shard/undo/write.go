@@ -33,7 +33,7 @@ func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
 			y.left = model.LeftUnwritable
 		} else if len(writes) > 0 && slices.ContainsFunc(y.wantedTargets(allLinks), p.isErased) {
 			y.left = model.LeftErased
-		} else if len(writes) > 0 && slices.ContainsFunc(y.wantedTargets((*schema.Table).Parents), p.wouldHide) {
+		} else if len(writes) > 0 && slices.ContainsFunc(y.wantedTargets((*schema.Table).Parents), p.endsHidden) {
 			y.left = model.LeftDeleted
 		} else {
 			all = append(all, writes...)
@@ -54,6 +54,11 @@ func (y *replay) mayRebuildItems() bool {
 	return slices.ContainsFunc(y.slots, func(s *lens.Slot) bool { return slices.ContainsFunc(s.Route(), rebuilds) })
 }
 
+// hasLostItsIDs reports whether a slot's items have passed through a form that has none, and so are no longer known by their former ids.
+func (y *replay) hasLostItsIDs(s *lens.Slot) bool {
+	return s.HasItems() && slices.ContainsFunc(s.Forms(), func(form *lens.Slot) bool { return !form.HasItems() })
+}
+
 // selectedFields returns one slot of each field that the selected ops have written.
 func (p *Planner) selectedFields(r *record) (slots []*lens.Slot) {
 	for i := range r.Steps {
@@ -71,7 +76,8 @@ func (p *Planner) selectedFields(r *record) (slots []*lens.Slot) {
 
 // describeLeft names the field by the slot that was written, or else by any that a version shows.
 func (y *replay) describeLeft(written *lens.Slot) model.LeftAlone {
-	left := model.LeftAlone{Why: y.left, Harmless: y.left == model.LeftChanged && y.isIndivisible(written)}
+	isRepeated := slices.ContainsFunc(y.spoiled, func(values lens.Values) bool { return y.same(values, y.wanted) })
+	left := model.LeftAlone{Why: y.left, Harmless: y.left == model.LeftChanged && y.isIndivisible(written) && !isRepeated}
 	for _, s := range append([]*lens.Slot{written}, y.slots...) {
 		for _, table := range y.tables(y.table) {
 			if left.Field = pathIn(table, s); left.Field == "" {
@@ -184,6 +190,9 @@ func (y *replay) writesThrough(w write, start lens.Values) (writes []write, resu
 	for _, s := range y.slots {
 		if y.t.MergeRule(s, w.version) == schema.MergeSum && !y.isExact(s, start) {
 			continue // the write would add a difference, and leave the remainder that this form cannot show
+		}
+		if y.hasLostItsIDs(s) {
+			continue // the other form is written instead
 		}
 		w.slot, w.base, w.value = s, start[s.Index].Value, y.wanted[s.Index].Value
 		if pathIn(w.table, s) != "" && !items.Equal(s.Def.Type, w.base, w.value) && (w.value != nil || !s.Def.Required) {
