@@ -172,7 +172,7 @@ func Start(config Config) (*Node, error) {
 	})
 	sweeper := repair.New(leader, n.Shards.Count, config.Cluster.Logger)
 	n.Files = files.New(files.Config{
-		Options: config.Files, Shards: shards, Leader: leader, Budget: shared, EraseWithin: config.EraseWithin, Logger: config.Cluster.Logger, Metrics: registry,
+		Options: config.Files, Require: member.Require, Shards: shards, Leader: leader, Budget: shared, EraseWithin: config.EraseWithin, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.Files.GuardStore(member)
 	n.Files.Yield = n.Gateway.Yield

@@ -26,7 +26,7 @@ const (
 func (s *Service) RunChores(ctx context.Context) {
 	for pause.For(ctx, max(s.EraseWithin/choresShare, sweepRest)) {
 		if err := s.DoChores(ctx); err != nil && ctx.Err() == nil {
-			s.Logger.Debug("some files have yet to be copied or deleted", "error", err)
+			s.Logger.Warn("some files have yet to be copied or deleted", "error", err)
 		}
 	}
 }
@@ -147,7 +147,10 @@ func (s *Service) Erase(ctx context.Context, shard uint32, name string) (sources
 	if err == nil && len(dooms) > 0 {
 		sources, err = s.carryOut(ctx, shard, name, dooms, before, rewrites)
 	}
-	return sources, cmp.Or(err, s.emptyTrash(ctx, shard, name))
+	if err = cmp.Or(err, s.emptyTrash(ctx, shard, name, false)); s.Require(straysGate) == nil {
+		err = cmp.Or(err, s.emptyTrash(ctx, shard, name, true)) // which needs every shard, so it must not hold up the rest
+	}
+	return sources, err
 }
 
 // isClean reports whether a space's records have lost their erased values, which would otherwise keep the files that they name, and
@@ -192,7 +195,10 @@ func (s *Service) carryOut(
 					continue // it must be looked at again
 				} else if rows.ForgetDoom(tx, d); f.Erased || !goes(d, f) {
 					continue
-				} else if rows.Put(tx, rows.File{Hash: d.Hash, Erased: true}); d.Sender == "" { // devices may have it in their caches
+				}
+				rows.Put(tx, rows.File{Hash: d.Hash, Erased: true})
+				rows.PutTrash(tx, rows.Trash{File: rows.File{Hash: d.Hash}})
+				if d.Sender == "" || f.Stored { // devices may have it in their caches
 					gone = append(gone, erase.Erasure{Address: lens.Address{Key: lens.Key{ID: d.Hash}}})
 				}
 			}
@@ -206,19 +212,22 @@ func (s *Service) carryOut(
 	return slices.Collect(maps.Keys(sentences)), nil
 }
 
-func (s *Service) emptyTrash(ctx context.Context, shard uint32, name string) error {
+func (s *Service) emptyTrash(ctx context.Context, shard uint32, name string, ofStrays bool) error {
 	now := time.Now()
 	due, err := listed(s, shard, name, func(v *space.View) []rows.Trash {
 		return slices.DeleteFunc(slices.Collect(rows.AllTrash(v)), func(t rows.Trash) bool {
-			return now.Sub(time.UnixMilli(int64(t.Deleted))).Abs() < s.EraseWithin/deleteAgainShare
+			return (t.Generation == 0) != ofStrays || now.Sub(time.UnixMilli(int64(t.Deleted))).Abs() < s.EraseWithin/deleteAgainShare
 		})
 	})
 	if s.Store == nil { // a leader that has one may come
 		return err
 	}
 	for some := range slices.Chunk(due, rowsAtOnce) {
-		for i := 0; i < len(some) && err == nil; i++ {
-			if err = s.deleteBytes(ctx, &some[i].File); err == nil && some[i].Deleted == 0 {
+		if ofStrays && err == nil {
+			err = s.deleteStrays(ctx, some)
+		}
+		for i := 0; !ofStrays && i < len(some) && err == nil; i++ {
+			if err = s.deleteFolder(ctx, folderOf(&some[i].File)); err == nil && some[i].Deleted == 0 {
 				s.events.WithLabelValues("collected").Inc()
 			}
 		}
@@ -239,11 +248,11 @@ func (s *Service) emptyTrash(ctx context.Context, shard uint32, name string) err
 	return err
 }
 
-func (s *Service) deleteBytes(ctx context.Context, row *rows.File) error {
+func (s *Service) deleteFolder(ctx context.Context, folder string) error {
 	if err := s.CheckOwner(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := withStoreTimeout(ctx, 0)
 	defer cancel()
-	return s.failed(s.Store.Remove(ctx, folderOf(row)))
+	return s.failed(s.Store.Remove(ctx, folder))
 }

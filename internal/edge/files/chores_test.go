@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -264,4 +265,16 @@ func TestALateEditSparesAFileThatAnAdminHasYetToName(t *testing.T) {
 	s.write(2, 0, "update", "gone", fields{"signatures": []any{f.String()}})
 	s.chores()
 	s.reads(crew, f, "")
+}
+
+// A restore into an adopted store leaves such a copy of each file that was uploaded after the backup.
+func TestAnErasureTakesACopyThatHasNoRowAndSparesAnotherSpaces(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f := s.put(other, s.put(crew, newFile(100)))
+	must.Do(t, s.store.Put(s.ctx, f.Hash[:2]+"/"+f.Hash+"-1a2b/data", bytes.NewReader(f.content), f.Size, f.Hash))
+	s.write(1, 0, "create", "a", fields{"title": f.String()})
+	s.erase(crew, "a")
+	if s.reads(other, f, ""); s.objects(f) != 1 {
+		t.Errorf("the store has %d copies", s.objects(f))
+	}
 }

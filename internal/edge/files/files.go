@@ -34,6 +34,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
@@ -69,9 +70,10 @@ type Options struct {
 // Config is what a service is made from.
 type Config struct {
 	Options
-	Shards *routing.Client
-	Leader *lead.Leader
-	Budget *budget.Node
+	Shards  *routing.Client
+	Leader  *lead.Leader
+	Require func(cluster.Gate) error
+	Budget  *budget.Node
 	// EraseWithin is how soon after an erasure the store must be rid of its files.
 	EraseWithin time.Duration
 	Logger      *slog.Logger
@@ -116,7 +118,9 @@ func New(config Config) *Service {
 }
 
 // folderOf returns where the bytes of one generation of a file are stored.
-func folderOf(f *rows.File) string { return fmt.Sprintf("%s/%s-%x", f.Hash[:2], f.Hash, f.Generation) }
+func folderOf(f *rows.File) string { return fmt.Sprintf("%s%x", prefixOf(f.Hash), f.Generation) }
+
+func prefixOf(hash string) string { return hash[:2] + "/" + hash + "-" }
 
 // check returns an error unless this node could have such a file.
 func (s *Service) check(name, hash string) error {
@@ -154,7 +158,7 @@ func withStoreTimeout(ctx context.Context, bytes int64) (context.Context, contex
 }
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{findFile, hasFiles}
+var Reads = []query.Runner{findFile, hasFiles, foldersInUse}
 
 type question struct{ Space, Hash string }
 

@@ -66,6 +66,12 @@ func TestTheContractOfAStore(t *testing.T) {
 	if before || !must.Get(store.HasFiles(ctx)) {
 		t.Error("HasFiles does not tell files from other objects")
 	}
+	for _, name := range []string{"9f/9f86-1/part", "9f/9f86-2/data", "9f/9f87-1/data"} {
+		must.Do(t, store.Put(ctx, name, strings.NewReader("x"), 1, hashOf("x")))
+	}
+	if got := strings.Join(must.Get(store.Folders(ctx, "9f/9f86-")), " "); got != "9f/9f86-1 9f/9f86-2" {
+		t.Errorf("the folders of one hash are %s", got)
+	}
 }
 
 func TestADirectoryLeavesRoomOnItsDisk(t *testing.T) {

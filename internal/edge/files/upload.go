@@ -98,7 +98,7 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 
 // dropped deletes what an upload has stored for a row that has gone meanwhile, and returns the upload's error.
 func (s *Service) dropped(ctx context.Context, row *rows.File) error {
-	return cmp.Or(s.deleteBytes(ctx, row), errors.New("the file was removed during its upload"))
+	return cmp.Or(s.deleteFolder(ctx, folderOf(row)), errors.New("the file was removed during its upload"))
 }
 
 // resume finds how far the upload has got.

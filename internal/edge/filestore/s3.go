@@ -15,6 +15,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -154,6 +155,16 @@ func (b *bucket) List(ctx context.Context, folder string) (names []string, _ err
 		names = append(names, path.Base(object.Key))
 	}
 	return names, ctx.Err()
+}
+
+func (b *bucket) Folders(ctx context.Context, prefix string) (folders []string, _ error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, prefix), "/"), Recursive: true}) {
+		if object.Err != nil {
+			return nil, translate(object.Err)
+		}
+		folders = append(folders, path.Join(path.Dir(prefix), path.Base(path.Dir(object.Key))))
+	}
+	return slices.Compact(folders), ctx.Err()
 }
 
 // Remove sends a request for each object, since not every service can delete several at once.

@@ -29,6 +29,8 @@ type Store interface {
 	Open(ctx context.Context, name string) (_ io.ReadSeekCloser, size int64, _ error)
 	// List returns the last parts of the names of the objects in a folder.
 	List(ctx context.Context, folder string) ([]string, error)
+	// Folders returns the whole names of the folders that begin with a prefix, such as "9f/9f86".
+	Folders(ctx context.Context, prefix string) ([]string, error)
 	// Remove deletes these objects of a folder. With none given, it deletes the folder and all that is in it.
 	Remove(ctx context.Context, folder string, names ...string) error
 	// HasFiles reports whether it holds the bytes of any file.
@@ -160,6 +162,17 @@ func (d Dir) List(_ context.Context, folder string) (names []string, _ error) {
 		}
 	}
 	return names, err
+}
+
+// Folders implements [Store].
+func (d Dir) Folders(ctx context.Context, prefix string) (folders []string, _ error) {
+	names, err := d.List(ctx, filepath.Dir(prefix))
+	for _, name := range names {
+		if folder := filepath.Dir(prefix) + "/" + name; strings.HasPrefix(folder, prefix) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders, err
 }
 
 // Remove implements [Store].

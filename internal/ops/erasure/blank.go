@@ -20,6 +20,7 @@ type targets struct {
 	records map[lens.Address]bool
 	// keys are those of the records that the space's own ids mean, which is how effects and programs name them.
 	keys   map[lens.Key]bool
+	tables map[schema.Slot]bool // of those
 	fields []schema.Slot
 	inside lens.Redactor
 	// items are the hashes of the ids of those records' items.
@@ -30,13 +31,13 @@ type targets struct {
 }
 
 func readTargets(v *space.View) *targets {
-	g := &targets{records: map[lens.Address]bool{}, keys: map[lens.Key]bool{}, items: map[string]bool{}, files: map[string]files.Mentions{"": {}}}
+	g := &targets{records: map[lens.Address]bool{}, keys: map[lens.Key]bool{}, tables: map[schema.Slot]bool{}, items: map[string]bool{}, files: map[string]files.Mentions{"": {}}}
 	g.fields, g.inside.Fields = v.Translator().Catalog().Erased(), v.Translator().Catalog().ErasedItemFields()
 	for e := range erase.After(v, 0) {
 		if !e.IsRecord() {
 			continue
 		} else if g.records[e.Address], g.subject = true, e.Subject; ownerOf(v, e.Key) == e.Address {
-			g.keys[e.Key] = true
+			g.keys[e.Key], g.tables[e.Table] = true, true
 		}
 		for _, hash := range e.Items {
 			g.items[hash] = true

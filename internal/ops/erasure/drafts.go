@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -141,18 +142,8 @@ func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp, mea
 			shown, _ := v.Translator().Get(version.Number, op.text("collection"), op.text("id"), v)
 			isGone = shown == nil
 		}
-		for _, field := range table.Fields {
-			if slices.Contains(g.fields, field.Slot) {
-				isGone, paths = isGone || isItem, append(paths, erasedPath{field: field.Path})
-			}
-			for _, f := range g.inside.Fields {
-				if f.Slot == field.Slot && isItem {
-					paths = append(paths, erasedPath{f.Path[1], f.Path[2:]})
-				} else if f.Slot == field.Slot {
-					paths = append(paths, erasedPath{field.Path, f.Path})
-				}
-			}
-		}
+		isGone = isGone || isItem && slices.ContainsFunc(table.Fields, func(f schema.Field) bool { return slices.Contains(g.fields, f.Slot) })
+		paths = append(paths, g.pathsIn(version, table)...)
 	}
 	for name, member := range op {
 		switch isName := slices.Contains([]string{"op", "collection", "id", "parent"}, strings.ToLower(name)); {
@@ -161,47 +152,9 @@ func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp, mea
 			delete(op, name)
 			isAltered = true
 		default:
-			op[name] = withoutPaths(member, "", paths)
-			isAltered = isAltered || len(op[name]) != len(member)
+			op[name] = withoutPaths(member, "", paths, strings.EqualFold(name, "base"))
+			isAltered = isAltered || !bytes.Equal(op[name], member)
 		}
 	}
 	return isAltered
-}
-
-// An erasedPath is the dotted path of a field. If only a field of its items is erased, inside leads to that.
-type erasedPath struct {
-	field  string
-	inside []string
-}
-
-// withoutInside returns the value of a field without the erased fields of its items, or as it is if it has none.
-func withoutInside(encoded json.RawMessage, field string, paths []erasedPath) json.RawMessage {
-	for _, p := range paths {
-		var v any
-		if p.field == field && json.Unmarshal(encoded, &v) == nil && schema.Remove(v, p.inside) {
-			encoded, _ = json.Marshal(v) // it was JSON
-		}
-	}
-	return encoded
-}
-
-// withoutPaths returns an object without the members at some paths, or as it is if it has none. Its keys may nest or hold dots.
-func withoutPaths(object json.RawMessage, prefix string, paths []erasedPath) json.RawMessage {
-	var members draftOp
-	if len(paths) == 0 || json.Unmarshal(object, &members) != nil {
-		return object
-	}
-	isAltered := false
-	for name, member := range members {
-		if slices.ContainsFunc(paths, func(p erasedPath) bool { return len(p.inside) == 0 && strings.HasPrefix(prefix+name+".", p.field+".") }) {
-			delete(members, name)
-		} else {
-			members[name] = withoutPaths(withoutInside(member, prefix+name, paths), prefix+name+".", paths)
-		}
-		isAltered = isAltered || len(members[name]) != len(member)
-	}
-	if isAltered {
-		object, _ = json.Marshal(members) // they were JSON
-	}
-	return object
 }

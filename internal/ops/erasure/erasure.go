@@ -233,7 +233,7 @@ func (e *Eraser) Run(ctx context.Context) {
 			if err := e.visit(ctx, shard, now.fields > 0 && settled[shard] != now); err == nil {
 				settled[shard] = now
 			} else if ctx.Err() == nil {
-				e.Logger.Debug("an erasure will be tried again", "shard", shard, "error", err)
+				e.Logger.Warn("an erasure is unfinished, and will be tried again", "shard", shard, "error", err)
 			}
 		}
 	}

@@ -34,7 +34,7 @@ var (
 	seeds     = flag.Uint64("seeds", 4, "how many seeds it tries")
 )
 
-const patience = 2 * time.Minute
+const patience = 15 * time.Second
 
 var (
 	spaces   = []string{"north:a", "south:b", "east:c"}

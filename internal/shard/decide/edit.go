@@ -133,8 +133,9 @@ func (w *work) dropErasedFields(e *edit) {
 			op.Move, dropped = nil, true
 		}
 	}
-	if dropped {
+	if before := e.body; dropped {
 		w.rewrite(e)
+		w.condemnFiles(before, e.body)
 	}
 }
 

@@ -237,7 +237,8 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		w.holding = holding{}
 		hold(w.tx, &kept, w.tx.Facts().Revision(), e.missing)
 	}
-	if kept.save(w.tx); e.hasForeign || !w.seats.IsEmpty() { // it may have values of an erased record that no seat could tell of
+	// It may have values of an erased record that no seat could tell of, and a program's own words may have those of an erased field.
+	if kept.save(w.tx); e.hasForeign || !w.seats.IsEmpty() || kept.Text != "" && len(w.tx.Translator().Catalog().Erased()) > 0 {
 		erase.Search(w.tx, kept.Position-1)
 	}
 	if e.hasForeign {

@@ -32,6 +32,7 @@ func Wanted(v *space.View) iter.Seq[File] {
 }
 
 // Trash is a generation whose bytes are to be deleted. That is done twice, since a node that then died may have been writing some.
+// Generation 0 stands for every copy of the file for which no space has a row.
 type Trash struct {
 	File
 	// Deleted is when they first were, in Unix milliseconds, or 0.

@@ -336,3 +336,20 @@ test("a sync fails until the erased values have left the file", async () => {
   await ana.db.synced();
   expect(ana.marks()).toEqual([]);
 });
+
+test("the photo of a rejected edit leaves its device when the record is erased", async () => {
+  const { erase, device } = await start(join(import.meta.dirname, "media"));
+  const { db, jobs, marks } = await device(1);
+  await jobs.create({ id: "x", title: "gone-name" });
+  const photo = await db.files.add(new Blob(["gone-file"]));
+  await db.transact(SPACE, (space: any) => {
+    space.jobs.update("x", { photo, title: "gone-edit" });
+    space.jobs.delete("missing");
+  });
+  await db.synced();
+  await db.files.uploaded();
+  expect([db.rejected.length, marks()]).toEqual([1, ["gone-edit", "gone-file", "gone-name"]]);
+  await erase("record", SPACE, "jobs", "x", "--version", "1");
+  await db.synced();
+  await vi.waitFor(() => expect(marks()).toEqual([]), { timeout: 60_000 });
+});
