@@ -60,4 +60,4 @@ A history is slower because it reads the whole retained log from the record's bi
 
 - An edit of 2,000 small writes to a 900 KB address takes its leader about 2 s. Release 0.1 charged that to the reader. Nothing bounds it now but the limit of 4,096 ops.
 - An op on an array's item whose holder has moved to another space finds it only if the op names that holder.
-- A whole array's base can name an item that has since moved out. Its removal is a conflict, but `keep` cannot find the item, since a base has no hidden ids.
+- A whole array's base can name an item that has since moved out. `keep` could not find that item, which has [since been fixed](bugs/keep-misses-an-item-that-left-a-whole-array.md).

@@ -167,7 +167,16 @@ func (g *giver) pair(t schema.Type, route []string, shown, saved []any, isNew bo
 	}
 	if !g.Exact {
 		var unsure []int
-		pairs, unsure = Match(withoutChosen(t), shown, saved, pairs, g.Keys.At(t, route))
+		known, key := pairs, g.Keys.At(t, route)
+		pairs, unsure = Match(withoutChosen(t), shown, saved, known, key)
+		if t.Keyed && key == "" && slices.ContainsFunc(saved, func(item any) bool { return field(item, chosenKey) != nil }) {
+			for i, j := range pairs {
+				if j != known[i] && !AreAlike(withoutChosen(t), shown[j], saved[i]) {
+					pairs[i] = Unpaired
+				}
+			}
+			unsure = slices.DeleteFunc(unsure, func(j int) bool { return !slices.Contains(pairs, j) })
+		}
 		for _, j := range unsure {
 			g.Guessed = append(g.Guessed, ID(shown[j]))
 		}

@@ -56,6 +56,20 @@ func Match(t schema.Type, shown, saved []any, known []int, key string) (pairs, u
 	return m.pairs, unsure
 }
 
+// AreAlike reports whether a saved item with no id may be a shown one, although its app keeps the ids of items. It must have one of
+// its texts, or all of its values. Both are of type t.
+func AreAlike(t schema.Type, shown, saved any) bool {
+	isSame := true
+	for name, inner := range t.Fields {
+		v := field(saved, name)
+		isEqual := Equal(inner, Strip(inner, field(shown, name)), Strip(inner, v))
+		if isSame = isSame && isEqual; isEqual && inner.Kind != schema.Enum && isText(v) {
+			return true
+		}
+	}
+	return isSame
+}
+
 type matcher struct {
 	shown, saved  side
 	pairs         []int

@@ -28,6 +28,7 @@ type Author struct {
 	Cursor Cursor
 	// Past is nil unless the author is a program with a cursor.
 	Past *Past
+	History
 	// Program says that the author is not a device. It has seen only what its bases and its cursor say, and Space is read
 	// only for what cannot be lowered without it. Its write to a sum with a base is an increment, unless AfterRejection is set.
 	Program, AfterRejection bool
@@ -66,6 +67,9 @@ func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, er
 			d.ops = append(d.ops, d.idle)
 		}
 		from = append(from, slices.Repeat([]int{i}, len(d.ops)-len(from))...)
+	}
+	if d.Space != nil {
+		d.doubtRemovals()
 	}
 	return d.ops, from, nil
 }

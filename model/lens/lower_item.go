@@ -132,6 +132,22 @@ func (b *builder) setFields(item items.Item, set []itemValue) items.Item {
 	return item
 }
 
+// newItem returns the item that a create adds. To create a row as it was when its author deleted it is to put it back.
+func (b *builder) newItem(c *composite, item items.Item, set []itemValue) items.Item {
+	if s := b.shape.fields[0].Slot; b.Former != nil && !b.OnlyNew {
+		for cells := range b.Former(b.op.Key, Name{c.name, b.name.ID}) {
+			array, _ := b.FoldField(s, cells)[s.Index].Value.([]any)
+			for i, id := range items.ShownIDs(array) {
+				was := array[i].(items.Item)
+				if items.RowID(b.op.ID, id) == b.name.ID && !slices.ContainsFunc(set, func(v itemValue) bool { return !v.isIn(was) }) {
+					return was
+				}
+			}
+		}
+	}
+	return b.withDefaults(item)
+}
+
 // withDefaults returns a new item with what the lenses would give the fields that its op leaves out, had the oldest version added it.
 func (b *builder) withDefaults(item items.Item) items.Item {
 	s := b.shape.fields[0].Slot

@@ -150,7 +150,7 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 		}
 		return ops
 	}
-	found, doubted := w.pairEntries(w.wanted, seen, true)
+	found, doubted := w.pairEntries(w.wanted, seen)
 	for i, fields := range w.wanted { // another record's entry stands for the copy that an earlier write has made of it
 		if id, named := fields["id"].(string); named && found[i] < 0 {
 			if copied, set := d.copyIfTaken(w, id, fields); copied != id {
@@ -164,6 +164,7 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 	if d.Program && w.base == nil && slices.Contains(found, items.Unpaired) {
 		removed = d.unseenRemovals(w)
 	}
+	var dropped []map[string]any
 	for i, fields := range w.wanted {
 		var was seenEntry
 		if found[i] >= 0 {
@@ -183,6 +184,9 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 			ids := removed[w.content(fields)]
 			ops, removed[w.content(fields)] = append(ops, d.arrival(w, ids[0], fields)...), ids[1:]
 		default:
+			if was.fields != nil {
+				dropped = append(dropped, was.fields)
+			}
 			id = mintID(w.shape, fmt.Sprint(w.parent, "/", d.nextSeed()), i)
 			ops = append(ops, NamedOp{Op: Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: fields})
 		}
@@ -191,14 +195,21 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 			n.Position = placed[i]
 		}
 	}
+	var kept []string
 	for at, was := range seen {
-		if !stays[at] && was.isListed() && was.isSure && !d.movesAway(w, was.id) {
+		switch {
+		case stays[at] && was.isListed():
+			kept = append(kept, was.id)
+		case stays[at]:
+		case !was.isListed():
+			dropped = append(dropped, was.fields)
+		case was.isSure && !d.movesAway(w, was.id):
 			n := w.removal(was.id, was.fields)
 			n.isGuess = slices.Contains(doubted, at)
 			ops = append(ops, n)
 		}
 	}
-	return ops
+	return append(ops, d.overrule(w, kept, dropped)...)
 }
 
 // replaceFirst writes or deletes the first entry that its author saw, and leaves the others. A new one has an id that any
@@ -226,8 +237,12 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenEntry) []NamedOp {
 		return []NamedOp{w.change(id, was, w.wanted[0])}
 	case id != "" && w.List.Scalar && was[w.fields[0].path] == nil:
 		return nil // an entry whose one field is null shows as null, so to send that back is not to remove it
+	case id != "" && w.List.Scalar && w.fields[0].Def.Nullable() && d.hiddenSlots(w.shape, id) != nil: // it stays for its other values
+		return []NamedOp{w.change(id, was, map[string]any{w.fields[0].path: nil})}
 	case id != "" && !d.movesAway(w, id):
-		return []NamedOp{w.removal(id, was)}
+		n := w.removal(id, was)
+		n.isGuess = w.List.Scalar // whoever clears a plain value does not know that there is more to its entry
+		return []NamedOp{n}
 	case len(w.wanted) == 0:
 		return nil
 	}

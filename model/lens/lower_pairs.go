@@ -54,7 +54,7 @@ func (d *draft) seenEntries(w *wholeList) []seenEntry {
 	if w.isRecalled = w.isRecalled && slices.EqualFunc(w.base, known, w.agrees); w.isRecalled {
 		copy(said, known)
 	} else {
-		found, _ := w.pairEntries(w.base, present, false)
+		found, _ := w.pairEntries(w.base, present)
 		for i, at := range found {
 			if said[i].id = text(w.base[i]["id"]); at >= 0 {
 				said[i] = present[at]
@@ -83,9 +83,8 @@ func (w *wholeList) agrees(said map[string]any, e seenEntry) bool {
 }
 
 // pairEntries returns the index of the seen entry that each of some others is, or a negative number, and the indexes of the seen
-// entries that are in doubt. An entry is that whose id it names, or else one that is like it. byPlace says that one which has
-// nothing in common with the entry in its place may be that, reworded.
-func (w *wholeList) pairEntries(entries []map[string]any, seen []seenEntry, byPlace bool) (found, doubted []int) {
+// entries that are in doubt. An entry is that whose id it names, or else one that is like it.
+func (w *wholeList) pairEntries(entries []map[string]any, seen []seenEntry) (found, doubted []int) {
 	byID := map[string]int{}
 	for at, s := range seen {
 		byID[s.id] = at
@@ -106,6 +105,9 @@ func (w *wholeList) pairEntries(entries []map[string]any, seen []seenEntry, byPl
 	for _, path := range w.paths() {
 		if slices.ContainsFunc(entries, func(fields map[string]any) bool { _, isGiven := lookUp(fields, path); return isGiven }) {
 			t.Fields[path] = schema.Type{Kind: schema.JSON}
+			if f := w.field(path); f != nil {
+				t.Fields[path] = f.Def.Type
+			}
 		}
 	}
 	var given, shown []any
@@ -116,12 +118,15 @@ func (w *wholeList) pairEntries(entries []map[string]any, seen []seenEntry, byPl
 		shown = append(shown, flatten(t, s.fields))
 	}
 	found, doubted = items.Match(t, shown, given, found, "")
-	for i, at := range found {
-		if at >= 0 && isAnonymous(entries[i]) && (!byPlace || w.List.Scalar || !seen[at].isSure) && expr.Align(given[i:i+1], shown[at:at+1], "")[0] < 0 {
-			found[i] = items.Unpaired
+	keepsIDs := slices.ContainsFunc(entries, func(fields map[string]any) bool { return !isAnonymous(fields) })
+	for i, at := range found { // its place alone does not make an entry another
+		if at < 0 || !isAnonymous(entries[i]) {
+			continue
+		} else if keepsIDs && !items.AreAlike(t, shown[at], given[i]) || expr.Align(given[i:i+1], shown[at:at+1], "")[0] < 0 {
+			found[i], doubted = items.Unpaired, append(doubted, at)
 		}
 	}
-	return found, doubted
+	return found, slices.DeleteFunc(doubted, func(at int) bool { return keepsIDs && !slices.Contains(found, at) })
 }
 
 // flatten returns the values of an entry at the paths that are the fields of t.
@@ -162,29 +167,4 @@ func (sh *shape) content(fields map[string]any) string {
 		}
 	}
 	return expr.ToJSON(values)
-}
-
-// noteGuess makes a conflict of an op on an entry that may have been taken for another, if the entry has values that its author
-// cannot see. A change is then set against the values that it replaces, and a removal against those that it takes with it.
-func (b *builder) noteGuess() {
-	r := b.seen().Record(b.op.Table, b.op.ID)
-	if !r.Exists() {
-		return
-	}
-	all := b.Fold(b.op.Table, r.Cells)
-	var shown []Cell
-	for _, f := range b.shape.fields {
-		shown = append(shown, Cell{Set: Set{f.ID, encoded(all[f.Index].Value)}})
-	}
-	implied := b.Fold(b.op.Table, shown)
-	var hidden []Exception
-	for _, s := range b.shape.graph.slots {
-		if v := all[s.Index].Value; b.shape.bySlot[s.ID] == nil && s.condition == nil && v != nil && !equal(v, implied[s.Index].Value) {
-			hidden = append(hidden, Exception{Slot: s.ID})
-		}
-	}
-	if b.kind != Delete && len(hidden) > 0 {
-		hidden = []Exception{{}}
-	}
-	b.op.Seen.Except = append(b.op.Seen.Except, hidden...)
 }

@@ -1,5 +1,12 @@
 package lens
 
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+)
+
 // A program keeps no copy of what it has read, so the leader works that out from its cursor. A whole array or list is compared with
 // that, and not with the present one, in which a colleague's later work would look like something that the program had chosen to undo.
 
@@ -8,6 +15,16 @@ type Past struct {
 	Space
 	// IsExact reports whether the history can tell that of a record. If not, the space has the record as it is now.
 	IsExact func(Key) bool
+}
+
+// A History tells what the records no longer show, or do not show yet. Any of its functions may be nil.
+type History struct {
+	// Former ranges over the cells of some earlier states of a record that the author knew, in which it may have had a row.
+	Former func(holder Key, row Name) iter.Seq[[]Cell]
+	// Departed ranges over the items that have lately moved out of a record, each as the cells of an array.
+	Departed func(Key) iter.Seq[[]Cell]
+	// Unapplied returns the ops of a program's held edits that name a record, and if asked those of its rejected edits.
+	Unapplied func(record Key, rejected bool) []Unapplied
 }
 
 // A layer is a space with the first so many of a draft's ops laid on it.
@@ -71,4 +88,24 @@ func (b *builder) recalled(f *field) (_ Value, isKnown bool) {
 	}
 	src := b.knew()
 	return b.FoldField(f.Slot, b.started(b.shape.formulas, subject{b.op.ID, src.Record(b.op.Table, b.op.ID), src}))[f.Index], true
+}
+
+// shows reports whether a value with hidden ids reads as a base says.
+func (s *Slot) shows(v, said any) bool { return items.Equal(s.Def.Type, s.Bare(v), said) }
+
+// withDeparted returns an array with those items of a base that it lacks because they have moved to other records.
+func (b *builder) withDeparted(s *Slot, shown, said any) any {
+	base, _ := said.([]any)
+	if b.Departed == nil || !items.IsList(s.Def.Type) {
+		return shown
+	}
+	for cells := range b.Departed(b.op.Key) {
+		array, _ := shown.([]any)
+		gone, _ := b.FoldField(s, cells)[s.Index].Value.([]any)
+		isGone := func(item any) bool { return s.shows(gone, []any{item}) }
+		if len(gone) == 1 && slices.ContainsFunc(base, isGone) && items.Index(array, items.ID(gone[0])) < 0 && !slices.ContainsFunc(s.Bare(array).([]any), isGone) {
+			shown = slices.Concat(array, gone)
+		}
+	}
+	return shown
 }

@@ -43,7 +43,7 @@ type givenList struct {
 }
 
 func (d *draft) newBuilder(sh *shape, kind OpKind, n *NamedOp) *builder {
-	return &builder{draft: d, shape: sh, kind: kind, name: n, op: Op{Address: Address{Key: Key{sh.Slot, n.ID}}, Create: kind == Create && sh.Part == nil}}
+	return &builder{draft: d, shape: sh, kind: kind, name: n, op: Op{Address: Address{Key: Key{sh.Slot, n.ID}}, Create: kind == Create && sh.Part == nil, Needs: n.needs}}
 }
 
 func (b *builder) build() error {
@@ -143,7 +143,7 @@ func (b *builder) write(g given) error {
 	said, isSaid := lookUp(b.name.Base, g.path)
 	isUndated := b.Program && isShown && !isSaid
 	if b.Program && isShown {
-		if known, isKnown := b.recalled(g.field); isKnown && (!isSaid || equal(said, g.Bare(b.shape.display(g.field, known.Value, b.born)))) {
+		if known, isKnown := b.recalled(g.field); isKnown && (!isSaid || g.shows(b.shape.display(g.field, known.Value, b.born), said)) {
 			shown, isUndated = known, false
 		}
 	}
@@ -221,6 +221,7 @@ func (b *builder) recall(s *Slot, shown, said any) (base any, doubtful []string)
 		return said, nil
 	}
 	t := s.Def.Type
+	shown = b.withDeparted(s, shown, said)
 	base, notes := items.Give(t, shown, said, items.Save{Keys: s.Keys(), Seed: b.nextSeed()})
 	if b.Program && items.IsList(t) && len(notes.Guessed) > 0 { // the leader knows what each item has held, and need not guess
 		array, _ := base.([]any)

@@ -31,6 +31,8 @@ type NamedOp struct {
 	inCreate bool
 	// isGuess says that the op's entry may have been taken for another.
 	isGuess bool
+	// needs becomes [Op.Needs].
+	needs OpKey
 }
 
 // A NamedWrite is a cell as its writer's version names it.

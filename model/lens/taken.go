@@ -21,7 +21,7 @@ func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil 
 
 // checkShown refuses a create or a delete of a record that a collection does not show, if the author has the records.
 func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
-	if kind != Create && kind != Delete || !sh.hides() || d.Space == nil {
+	if kind != Create && kind != Delete || len(sh.conditions) == 0 || d.Space == nil {
 		return nil
 	}
 	src := d.seen()

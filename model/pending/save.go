@@ -23,6 +23,7 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	t, seed := s.device.t, fnv.New64a()
 	fmt.Fprint(seed, e.Writer, e.Seq)
 	author, views := lens.Author{Version: e.Version, Space: s, Saw: make([]lens.Space, len(named)), Seed: seed.Sum64()}, make([]*View, len(named))
+	author.Writer, author.Former = e.Writer, s.beforeDeletes
 	copy(views, from)
 	for i := range named {
 		if views[i] == nil && named[i].Base != nil {
@@ -46,6 +47,13 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 		byOrigin[origin] = append(byOrigin[origin], queued{e, i})
 	}
 	s.device.Tie(e)
+	for _, n := range named {
+		if n.Op != lens.Delete.String() {
+			continue
+		} else if row, ok := t.Row(e.Version, n.Collection, n.ID, s); ok {
+			cmp.Or(s.rememberRow(e.Version, n.Collection, row), new(View)).isDeleted = true
+		}
+	}
 	for i, v := range views {
 		if v != nil {
 			views[i] = v.after(byOrigin[i])

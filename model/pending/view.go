@@ -19,6 +19,8 @@ type View struct {
 	records map[lens.Key]captured
 	// families are the sets of children that were read, and to which no later child belongs.
 	families map[family]bool
+	// isDeleted says that it shows a row as the app deleted it.
+	isDeleted bool
 }
 
 type captured struct {
@@ -222,6 +224,17 @@ func (s *Space) recallHere(version uint32, n *lens.NamedOp) *View {
 		}
 	}
 	return nil
+}
+
+// beforeDeletes ranges over the cells that a record had when the app deleted one of its rows.
+func (s *Space) beforeDeletes(holder lens.Key, row lens.Name) iter.Seq[[]lens.Cell] {
+	return func(yield func([]lens.Cell) bool) {
+		for _, v := range slices.Backward(s.views.of(row)) {
+			if c, ok := v.records[holder]; ok && v.isDeleted && !yield(c.record.Cells) {
+				return
+			}
+		}
+	}
 }
 
 // ForgetViews forgets the views that have been given out, as a device must when their cursors are void.

@@ -32,13 +32,13 @@ func (d *decision) isRepeated() bool {
 
 // isMoot reports whether the present op's record is missing, and that is no reason to reject the edit. Either it only gives a position
 // to an entry of a list, which a device does beside entries that its user never touched. Or it was applied, and has since been erased.
-// A position that a restore has lost is not moot, since its entry may be yet to return.
+// Or it only withdraws the record's create. A position that a restore has lost is not moot, since its entry may be yet to return.
 func (d *decision) isMoot() bool {
 	isIdle := d.OnlyPlaces(d.op)
 	if WasApplied(d.op) {
 		isIdle = d.op.IsBare() || isIdle && !d.op.Needs.IsZero() // its own device's create would have returned first
 	}
-	return isIdle && d.Record(d.op.Table, d.op.ID) == nil
+	return (isIdle || d.op.Withdraws()) && d.Record(d.op.Table, d.op.ID) == nil
 }
 
 // WasApplied reports whether an op says that it was applied in a history which a restore may have lost.
@@ -145,6 +145,7 @@ func (d *decision) checkProgram() *lens.Error {
 			hiders = slices.Insert(hiders, 0, op.Key)
 		}
 		switch {
+		case r == nil && op.Withdraws():
 		case len(hiders) == 0:
 			return nil
 		case err != nil, table != nil && table.List != nil && (d.OnlyPlaces(op) || op.Kind() == lens.Delete && r.Deleted()):

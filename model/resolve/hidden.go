@@ -192,7 +192,7 @@ func (s *step) buriedWork(table schema.Slot, r *Record, below lens.Key) []lens.C
 // unseenWork returns a conflict for each op that has created a record or has a claim in it, and that the step's delete had not seen.
 func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflicts []lens.Conflict) {
 	whole := s.by.View(s.lineage, func(x *lens.Exception) bool { return x.Record == below })
-	if whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: s.by.Epoch, Position: r.last}}) {
+	if !s.by.WholeCopy && whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: s.by.Epoch, Position: r.last}}) {
 		return nil
 	}
 	places := map[lens.OpKey]int{} // an op may have several actors
@@ -201,7 +201,8 @@ func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflic
 		view := s.by.View(s.lineage, s.aboutField(below, slot))
 		// Whoever repeats a delete knows that the record exists, so only the values of its first create count against that.
 		isKnown := view.IsOwnProgram(by) || s.by.Repeats && slot == 0 && by == claims.birth && below == lens.Key{}
-		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || isKnown {
+		isUndated := s.by.WholeCopy && by.IsColleague(s.by) // the copy that lacks the entry may be older than the work
+		if s.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) && !isUndated || isKnown {
 			continue
 		} else if _, known := places[by.Op]; !known {
 			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, s.by, below, nil))

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -60,4 +61,43 @@ func (res *Resolver) Known(key lens.Key, r *Record, cursor lens.Cursor, edit len
 		shown.Lay(e.op, e.stamp)
 	}
 	return shown.Record(key.Table, key.ID), true
+}
+
+// lateOps ranges over the last ops of a record's history, the latest first, each with its writer. The record may be nil.
+func (r *Record) lateOps(yield func(uint64, *lens.Op) bool) {
+	var steps []rawEntry
+	for _, raw := range r.fork().entries(0) {
+		if raw.kind() == stepEntry {
+			steps = append(steps, raw)
+		}
+	}
+	for _, raw := range slices.Backward(steps[max(len(steps)-maxLaidOps, 0):]) {
+		if e := raw.decode(); e.op != nil && !yield(e.stamp.Op.Writer, e.op) {
+			return
+		}
+	}
+}
+
+// Shortened ranges over the values that a writer has lately made shorter, each as a cell.
+func (r *Record) Shortened(writer uint64) iter.Seq[[]lens.Cell] {
+	return func(yield func([]lens.Cell) bool) {
+		for by, op := range r.lateOps {
+			for _, w := range op.Writes {
+				if by != writer || w.Base == "" {
+					continue
+				} else if base := w.Base.Apply(w.Value); len(base) > len(w.Value) && !yield([]lens.Cell{{Set: lens.Set{Slot: w.Slot, Value: base}}}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Departed ranges over the items that have lately been moved out of the record, each as the cell of an array.
+func (r *Record) Departed(yield func([]lens.Cell) bool) {
+	for _, op := range r.lateOps {
+		if m := op.Move; m != nil && !yield([]lens.Cell{{Set: lens.Set{Slot: m.Slot, Value: encode([]any{m.Value.Decode()})}}}) {
+			return
+		}
+	}
 }

@@ -221,11 +221,13 @@ func (w *work) holdsAny() bool {
 	return w.holding.hasAny
 }
 
-// noteCreates wakes the held edits that await a record which the edit just applied has created.
+// noteCreates wakes the held edits that await a record which the edit just applied has created, and amends those whose creates it withdraws.
 func (w *work) noteCreates() {
 	for i := range w.edit.Ops {
 		if op := &w.edit.Ops[i]; op.Create && w.holdsAny() && wake(w.tx, op.Key) {
 			w.hasUnblocked = true
+		} else if op.Withdraws() {
+			w.withdraw(*op)
 		}
 	}
 }

@@ -24,6 +24,14 @@ func (w *work) recollect(cursor lens.Cursor) *lens.Past {
 	return &lens.Past{Space: k, IsExact: func(key lens.Key) bool { return k.find(key).isExact }}
 }
 
+func (w *work) former(holder lens.Key, _ lens.Name) iter.Seq[[]lens.Cell] {
+	return w.openMarks().Record(holder.Table, holder.ID).Shortened(w.stamp.Op.Writer)
+}
+
+func (w *work) departed(holder lens.Key) iter.Seq[[]lens.Cell] {
+	return w.openMarks().Record(holder.Table, holder.ID).Departed
+}
+
 func (k known) find(key lens.Key) knownRecord {
 	found, ok := k.records[key]
 	if !ok {

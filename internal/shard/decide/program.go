@@ -47,6 +47,8 @@ type Lowering struct {
 	Records lens.Space
 	// Past returns those records as the writer knew them, if it had read up to a cursor. The same holds of it.
 	Past func(lens.Cursor) *lens.Past
+	// History tells of the records' histories, and of the writer's unapplied edits.
+	History lens.History
 	// View gives the catalog, the seats and other rows. Its log and its records may lack the latest edits of the run.
 	View  *space.View
 	Seats *seat.Index
@@ -79,7 +81,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	e.lowering = &Lowering{
 		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
-		KeptText: func() string { return text }, Past: w.recollect,
+		KeptText: func() string { return text }, Past: w.recollect, History: lens.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
 	}
 	ops, err := w.config.Lower(e.lowering)
 	if err == nil {

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -13,13 +14,20 @@ import (
 // sent back, so an op with one puts back nothing.
 func (l *lowering) putBack(author lens.Author, named []lens.NamedOp, ops []lens.Op) (more []lens.Op) {
 	held := map[lens.Key][]decide.HeldWrite{}
-	for i := range ops {
-		if _, isKnown := held[ops[i].Key]; isKnown {
-			continue
-		} else if writes := l.Held(ops[i].Key); len(writes) > 0 {
-			held[ops[i].Key] = slices.DeleteFunc(writes, func(w decide.HeldWrite) bool { return w.Fill || w.Slot == lens.DeletedSlot })
+	note := func(key lens.Key) {
+		if _, isKnown := held[key]; !isKnown {
+			held[key] = slices.DeleteFunc(l.Held(key), func(w decide.HeldWrite) bool { return w.Fill || w.Slot == lens.DeletedSlot })
 		}
 	}
+	for i := range ops {
+		if _, isKnown := held[ops[i].Key]; !isKnown {
+			note(ops[i].Key)
+			for _, u := range l.History.Unapplied(ops[i].Key, false) { // such as those on the entries of its lists
+				note(u.Key)
+			}
+		}
+	}
+	maps.DeleteFunc(held, func(_ lens.Key, writes []decide.HeldWrite) bool { return len(writes) == 0 })
 	if len(held) == 0 {
 		return nil
 	}

@@ -62,7 +62,7 @@ func (l *lowering) lower() ([]lens.Op, error) {
 	}
 	author := lens.Author{
 		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(), Writer: l.Stamp.Op.Writer,
-		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew,
+		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew, History: l.History,
 	}
 	if author.Cursor != (lens.Cursor{}) {
 		author.Past = l.Past(author.Cursor)

@@ -5,13 +5,14 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // searchRecords is how many records one page of a search looks at, whatever it finds.
 const searchRecords = 20_000
 
-// Untranslated finds the records, and the items of lists, in which a lens fails for the reader.
+// Untranslated finds the records, and the items of lists, in which a lens fails for the reader, and the items that no list has.
 // AfterKey is "collection/id". A page may be empty, and still have a next.
 var Untranslated = define("untranslated", func(s *scene) (model.UntranslatedRecords, *model.Problem) {
 	page := model.UntranslatedRecords{Records: []model.UntranslatedRecord{}}
@@ -30,7 +31,12 @@ var Untranslated = define("untranslated", func(s *scene) (model.UntranslatedReco
 			}
 			after = id
 			_, fields := s.t.View(s.Version, table.Identity(), id, record, s.View)
-			if len(fields) == 0 || !s.t.Visible(s.Version, table.Identity(), id, record, s) {
+			if s.isOrphan(&table, record) {
+				fields = []lens.Untranslated{{Field: "parent", Written: []lens.NamedWrite{}}}
+				if link := record.Last(table.Link.Slot); link != nil {
+					fields[0].Written = append(fields[0].Written, s.t.NameWrite(&link.Stamp, link.Set))
+				}
+			} else if len(fields) == 0 || !s.t.Visible(s.Version, table.Identity(), id, record, s) {
 				continue
 			}
 			size := 0
@@ -46,3 +52,8 @@ var Untranslated = define("untranslated", func(s *scene) (model.UntranslatedReco
 	}
 	return page, nil
 })
+
+// isOrphan reports whether an item of a list has no parent. A version that shows the list as a collection can leave it so.
+func (s *scene) isOrphan(table *schema.Table, record *lens.Record) bool {
+	return table.List != nil && record.IsLive() && !s.Record(table.Link.Table, record.Text(table.Link.Slot)).Exists()
+}

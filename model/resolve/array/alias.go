@@ -175,7 +175,7 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 // renameAliases replaces the aliases in one array. While an addition is pending, a device may show its item under several ids.
 // The one that its author has changed, or else reordered, or else kept, stands for the item. So to remove only one removes nothing.
 func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base, value any) (_, _ any) {
-	names := map[string][]string{}
+	names, aliases := map[string][]string{}, map[string]bool{}
 	for _, item := range slices.Concat(list(base), list(value)) {
 		alias := items.ID(item)
 		p := pathOf(alias)
@@ -191,7 +191,7 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		// An id from content may be both an alias and the id of another item, which once had that content.
 		isAlias := r.at(r.before[r.form], p) == nil || r.child(base, id) == nil && r.child(value, id) == nil && !isLike(p) && isLike(pathOf(id))
 		if id != "" && isAlias && !slices.Contains(names[id], alias) {
-			names[id] = append(names[id], alias)
+			names[id], aliases[alias] = append(names[id], alias), true
 		}
 	}
 	const absent, dropped, kept, shifted, changed = 0, 1, 2, 3, 4
@@ -211,7 +211,10 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 	}
 	found := map[string]string{}
 	for _, id := range slices.Sorted(maps.Keys(names)) {
-		all := append([]string{id}, names[id]...)
+		all := names[id]
+		if !aliases[id] { // or else the device means another item by it
+			all = append([]string{id}, all...)
+		}
 		chosen := slices.MaxFunc(all, func(a, b string) int { return fate(a) - fate(b) })
 		for _, other := range all {
 			if other != chosen && fate(other) != changed { // a second change is a stray

@@ -1,6 +1,9 @@
 package field
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import (
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
 
 // A whole copy is of unknown age. Ana copies a record, Bo changes its city, and she saves the copy. Her device sends the old city
 // as a change from Bo's. So such an op has not seen a colleague's claim that it ends by going back to what the field has held.
@@ -13,7 +16,7 @@ func (r *resolution) findUndoing() {
 	}
 	for _, c := range r.made {
 		if c.rule != schema.MergeSum {
-			if _, held := r.book.replaced.last(hashOf(r.slots[c.slot].ID, encode(c.value))); held || c.rule != "" {
+			if _, held := r.book.replaced.last(hashOf(r.slots[c.slot].ID, encode(c.value))); held || c.rule != "" || schema.Slot(r.slots[c.slot].ID) == lens.DeletedSlot {
 				r.undoing = append(r.undoing, c)
 			}
 			continue

@@ -24,7 +24,9 @@ import type { Sight, SlotWrite } from "../lens/index.js";
 import type { Layer, PendingOp } from "../replica/pending.js";
 import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
+import type { Opening } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
+import { losesHiddenEntry } from "./carry.js";
 import type { Shown } from "./shown.js";
 import { withStart } from "./starts.js";
 
@@ -36,8 +38,8 @@ export interface Intent {
   writes: SlotWrite[];
   /** The record as a form showed it. Without it, the author saw the record as it is now. */
   shown?: Shown;
-  /** The cursor of that form. */
-  cursor?: Cursor;
+  /** That of the form. */
+  opening?: Opening;
   wholeCopy?: boolean;
   /**
    * The writes are the change of a stray, so only their bases say what their author had seen.
@@ -173,11 +175,15 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   const sight = new SightBuilder(
     view.lenses.reader,
     layer.writer,
-    cursorOf(basis) ?? intent.cursor ?? view.cursor,
+    cursorOf(basis) ?? intent.opening?.cursor ?? view.cursor,
   );
   const isDelete = kindOf(intent) === "delete";
   const touched = move ? [{ slot: move.slot, value: null }] : writes;
   sight.saw(basis, isDelete ? undefined : touched);
+  sight.sawOwn(intent.opening?.mine ?? []);
+  for (const write of writes)
+    if (losesHiddenEntry(view, view.record(shape.slot, id).cells, write))
+      sight.sawNothingOf(write.slot);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
   for (const { slot } of intent.redo ? writes : []) sight.sawOnlyBase(slot);

@@ -26,6 +26,7 @@ import { tied } from "../store/ties.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Views } from "../view/views.js";
 import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
+import { doubtRemovals } from "./carry.js";
 import { complete } from "./complete.js";
 import type { Edit, Verdict } from "./types.js";
 import type { Write } from "./writer.js";
@@ -222,6 +223,7 @@ export class Editor {
         }
       });
       if (shown.layer.ops.length === 0) replica.discard(shown);
+      doubtRemovals(view, shown.layer.ops);
       return shown;
     } catch (error) {
       replica.discard(shown);

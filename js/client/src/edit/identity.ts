@@ -18,6 +18,7 @@ import {
   type Item,
 } from "../lens/items/index.js";
 import { surplusOf } from "../replica/lay.js";
+import { mayBeCopyOf } from "../view/recall.js";
 import { originalOf, wasTakenFrom } from "./draft.js";
 import type { Shown } from "./shown.js";
 
@@ -31,6 +32,8 @@ export interface Origins {
   passed?: { view: View; fields: object };
   /** Returns earlier views of the record, from which the app may have taken an item to put back. */
   earlier?(): readonly View[];
+  /** Reports whether the app has itself taken an item out of the record. */
+  hasRemoved?(item: string): boolean;
 }
 
 /** By view and slot, the items that saves from that view have added. */
@@ -45,25 +48,32 @@ export function identify(
   shown: Shown | undefined,
   saved: unknown,
   value: Value,
-  { withIds, draft, passed, earlier }: Origins,
+  { withIds, draft, passed, earlier, hasRemoved }: Origins,
 ): Given & { base: Value } {
   const { slot, node, path } = field;
   const { type } = field.def;
   const onShow = shown?.withIds?.get(slot) ?? null;
   const ids = new Map<unknown, string>();
-  const learn = (view: View, fields: object) =>
-    eachItem(type, view.withIds?.get(slot) ?? null, valueAt(fields, field.keys), (item, given) =>
+  const learn = (view: View, array = valueAt(view.fields, field.keys)) =>
+    eachItem(type, view.withIds?.get(slot) ?? null, array, (item, given) =>
       ids.set(given, idOf(item)),
     );
-  if (shown && !withIds) learn(shown, shown.fields);
-  if (shown && passed?.view === shown) learn(shown, passed.fields);
+  if (shown && !withIds) learn(shown);
+  if (shown && passed?.view === shown) learn(shown, valueAt(passed.fields, field.keys));
+  // To save a copy of the array as it was is to undo, which puts back the items that have gone since.
+  const hasGrown = !draft && !withIds && listOf(value).length > listOf(onShow).length;
+  const undone =
+    hasGrown &&
+    earlier?.().findLast(({ fields }) => mayBeCopyOf(value, valueAt(fields, field.keys), 1));
+  const isBack = (id: string) => idsOf(onShow).includes(id) || hasRemoved!(id);
+  if (undone && idsOf(undone.withIds?.get(slot)).every(isBack)) learn(undone, saved);
   let isSameArray = wasTakenFrom(saved);
   eachItem(type, withIds ? null : value, saved, (item, own) => {
     if (idOf(item)) throw invalid(`${path} cannot have a member named ${ID}`);
     const original = originalOf(own) ?? own;
     // Only what the device has given out is frozen.
     if (!ids.has(original) && Object.isFrozen(original)) {
-      for (const view of earlier?.() ?? []) learn(view, view.fields);
+      for (const view of earlier?.() ?? []) learn(view);
       earlier = undefined;
     }
     if (ids.has(original)) [item[ID], isSameArray] = [ids.get(original)!, true];

@@ -2,7 +2,8 @@
 // keeps the item, and with it the fields that this version cannot see.
 
 import { equal, valueAt } from "../base/data.js";
-import type { Fields, Shape, View } from "../lens/index.js";
+import type { Fields, Shape, Value, View } from "../lens/index.js";
+import { match as matchItems, UNPAIRED } from "../lens/items/index.js";
 
 /**
  * Returns the match of each wanted item, if it has one. Items match by id. One that has no id, as
@@ -36,6 +37,43 @@ export function match<Item extends View>(
     }
   }
   return matches;
+}
+
+/**
+ * Adds to some matches. A form never learns the id of an entry that it has added, and may go on to change that. Such entries are
+ * matched as an array's items are, unless that takes a guess.
+ */
+export function matchChanged<Item extends View & { isUnnamed?: boolean }>(
+  { fields, list }: Shape,
+  seen: Item[],
+  wanted: Fields[],
+  matches: (Item | undefined)[],
+): void {
+  if (list!.scalar || !seen.some((item) => item.isUnnamed && !matches.includes(item))) return;
+  const type = {
+    kind: "object",
+    fields: Object.fromEntries(fields.map(({ path, def }) => [path, def.type])),
+  } as const;
+  const flat = (values: Fields) =>
+    Object.fromEntries(
+      fields.map(({ path, keys, def }) => [
+        path,
+        (valueAt(values, keys) ?? def.default ?? null) as Value,
+      ]),
+    );
+  const NONE = UNPAIRED - 1;
+  const known = wanted.map(({ id }, i) =>
+    seen.includes(matches[i]!) ? seen.indexOf(matches[i]!) : matches[i] || id ? NONE : UNPAIRED,
+  );
+  const { pairs, unsure } = matchItems(
+    type,
+    seen.map((item) => flat(item.fields)),
+    wanted.map(flat),
+    known,
+  );
+  pairs.forEach((at, i) => {
+    if (seen[at]?.isUnnamed && !unsure.includes(at)) matches[i] = seen[at];
+  });
 }
 
 function isSame(shape: Shape, wanted: unknown, shown: Fields): boolean {

@@ -22,10 +22,11 @@ import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
+import { hiddenSlots } from "./carry.js";
 import type { Intent } from "./complete.js";
 import { asLeft, detach, isSingledOut, wasAssigned } from "./draft.js";
 import { identify, withAdded, type Origins } from "./identity.js";
-import { match } from "./match.js";
+import { match, matchChanged } from "./match.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
 import { after, baseIn, checkNames } from "./saved.js";
 import { asEntries, asShown, type Shown } from "./shown.js";
@@ -39,6 +40,9 @@ export interface Manner extends Origins {
 /** By the view of a record and the name of a list, the entries that saves from that view have added. */
 const addedEntries = new WeakMap<View, Map<string, Shown[]>>();
 
+/** By an entry of a list, the id of the copy that an edit has made of it. */
+export type Copies = Map<string, string>;
+
 /** Builds the ops of one call. A field that the values leave out stays as it is, unless they are a draft. */
 export class OpBuilder {
   private readonly intents: Intent[] = [];
@@ -51,6 +55,7 @@ export class OpBuilder {
   constructor(
     private readonly view: SpaceView,
     private readonly manner: Manner = {},
+    private readonly copies: Copies = new Map(),
   ) {}
 
   /** `links` are the parent and the position of a list's entry. It returns the record as it has been saved. */
@@ -254,6 +259,15 @@ export class OpBuilder {
       // An entry whose one field is null shows as null, so to pass that back is not to remove it.
       if (first && shape.list!.scalar && first.fields[shape.fields[0].path] === null)
         return [first];
+      // The entry stays for the sake of its other values, if it has any and the field can be null.
+      const [only] = shape.fields;
+      if (
+        first &&
+        shape.list!.scalar &&
+        !checkValue(shape, only, null) &&
+        hiddenSlots(this.view, shape, first.id)[0]
+      )
+        return [this.update(shape, first, { [only.path]: null })];
       if (first) this.remove(shape, first);
       return [];
     }
@@ -280,6 +294,7 @@ export class OpBuilder {
         )
       : [];
     const matches = match(shape, [...seen, ...added], wanted);
+    matchChanged(shape, seen, wanted, matches);
     const kept = new Set(matches);
     for (const each of seen) if (!kept.has(each)) this.remove(shape, each);
 
@@ -289,11 +304,11 @@ export class OpBuilder {
       const known = matches[i];
       const links = positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [];
       const isUnread = this.manner.draft && values === known?.fields && links.length === 0;
-      if (known) saved[i] = isUnread ? known : this.update(shape, known, values, links);
-      else
-        this.additions.push(() =>
-          added.push((saved[i] = this.add(shape, parent.id, values, links))),
-        );
+      const note = (made: Shown) =>
+        (saved[i] = Object.assign(made, { isUnnamed: values.id === undefined }));
+      if (known && isUnread) saved[i] = known;
+      else if (known) note(this.update(shape, known, values, links));
+      else this.additions.push(() => added.push(note(this.add(shape, parent.id, values, links))));
     });
     return saved;
   }
@@ -326,10 +341,39 @@ export class OpBuilder {
   private remove(shape: Shape, shown: Shown): void {
     const record = this.view.record(shape.slot, shown.id);
     if (!record.born || isDeleted(record)) return;
+    const copy = this.copies.get(keyOf(shape, shown.id));
+    if (copy && visible(shape, copy, this.view.record(shape.slot, copy), this.view))
+      return this.replaceCopy(shape, shown.id, copy);
     this.removed.set(keyOf(shape, shown.id), {
       ...deletion(shape, shown.id, true),
       ...(this.manner.form && { shown }),
     });
+  }
+
+  /** An edit that adds an entry to one list and then takes it out of another has moved it. */
+  private replaceCopy(shape: Shape, id: string, copy: string): void {
+    const record = this.view.record(shape.slot, copy);
+    const links = [shape.link!.slot, shape.list!.order].map((slot) => ({
+      slot,
+      value: text(record, slot),
+    }));
+    // The entries of its own lists are copies too.
+    const originals = new Map(
+      Array.from(this.copies, ([key, copy]) => [copy, key.replace(/^\d+ /, "")]),
+    );
+    const fields = JSON.parse(
+      JSON.stringify(this.present(shape, copy).fields),
+      (name, value) => (name === "id" && originals.get(value)) || value,
+    );
+    this.copies.delete(keyOf(shape, id));
+    this.intents.push(deletion(shape, copy, true));
+    this.arrive(
+      shape,
+      id,
+      fields,
+      links.filter(({ value }) => value),
+      {},
+    );
   }
 
   /** Adds an entry that the list did not have. If it is still in another list, this is a copy. */
@@ -344,8 +388,23 @@ export class OpBuilder {
     if (first && this.isLeaving(shape, id)) this.removed.delete(keyOf(shape, id));
     else if (first && isDeleted(record) && visible(shape, id, live, this.view))
       this.restore(shape, id);
-    else return this.create(shape, newId(), { ...wanted, id: undefined }, links);
-    const builder = new OpBuilder(this.view, { ...this.manner, form: false });
+    else {
+      const copy = newId();
+      this.copies.set(keyOf(shape, id), copy);
+      return this.create(shape, copy, { ...wanted, id: undefined }, links);
+    }
+    return this.arrive(shape, id, wanted, links, { ...this.manner, form: false });
+  }
+
+  /** Gives an entry that exists its new place and values. */
+  private arrive(
+    shape: Shape,
+    id: string,
+    wanted: Fields,
+    links: SlotValue[],
+    manner: Manner,
+  ): Shown {
+    const builder = new OpBuilder(this.view, manner);
     const saved = builder.update(shape, this.present(shape, id), wanted, links);
     this.intents.push(...builder.finish());
     return saved;
@@ -364,7 +423,7 @@ export class OpBuilder {
   /** Throws if an id is that of a live record on the other side of a partition or a filter. */
   private mustShow(shape: Shape, id: string, code: "id_taken" | "record_missing"): void {
     const record = this.view.record(shape.slot, id);
-    if (!record.born || shape.part) return;
+    if (!record.born) return;
     if (isDeleted(record))
       throw new ShapeshiftError("record_deleted", `${shape.name} "${id}" was deleted`);
     if (!meets(shape, id, record.cells, this.view))

@@ -1,9 +1,10 @@
 // Writing to a collection whose records are the items of arrays. A change to a row is a write to its array, as an older app
 // would have made it. Only a move to another record is an op of its own.
 
-import { equal, type Plain } from "../base/data.js";
+import { equal, isPlain, type Plain } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
-import { ITEMS, rowsOf, type Row, type Shape, type Value, type View } from "../lens/index.js";
+import { holds, ITEMS, NOBODY, rowsOf } from "../lens/index.js";
+import type { Row, Shape, Type, Value, View } from "../lens/index.js";
 import {
   CHOSEN,
   hasIds,
@@ -15,17 +16,26 @@ import {
   moved,
   rehome,
 } from "../lens/items/index.js";
-import { withMember, type Item } from "../lens/items/index.js";
+import {
+  derive,
+  rowId,
+  shownIds,
+  strip,
+  typeAt,
+  withMember,
+  type Item,
+} from "../lens/items/index.js";
 import { formsOf } from "../replica/lay.js";
 import { guessesIn } from "../replica/sight.js";
 import { rowsByFields } from "../view/composed.js";
+import { lastFitting, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
 import { detach, withDraft } from "./draft.js";
 import { checkNames } from "./saved.js";
 import type { Shown } from "./shown.js";
-import { mustNotBeAsync, mustNotBeCopy, RecordWriter, type Write } from "./writer.js";
+import { mustNotBeAsync, mustNotBeCopy, RecordWriter, type Flags, type Write } from "./writer.js";
 
 export class RowWriter {
   private readonly source: Shape;
@@ -51,7 +61,11 @@ export class RowWriter {
     if (isLocal(id)) throw invalid("an id cannot start with ~");
     const holder = this.holders.present(parent);
     const array = this.arrayOf(holder);
-    const item = this.withValues({ [CHOSEN]: id }, values, Object.keys(values));
+    const names = Object.keys(values).filter((name) => values[name] !== undefined);
+    const start =
+      this.removed(parent, { ...values, id, [position]: undefined }) ??
+      this.implied(this.withValues({ [CHOSEN]: id }, values, names));
+    const item = this.withValues(start, values, names);
     this.writeArray(holder, spliced(array, indexFor(values[position], array.length), 0, item));
   }
 
@@ -60,7 +74,7 @@ export class RowWriter {
     const row = this.row(id);
     const repeats = (name: string) =>
       values[name] !== undefined && equal(values[name], row.view.fields[name]);
-    this.change(row, row, values, Object.keys(values).some(repeats));
+    this.change(row, row, values, { wholeCopy: Object.keys(values).some(repeats) });
   }
 
   edit(id: string, change: (draft: unknown) => unknown): void {
@@ -70,19 +84,21 @@ export class RowWriter {
     mustNotBeCopy(draft, returned);
     checkNames(this.shape, id, draft);
     const names = Object.keys({ ...row.view.fields, ...draft });
-    this.change(row, row, Object.fromEntries(names.map((name) => [name, draft[name] ?? null])));
+    const values = Object.fromEntries(names.map((name) => [name, draft[name] ?? null]));
+    this.change(row, row, values, {}, true);
   }
 
   /** Compares some values with the row that a form showed. */
   save(id: string, passed: Plain, values: Plain): void {
     checkNames(this.shape, id, values);
     const parent = passed[this.shape.source!.parent!];
-    const shown = this.recalled(id, passed, parent);
+    const [shown, opening] = this.recalled(id, passed, parent);
     const present = this.presentRow(id, passed, parent, shown) ?? this.missing(id);
     this.change(
       shown?.record === present.record ? shown : this.asShown(present, passed),
       present,
       values,
+      { opening },
     );
   }
 
@@ -103,12 +119,39 @@ export class RowWriter {
     return this.view.composed(this.shape).get(id) ?? this.missing(id);
   }
 
+  /** Returns the item of a row that the app has lately deleted. To create that again is to put it back. */
+  private removed(record: string, values: Plain): Item | undefined {
+    const { recall } = this.view;
+    for (const earlier of recall.earlierOf(this.source.name, record)) {
+      const array = listOf(earlier.withIds?.get(this.source.fields[0].slot));
+      const index = shownIds(array).findIndex((id) => rowId(record, id) === values.id);
+      if (index < 0 || !recall.hasRemoved(record, idOf(array[index]))) continue;
+      if (mayBeCopyOf(values, rowsOf(this.source, record, earlier)[index].view.fields))
+        return array[index];
+    }
+    return undefined;
+  }
+
+  /** Returns a new item as the lenses would give it, had the oldest version added it. Only they know its defaults. */
+  private implied(item: Item): Item {
+    const { reader } = this.view.lenses;
+    const { slot, def, node } = this.source.fields[0];
+    const oldest = Math.min(
+      ...[...node.marks].filter((each) => isList(reader.nodes.get(each)!.def.type)),
+    );
+    const translate = (from: number, to: number, value: Value) =>
+      reader.slotValue(to, [{ stamp: NOBODY, fill: false, slot: from, value }]);
+    if (!holds(def.type, [item])) return item;
+    const array = translate(oldest, slot, translate(slot, oldest, derive(def.type, [item])));
+    return { ...listOf(strip(def.type, array))[0], ...item };
+  }
+
   private missing(id: string): never {
     throw new ShapeshiftError("record_missing", `${this.shape.name} "${id}" is not on this device`);
   }
 
-  /** Returns the row that a form showed, if the device remembers it. */
-  private recalled(id: string, passed: Plain, parent: unknown): Row | undefined {
+  /** Returns the row that a form showed, if the device remembers it, and when it first showed so. */
+  private recalled(id: string, passed: Plain, parent: unknown): [Row?, Opening?] {
     const { view, source } = this;
     const known = rowsByFields.get(passed);
     const holder =
@@ -118,14 +161,19 @@ export class RowWriter {
     const isShown = (row: Row) =>
       [row.view.fields.id, `${row.view.fields.id}@${holder}`].includes(id) &&
       mayBeCopyOf({ ...passed, id: undefined }, row.view.fields);
+    if (holder === undefined) return [];
     // A row that has not changed is still on show, however its neighbours have.
-    const now = present && rowsOf(source, holder!, present).find(isShown);
-    if (now || known?.source.name === source.name) return now ?? known;
-    for (const earlier of holder === undefined ? [] : view.recall.earlierOf(source.name, holder)) {
-      const row = rowsOf(source, holder!, earlier).find(isShown);
-      if (row) return row;
-    }
-    return undefined;
+    const rowIn = (document: View) => rowsOf(source, holder, document).find(isShown);
+    const recent = [...(present ? [present] : []), ...view.recall.earlierOf(source.name, holder)];
+    const own =
+      known?.source.name === source.name &&
+      !(present && rowIn(present)) &&
+      (known.holder as Document);
+    const [found, opening] = lastFitting(
+      own ? [own, ...recent.slice(recent.indexOf(own) + 1 || Infinity)] : recent,
+      rowIn,
+    );
+    return found ? [rowIn(found), opening ?? { cursor: found.cursor, mine: [] }] : [];
   }
 
   /**
@@ -179,8 +227,11 @@ export class RowWriter {
   }
 
   /** Writes what differs from the row on show, and then moves the present one if it is to have another parent. */
-  private change(shown: Row, present: Row, values: Plain, wholeCopy = false): void {
+  private change(shown: Row, present: Row, given: Plain, flags: Flags = {}, isDraft = false): void {
     const { parent: parentPath = "", position = "" } = this.shape.source!;
+    const values = isDraft
+      ? given
+      : (patched(this.source.fields[0].def.type.of!, shown.view.fields, given) as Plain);
     const changed = Object.keys(values).filter(
       (name) => values[name] !== undefined && !equal(detach(values[name]), shown.view.fields[name]),
     );
@@ -194,7 +245,7 @@ export class RowWriter {
     this.writeArray(
       shown.holder,
       spliced(others, indexFor(stays ? index : undefined, shown.index), 0, item),
-      wholeCopy,
+      flags,
     );
     if (!stays) this.move(present, parent, index);
   }
@@ -242,16 +293,20 @@ export class RowWriter {
     return listOf(withIds?.get(this.source.fields[0].slot));
   }
 
-  private writeArray(holder: View, array: Item[], wholeCopy = false): void {
+  private writeArray(holder: View, array: Item[], flags: Flags = {}): void {
     this.holders.present(holder.id);
-    const write: Write = (intents) =>
-      this.write(intents.map((intent) => ({ ...intent, wholeCopy })));
-    new RecordWriter(this.view, this.source, write).saveFrom(
-      holder as Document,
-      { [ITEMS]: array },
-      { withIds: true },
-    );
+    this.holders.saveFrom(holder as Document, { [ITEMS]: array }, { withIds: true }, flags);
   }
+}
+
+/** Returns a value with those members that a patch gives it, at any depth of objects. */
+function patched(type: Type | undefined, value: unknown, patch: unknown): unknown {
+  if (type?.kind !== "object" || !isPlain(value) || !isPlain(patch))
+    return patch === undefined ? value : patch;
+  const names = Object.keys({ ...value, ...patch });
+  return Object.fromEntries(
+    names.map((name) => [name, patched(typeAt(type, name), value[name], patch[name])]),
+  );
 }
 
 const isNested = ({ fields: [{ def }] }: Shape, name: string) => hasIds(def.type.of!.fields![name]);

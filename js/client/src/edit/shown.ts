@@ -14,6 +14,7 @@ import { holds, keysOf, listValue } from "../lens/index.js";
 import type { Fields, Key, Shape, Slot, Value, View } from "../lens/index.js";
 import { give } from "../lens/items/index.js";
 import type { Basis } from "../replica/sight.js";
+import { lastFitting, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
@@ -29,33 +30,35 @@ export interface Shown extends View {
   /** The entries that its lists have gained since. */
   unseen?: Key[];
   lists?: Shown[][];
+  /** The values as a form last saved them, which may lack defaults and the ids of new entries. */
+  given?: Fields;
+  /** It is an entry that a form has saved with no id, and so will again. */
+  isUnnamed?: boolean;
 }
 
-/** Returns the document that a form showed, given the record as the app has passed it. */
+/** Returns the document that a form showed, given the record as the app has passed it, and any earlier opening. */
 export function findShown(
   view: SpaceView,
   shape: Shape,
   present: Document,
   shown: object,
-): Document & Shown {
+): [Document & Shown, Opening?] {
   // The form may have been opened in a space that the record has since left.
   const others = [...view.all.values()].filter((other) => other !== view);
   const homeOf = ({ basis }: Document) => (basis as Basis | undefined)?.home;
   const isSame = (other?: Document) =>
     other?.id === present.id && homeOf(other) === homeOf(present);
   const known = view.recall.of(shown) ?? others.map(({ recall }) => recall.of(shown)).find(isSame);
-  if (known?.collection === shape.name) return known;
+  if (known?.collection === shape.name) return [known, known.opening];
   const recent = [
     present,
     ...view.recall.earlierOf(shape.name, present.id),
     ...others.flatMap((other) => other.given(shape.name, present.id)).filter(isSame),
   ];
-  return (
-    recent.find(({ fields }) => mayBeCopyOf(shown, fields)) ?? {
-      ...present,
-      ...asShown(view, shape, present, shown),
-    }
+  const [found, opening] = lastFitting<Document & Shown>(recent, ({ fields, given }) =>
+    [fields, given].some((each) => mayBeCopyOf(shown, each)),
   );
+  return [found ?? { ...present, ...asShown(view, shape, present, shown) }, opening];
 }
 
 /** Returns a record with the values that a form showed in place of its present ones. */

@@ -1,20 +1,32 @@
 // One collection as part of an edit that is being made. Its writes are synchronous.
 
-import { equal, isPlain, valueAt } from "../base/data.js";
+import { entry, equal, isPlain, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
-import { isDeleted, type Shape } from "../lens/index.js";
+import { isDeleted, type Fields, type Shape } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
 import { withOp, type Basis } from "../replica/sight.js";
+import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
 import type { Intent } from "./complete.js";
-import { isWithin, withDraft } from "./draft.js";
-import { OpBuilder, type Manner } from "./ops.js";
+import { detach, isWithin, withDraft } from "./draft.js";
+import { OpBuilder, type Copies, type Manner } from "./ops.js";
 import { withLists } from "./saved.js";
 import { findShown, type Shown } from "./shown.js";
 
 /** Adds ops to the edit that is being made, and returns what they do to each record. */
 export type Write = (intents: readonly Intent[]) => PendingOp[];
+
+/** By the edit that is being made, the copies that it has made of lists' entries. */
+const copies = new WeakMap<Write, Copies>();
+
+export type Flags = Pick<Intent, "opening" | "wholeCopy">;
+
+/**
+ * By the record that a form has passed and what that showed, the paths that saves from it have changed. Another save from it may
+ * be that of a second form, so a value that it has as it was is not taken back.
+ */
+const savedPaths = new WeakMap<object, WeakMap<Fields, Set<readonly string[]>>>();
 
 /** Writes to a collection that is not a composite. */
 export class RecordWriter {
@@ -48,28 +60,63 @@ export class RecordWriter {
 
   /** Compares some values with the record that a form showed. */
   save(id: string, passed: object, values: unknown): void {
-    const shown = findShown(this.view, this.shape, this.present(id), passed);
-    this.saveFrom(shown, values, {
-      ...this.originsOf(id),
-      passed: { view: shown, fields: passed },
+    const { view, shape } = this;
+    const present = this.present(id);
+    const [shown, opening] = findShown(view, shape, present, passed);
+    const earlier = entry(
+      entry(savedPaths, passed, () => new WeakMap()),
+      shown.fields,
+      () => new Set(),
+    );
+    const manner = { ...this.originsOf(id), passed: { view: shown, fields: passed } };
+    const differsFrom =
+      ({ fields }: Shown) =>
+      (keys: readonly string[]) =>
+        valueAt(values, keys) !== undefined &&
+        !mayBeCopyOf(valueAt(values, keys), valueAt(fields, keys), 1);
+    const changed = pathsOf(shape).filter(differsFrom(shown));
+    if (changed.length === 0 && [...earlier].some(differsFrom(present)))
+      throw invalid(
+        "a save from this record has changed it, so pass the values that were saved in its place",
+      );
+    // To add the same words or members again would bring back any that a colleague has removed since.
+    const { reader, version } = view.lenses;
+    const wholeCopy = shape.fields.some(
+      ({ keys, slot, node }) =>
+        earlier.has(keys) &&
+        changed.includes(keys) &&
+        !node.hasIds &&
+        /set|text/.test(reader.rules.of(slot, version) ?? ""),
+    );
+    this.saveFrom(shown, values, manner, {
+      opening: opening ?? { cursor: shown.cursor, mine: [] },
+      wholeCopy,
     });
+    for (const keys of changed) earlier.add(keys);
   }
 
-  /** The same, given the document that the form showed. */
-  saveFrom(shown: Document & Shown, values: unknown, manner: Manner): void {
+  /** The same, given the document that was on show. With no opening, that is the present one. */
+  saveFrom(shown: Document & Shown, values: unknown, manner: Manner, flags: Flags): void {
     const { view, shape } = this;
-    // While a document is still the present one, its user has seen all that the device has.
-    const cursor = shown === view.document(shape, shown.id) ? view.cursor : shown.cursor;
+    const { opening = { cursor: view.cursor, mine: [] } } = flags;
     let saved!: Shown;
     const parts = this.build(
       { ...manner, form: true },
       (builder) => (saved = builder.update(shape, shown, values)),
-      { cursor },
+      flags,
     );
     if (parts.length === 0) return;
     // The app may pass the saved values as the record on show next time.
     noteOps(shape, saved, parts);
-    view.recall.keep({ ...withLists(shape, saved), collection: shape.name, cursor });
+    const given =
+      manner.passed && (detach({ ...manner.passed.fields, ...(values as object) }) as Fields);
+    view.recall.keep({
+      ...withLists(shape, saved),
+      given,
+      collection: shape.name,
+      cursor: opening.cursor,
+      opening,
+    } as Document);
   }
 
   increment(id: string, field: unknown, by: unknown): void {
@@ -104,31 +151,35 @@ export class RecordWriter {
     return {
       earlier: () =>
         [...this.view.recall.earlierOf(this.shape.name, id), this.present(id)].reverse(),
+      hasRemoved: (item) => this.view.recall.hasRemoved(id, item),
     };
   }
 
   private build(
     manner: Manner,
     add: (builder: OpBuilder) => unknown,
-    flags: Partial<Intent> = {},
+    flags: Flags = {},
   ): PendingOp[] {
-    const builder = new OpBuilder(this.view, manner);
+    const builder = new OpBuilder(
+      this.view,
+      manner,
+      entry(copies, this.write, () => new Map()),
+    );
     add(builder);
-    const { cursor, wholeCopy } = flags;
+    const { opening, wholeCopy } = flags;
     return this.write(
-      builder.finish().map((intent) => ({ ...intent, wholeCopy, cursor: intent.shown && cursor })),
+      builder
+        .finish()
+        .map((intent) => ({ ...intent, wholeCopy, opening: intent.shown && opening })),
     );
   }
 }
 
+const pathsOf = ({ fields, lists }: Shape) => [...fields, ...lists].map(({ keys }) => keys);
+
 /** Values that repeat anything on show, even the id, are most likely a copy of the record, whose age nobody knows. */
 function isWholeCopy(shape: Shape, { fields }: Document, values: unknown): boolean {
-  const paths = [
-    ["id"],
-    ...shape.fields.map(({ keys }) => keys),
-    ...shape.lists.map(({ keys }) => keys),
-  ];
-  return paths.some(
+  return [["id"], ...pathsOf(shape)].some(
     (keys) =>
       valueAt(values, keys) !== undefined && equal(valueAt(values, keys), valueAt(fields, keys)),
   );

@@ -3,7 +3,16 @@
 
 import { entry, equal } from "../base/data.js";
 import { HIDDEN, isSameCursor, kindOf, nameOfKey, START } from "../lens/index.js";
-import type { Cursor, Exception, Key, Sight, Slot, SlotWrite, Translator } from "../lens/index.js";
+import type {
+  Cursor,
+  Exception,
+  Key,
+  Numbered,
+  Sight,
+  Slot,
+  SlotWrite,
+  Translator,
+} from "../lens/index.js";
 import { idOf } from "../lens/items/index.js";
 import { UNKNOWN_EPOCH } from "../store/layout.js";
 import { baseOf, isDifference, surplusOf } from "./lay.js";
@@ -93,6 +102,16 @@ export function guessesIn(basis: Basis | undefined, slots: Iterable<Slot>): stri
   return [...ids];
 }
 
+/** Returns the pending edits on show, and those that they had seen. A retry also has the key of an earlier edit. */
+export function editsIn({ top }: Basis): Numbered[] {
+  const edits: Numbered[] = [];
+  for (let laid = top; laid; laid = laid.under) {
+    const { op, stamp, layer } = laid.part;
+    edits.push({ writer: layer.writer, seq: layer.seq }, stamp.op, ...(op.seen.mine ?? []));
+  }
+  return edits;
+}
+
 /** Works out the sight of one op. */
 export class SightBuilder {
   private readonly mine = new Map<number, number>();
@@ -116,12 +135,10 @@ export class SightBuilder {
     const cursor = cursorOf(basis);
     const { top } = basis;
     if (cursor) this.except(record, 0, cursor);
+    this.sawOwn(editsIn(basis));
     const wanted = writes && new Set(writes.flatMap(({ slot }) => this.marks(slot)));
     for (let laid = top; laid; laid = laid.under) {
-      const { op, stamp, layer } = laid.part;
-      this.name(layer);
-      this.name(stamp.op); // A retry has the key of an earlier edit.
-      for (const each of op.seen.mine ?? []) this.name(each);
+      const { op } = laid.part;
       const isOlder = op.seen.except || !isSameCursor(op.seen.cursor, this.cursor);
       if (!writes && kindOf(op) === "delete") this.sawOnlyBefore(op.seen.cursor, record);
       if (op.move) this.cover(laid, op.move.slot, wanted, record);
@@ -141,6 +158,11 @@ export class SightBuilder {
   /** Says that the author's view of a slot, or of every slot if it is 0, is known only from the write's base. */
   sawOnlyBase(slot: Slot, record?: Key): void {
     this.except(record, slot, undefined);
+  }
+
+  /** Says that the author had seen nobody else's work in a slot. */
+  sawNothingOf(slot: Slot): void {
+    this.except(undefined, slot, START);
   }
 
   /** Says that a pending delete has hidden a record from the author since a cursor. */
@@ -164,7 +186,12 @@ export class SightBuilder {
     return except.length > 0 ? { ...sight, except } : sight;
   }
 
-  private name({ writer, seq }: { writer: number; seq: number }): void {
+  /** Takes in edits of the device's own that were on show. */
+  sawOwn(edits: readonly Numbered[]): void {
+    for (const edit of edits) this.name(edit);
+  }
+
+  private name({ writer, seq }: Numbered): void {
     if (writer !== this.writer && seq > (this.mine.get(writer) ?? 0)) this.mine.set(writer, seq);
   }
 

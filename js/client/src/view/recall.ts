@@ -8,11 +8,24 @@ import type { Document } from "./table-cache.js";
 /** How many earlier documents are kept of one record, and of how many records. */
 const MAX_DOCUMENTS = 32;
 const MAX_RECORDS = 512;
+const MAX_REMOVALS = 4096;
 
 export class Recall {
   private byFields = new WeakMap<object, Document>();
   /** By collection and id, the latest first. The record that changed last comes last. */
   private readonly earlier = new Map<string, Document[]>();
+
+  /** The items that the app has lately taken out of arrays, by record and hidden id. */
+  private readonly removals = new Set<string>();
+
+  noteRemoval(record: string, item: string): void {
+    if (this.removals.add(`${record} ${item}`).size > MAX_REMOVALS)
+      this.removals.delete(this.removals.keys().next().value!);
+  }
+
+  hasRemoved(record: string, item: string): boolean {
+    return this.removals.has(`${record} ${item}`);
+  }
 
   /** Notes the document that an object now stands for. */
   give(fields: Fields, document: Document): void {
@@ -51,6 +64,7 @@ export class Recall {
   clear(): void {
     this.byFields = new WeakMap();
     this.earlier.clear();
+    this.removals.clear();
   }
 }
 

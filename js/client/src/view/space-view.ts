@@ -18,6 +18,7 @@ import type { Rows } from "../store/rows.js";
 import { Columns } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
+import { openingAfter } from "./opening.js";
 import { Readers } from "./readers.js";
 import { Recall } from "./recall.js";
 import { ShapeCache, TableCache, type Document, type Observer } from "./table-cache.js";
@@ -142,12 +143,14 @@ export class SpaceView implements Source {
     if (!this.shapes.includes(shape)) throw new Error(`the shape of ${shape.name} is out of date`);
     const source = shape.readsOthers ? this.readers.watching(this, shape, id) : this;
     const made = this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
-    const view = made && Object.assign(made, { collection: shape.name, cursor: this.cursor });
+    const view: Document | undefined =
+      made && Object.assign(made, { collection: shape.name, cursor: this.cursor });
     const before = cached?.view;
     if (view)
       view.fields = equal(before?.fields, view.fields) ? before!.fields : freeze(view.fields);
     if (view) this.recall.give(view.fields, view);
     if (before && before.fields !== view?.fields) this.recall.keep(before);
+    else if (before) view!.opening = openingAfter(before, view!);
     documents.set(id, { view, stale: false });
     return view;
   }

@@ -6,6 +6,7 @@ import type { Table } from "../store/table.js";
 import type { Columns } from "./columns.js";
 import { Entries } from "./entries.js";
 import type { Links } from "./links.js";
+import type { Opening } from "./opening.js";
 
 /** A record with its lists, as the app is given it. */
 export interface Document extends View {
@@ -13,6 +14,8 @@ export interface Document extends View {
   collection: string;
   /** How far the device had read its space when it was made. */
   cursor: Cursor;
+  /** It is set if an earlier document had the very same fields. */
+  opening?: Opening;
 }
 
 /** Hears which documents of a collection may have changed. Without an id, any of them may have. */

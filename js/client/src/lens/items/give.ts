@@ -3,7 +3,7 @@
 import { equal, isPlain } from "../../base/data.js";
 import type { Type, Value } from "../catalog.js";
 import { at, CHOSEN, derive, eachItem, ID, idOf, idsOf, indexesOf, isList, listOf } from "./ids.js";
-import { LOCAL, mapInside, same, shownIds, withMember, type Item } from "./ids.js";
+import { LOCAL, mapInside, same, shownIds, strip, withMember, type Item } from "./ids.js";
 import { match, UNPAIRED } from "./match.js";
 
 /** The fields that migrations have named as telling the items of a slot apart, each as a path from the outermost items. */
@@ -144,8 +144,13 @@ class Giver {
     const { [CHOSEN]: _, ...others } = type.of!.fields!;
     const item = type.keyed ? { ...type.of!, fields: others } : type.of!;
     const isOpen = mayBeCopied && ((j: number) => mayBeCopied(idOf(shown[j])));
-    const { pairs, unsure } = match(item, shown, saved, known, keyAt(keys, type, route), isOpen);
-    for (const j of unsure) this.guessed.push(idOf(shown[j]));
+    const key = keyAt(keys, type, route);
+    const { pairs, unsure } = match(item, shown, saved, known, key, isOpen);
+    const keepsIds = type.keyed && !key && saved.some((each) => at(each, CHOSEN) !== null);
+    pairs.forEach((j, i) => {
+      if (keepsIds && j !== known[i] && !areAlike(item, shown[j], saved[i])) pairs[i] = UNPAIRED;
+    });
+    for (const j of unsure) if (!keepsIds || pairs.includes(j)) this.guessed.push(idOf(shown[j]));
     return pairs;
   }
 
@@ -153,6 +158,19 @@ class Giver {
     const id = this.prefix + (this.count++).toString(36);
     return this.onShow.has(id) ? this.newId() : id;
   }
+}
+
+/** An app that keeps the ids of items means a new one by an item with none, unless that has a text of a shown one, or all its values. */
+function areAlike({ fields }: Type, shown: Item, saved: Value): boolean {
+  const all = Object.entries(fields!);
+  const shared = all.filter(([name, type]) =>
+    same(type, strip(type, at(shown, name)), strip(type, at(saved, name))),
+  );
+  const isText = (v: Value) => typeof v === "string" && v !== "";
+  return (
+    shared.length === all.length ||
+    shared.some(([name, { kind }]) => kind !== "enum" && isText(at(saved, name)))
+  );
 }
 
 /** Returns the key of the array that some fields lead to. Without one, that is a field named id in an array that is not keyed. */

@@ -9,10 +9,11 @@ export {
   rehome,
   rowId,
   same,
+  shownIds,
   strip,
   typeAt,
   withMember,
   type Item,
 } from "./ids.js";
 export { itemwise, type Direction } from "./lens.js";
-export { match } from "./match.js";
+export { match, UNPAIRED } from "./match.js";

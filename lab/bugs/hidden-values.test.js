@@ -1,0 +1,159 @@
+// Promised (P4): what a version cannot see stays when that version writes, or else somebody is told.
+import assert from "node:assert";
+import { show, story, World } from "./world.js";
+
+const CHECK = "{text: string}";
+const shot = { text: "Seal", photo: "seal.jpg" };
+
+/** Bo has created the jobs "j" and "k". Ana's version shows no photos. */
+async function crew(job) {
+  const fields = { todo: "list", done: "list", valves: "map", steps: "array", parts: "array" };
+  const containers = Object.entries(fields).map(
+    ([name, type]) => `${name}: {type: ${type}, of: ${CHECK}}`,
+  );
+  const sections = `{type: array, of: {name: string, checks: {type: array, of: ${CHECK}}}}`;
+  const w = await World.start([
+    [
+      `{create: jobs, fields: {${containers}, sections: ${sections}}}`,
+      `{extract: jobs.parts, into: parts, parent: job}`,
+    ],
+    ["jobs.todo", "jobs.valves", "jobs.steps", "jobs.sections.checks", "parts"].map(
+      (path) => `{add: ${path}.photo, type: string}`,
+    ),
+  ]);
+  const [ana, bo] = [await w.device(1), await w.device(2)];
+  await bo.transact(({ jobs }) => [
+    jobs.create({ id: "j", ...job }),
+    jobs.create({ id: "k", steps: [] }),
+  ]);
+  await w.settle();
+  return { w, ana, bo };
+}
+
+const DRAGS = {
+  "another list": [(item) => ({ todo: [item] }), (job) => job.done.push(job.todo.pop())],
+  "another key": [
+    (item) => ({ valves: { inlt: item } }),
+    (job) => (job.valves = { inlet: job.valves.inlt }),
+  ],
+  "another section": [
+    (item) => ({
+      sections: [
+        { name: "A", checks: [item] },
+        { name: "B", checks: [] },
+      ],
+    }),
+    ({ sections: [a, b] }) => b.checks.push(a.checks.pop()),
+  ],
+};
+for (const [name, [jobWith, drag]] of Object.entries(DRAGS))
+  for (const item of [shot, { text: "Seal" }])
+    story(`a drag to ${name} is a conflict only if it loses a photo: ${item.photo}`, async () => {
+      const { w, ana, bo } = await crew(jobWith(item));
+      await ana.s.jobs.update("j", (job) => void drag(job));
+      await w.settle();
+      assert.equal(bo.db.conflicts.length, item.photo ? 1 : 0);
+      await bo.db.conflicts[0]?.keep("lost");
+      await w.settle();
+      assert.equal(show(bo.s.jobs.get("j")).includes("seal.jpg"), !!item.photo);
+    });
+
+story("an item that an edit adds to one job and then takes from another has moved", async () => {
+  const { w, ana, bo } = await crew({ todo: [{ id: "c", ...shot }] });
+  await ana.transact(({ jobs }) => {
+    jobs.update("k", { todo: jobs.get("j").todo });
+    jobs.update("j", { todo: [] });
+  });
+  await w.settle();
+  assert.deepEqual(
+    ["j", "k"].map((id) => bo.s.jobs.get(id).todo),
+    [[], [{ id: "c", ...shot }]],
+  );
+  assert.deepEqual(bo.db.conflicts, []);
+});
+
+story("a removal that is undone with a copy keeps the photo", async () => {
+  const { w, ana, bo } = await crew({ steps: [shot, { text: "Valve" }] });
+  await bo.s.parts.create({ id: "p", job: "j", ...shot });
+  await w.settle();
+  const [{ steps }, row] = JSON.parse(show([ana.s.jobs.get("j"), ana.s.parts.get("p")]));
+  await ana.s.jobs.update("j", { steps: steps.slice(1) });
+  await ana.s.jobs.update("j", { steps });
+  await ana.s.parts.delete("p");
+  await ana.s.parts.create(row);
+  await w.settle();
+  assert.deepEqual(
+    [bo.s.jobs.get("j").steps[0].photo, bo.s.parts.get("p").photo],
+    ["seal.jpg", "seal.jpg"],
+  );
+  assert.deepEqual(bo.db.conflicts, []);
+});
+
+story("clearing one field of an unwrapped item keeps the others", async () => {
+  const w = await World.start([
+    `{create: jobs, fields: {visits: {type: list, of: {who: string, mins: int}}}}`,
+    `{unwrap: jobs.visits, field: who, into: who}`,
+  ]);
+  const visits = [
+    { id: "a", who: "Al", mins: 5 },
+    { id: "b", who: "Bo", mins: 6 },
+  ];
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: { visits } });
+  const ana = await w.device(2);
+  await ana.s.jobs.update("j", { who: null });
+  await ana.sync();
+  assert.deepEqual((await w.get(1, "jobs", "j")).visits, [{ ...visits[0], who: null }, visits[1]]);
+});
+
+story("a part is not written on the other side of its partition", async () => {
+  const w = await World.start([
+    `{create: jobs, fields: {kind: string, cost: int}}`,
+    [
+      `{partition: jobs, into: repairs, where: 'kind == "repair"'}`,
+      `{extract: repairs, fields: [cost], into: bills, parent: job}`,
+    ],
+  ]);
+  const { s } = await w.device(2);
+  await s.jobs.create({ id: "j", kind: "survey", cost: 80 });
+  await assert.rejects(s.bills.delete("j"), { code: "record_missing" });
+  await assert.rejects(s.bills.create({ id: "j", cost: 1 }), { code: "id_taken" });
+});
+
+story("a row of a plain value can be deleted after an offline upgrade", async () => {
+  const w = await World.start([
+    `{create: jobs, fields: {crew: {type: array, of: string}}}`,
+    `{extract: jobs.crew, into: rows, parent: job}`,
+  ]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: { crew: ["A", "B"] } });
+  const ana = (await w.device(1)).off();
+  await ana.s.jobs.update("j", { crew: ["C", "B"] });
+  await ana.s.jobs.update("j", { crew: ["C", "B", "A"] });
+  await ana.launch(await w.schema(2));
+  await ana.s.rows.delete(ana.s.rows.list().find(({ value }) => value === "A").id);
+  await ana.sync();
+  assert.deepEqual((await w.get(1, "jobs", "j")).crew, ["C", "B"]);
+});
+
+story(
+  "a row of an array gets its defaults, and a patch leaves the rest of its object",
+  async () => {
+    const w = await World.start([
+      `{create: jobs, fields: {meters: {type: array, of: {place: {type: object, fields: {room: string, floor: int}}}}}}`,
+      [
+        `{extract: jobs.meters, into: meters, parent: job}`,
+        `{add: meters.phases, type: int, default: 1}`,
+      ],
+    ]);
+    const ana = await w.device(2);
+    await ana.s.jobs.create({ id: "j" });
+    await ana.s.meters.create({ id: "m", job: "j", place: { room: "Cellar", floor: -1 } });
+    await ana.s.meters.update("m", { place: { room: "Attic" } });
+    await ana.sync();
+    assert.deepEqual(await w.get(2, "meters", "m"), {
+      id: "m",
+      job: "j",
+      phases: 1,
+      place: { room: "Attic", floor: -1 },
+    });
+  },
+);
