@@ -116,7 +116,7 @@ story("a part is not written on the other side of its partition", async () => {
   const { s } = await w.device(2);
   await s.jobs.create({ id: "j", kind: "survey", cost: 80 });
   await assert.rejects(s.bills.delete("j"), { code: "record_missing" });
-  await assert.rejects(s.bills.create({ id: "j", cost: 1 }), { code: "id_taken" });
+  await assert.rejects(s.bills.create({ id: "j", cost: 1 }), { code: "record_missing" });
 });
 
 story("a row of a plain value can be deleted after an offline upgrade", async () => {

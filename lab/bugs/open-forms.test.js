@@ -54,7 +54,7 @@ for (const [name, copy] of Object.entries({ object: (job) => job, copy: json }))
           `{create: jobs, fields: {pipes: {type: array, of: {m: int}}}}`,
           `{extract: jobs.pipes, into: pipes, parent: job}`,
         ],
-        `{convert: pipes.m, to: {cm: int}, up: m * 100, down: cm / 100}`,
+        `{convert: pipes, from: [m], to: {cm: int}, up: m * 100, down: cm / 100}`,
       ],
       {},
     );

@@ -63,16 +63,21 @@ func (d *draft) aimRestore(c *composite, n *NamedOp) error {
 	return missing(c, n.ID)
 }
 
-// aimAtUnion sends an op to the source that has its record, or for a new one to that which its tag names.
-func (d *draft) aimAtUnion(c *composite, kind OpKind, n *NamedOp) error {
-	tagged := slices.IndexFunc(c.sources, func(sh *shape) bool {
+// tagged returns the index of the source that some values of a union's row name, or -1.
+func (c *composite) tagged(values map[string]any) int {
+	return slices.IndexFunc(c.sources, func(sh *shape) bool {
 		f := sh.bySlot[sh.Source.Fixed[0]]
 		if f == nil {
 			return false
 		}
-		v, _ := lookUp(n.Set, f.path)
+		v, _ := lookUp(values, f.path)
 		return same(v, f.Def.Default)
 	})
+}
+
+// aimAtUnion sends an op to the source that has its record, or for a new one to that which its tag names.
+func (d *draft) aimAtUnion(c *composite, kind OpKind, n *NamedOp) error {
+	tagged := c.tagged(n.Set)
 	i, id := slices.Index(c.sources, c.holder(n.ID, d.seen())), n.ID
 	if kind == Create && tagged >= 0 {
 		i = tagged
@@ -81,6 +86,9 @@ func (d *draft) aimAtUnion(c *composite, kind OpKind, n *NamedOp) error {
 		if row, ok := d.row(c, id, d.seen()); ok && (kind != Create || tagged < 0 || c.sources[tagged].Table == row.Table) {
 			i, id = slices.IndexFunc(c.sources, func(sh *shape) bool { return sh.Table == row.Table }), row.Record
 		}
+	}
+	if said := c.tagged(n.Base); said >= 0 && said != i && kind != Create { // which record has an id can change
+		i, id = said, strings.TrimSuffix(n.ID, c.sources[said].placeMark())
 	}
 	n.aim(c.sources[max(i, 0)], id)
 	return d.dropFixed(c.sources[max(i, 0)], n)

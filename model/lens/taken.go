@@ -27,7 +27,7 @@ func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
 	src := d.seen()
 	if r := src.Record(sh.Slot, id); !r.Exists() || r.Deleted() && !d.Program || d.meets(sh, subject{id, r, src}) {
 		return nil // a device leaves a deleted record to the server, which knows what the author had seen
-	} else if kind == Delete {
+	} else if kind == Delete || sh.Part != nil {
 		return &Error{RecordMissing, fmt.Sprintf("%s does not show a record %s", sh.Name, quote(id))}
 	}
 	return &Error{IDTaken, takenReason(sh, id)}

@@ -123,6 +123,7 @@ func (w saving) complete(q queued, v *View) {
 		to.tell(op, q.Writer, m.To.Key, touches)
 	} else if op.Kind() == lens.Delete {
 		w.tellBelow(q, v)
+		w.tellReferrers(q)
 	}
 
 	for _, key := range q.keys() {
@@ -175,6 +176,16 @@ func (w saving) tellBelow(q queued, v *View) {
 				look.tell(op, q.Writer, child.Key, func(schema.Slot) bool { return true })
 				met[child.Key], found = true, append(found, child)
 			}
+		}
+	}
+}
+
+// tellReferrers adds the device's pending edits to the delete of an entity, which depends on every record that refers to that.
+func (w saving) tellReferrers(q queued) {
+	if op := q.op(); w.device.t.Catalog().Version(q.Version).IsEntity(op.Table) {
+		for _, key := range slices.SortedFunc(maps.Keys(w.device.ops), lens.Key.Compare) {
+			look := sight{mine: w.sightOf(nil, key).mine, cursor: op.Seen.Cursor}
+			look.tell(op, q.Writer, key, nil)
 		}
 	}
 }

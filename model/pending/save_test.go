@@ -178,3 +178,37 @@ func TestARetryKeepsItsKeysAndCursorsAndAPartedOneGoesInParts(t *testing.T) {
 	again := pending.Edit{Writer: 2, Seq: 1, Ops: parts[1]}
 	w.expect([]any{len(parts), again.Key(0), again.Ops[0].Seen.Cursor}, []any{2, e.Key(1), at(1)})
 }
+
+func TestAFormIsAsOldAsTheFirstViewWithItsValues(t *testing.T) {
+	w := newWorld(t)
+	shown := w.job()
+	w.colleague(2, update(`{"checks": [{"label": "Valve", "photo": "a.jpg"}, {"label": "Seal"}]}`))
+	w.expect(w.job(), shown)
+	e, _ := w.saveForm(shown, `{"checks": []}`)
+	w.expect(e.Ops[0].Seen, lens.Sight{Cursor: at(1)})
+}
+
+func TestAFormOfAUnionWritesTheRecordOfItsKind(t *testing.T) {
+	w := emptyWorld(t, `{create: calls, fields: {who: string}}, {create: mails, fields: {who: string}}`, `{union: [calls, mails], into: contacts, by: kind}`)
+	w.save(`{"op": "create", "collection": "contacts", "id": "7", "set": {"kind": "mails", "who": "Al"}}`)
+	w.colleague(1, `{"op": "create", "collection": "calls", "id": "7", "set": {"who": "Cy"}}`)
+	w.save(`{"op": "update", "collection": "contacts", "id": "7", "set": {"who": "Alan"}, "base": {"kind": "mails", "who": "Al"}}`)
+	w.shows(w.a.List(1, "mails"), `[{"id": "7", "who": "Alan"}]`)
+}
+
+func TestTheDeleteOfAnEntityHasSeenTheReferencesOfAnEarlierLaunch(t *testing.T) {
+	w := emptyWorld(t, `{create: orders, fields: {customer: string}}`, `{extract: orders, key: customer, into: customers, reference: customer_id}`)
+	w.save(`{"op": "create", "collection": "orders", "id": "o", "set": {"customer_id": "Wile"}}`)
+	w.writer = 2
+	ops := w.save(`{"op": "delete", "collection": "customers", "id": "Wile"}`).Ops
+	w.expect(ops[len(ops)-1].Seen.Mine, []lens.Numbered{{Writer: 1, Seq: 1}})
+}
+
+func TestARowThatIsCreatedAgainIsPutBack(t *testing.T) {
+	w := newWorld(t)
+	const create = `{"op": "create", "collection": "checks", "id": "c", "set": {"job": "j", "label": "Vent"}}`
+	w.colleague(3, create)
+	w.version = 3
+	w.save(`{"op": "delete", "collection": "checks", "id": "c"}`)
+	w.expect(len(w.save(create).Ops[0].Writes[0].Items.Returned), 1)
+}

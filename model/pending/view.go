@@ -217,13 +217,32 @@ func (s *Space) hasRecordsOf(v *View) bool {
 	return true
 }
 
-func (s *Space) recallHere(version uint32, n *lens.NamedOp) *View {
+// recallHere returns the newest view that agrees with an op. If those just before it do too, the form may be as old as they are.
+func (s *Space) recallHere(version uint32, n *lens.NamedOp) (found *View) {
 	for _, v := range slices.Backward(s.views.of(lens.Name{Collection: n.Collection, ID: n.ID})) {
-		if v.version == version && s.device.t.Agrees(version, n, v) {
-			return v
+		switch agrees := v.version == version && s.device.t.Agrees(version, n, v); {
+		case agrees && found == nil:
+			found = v
+		case agrees:
+			found = found.openedAt(v)
+		case found != nil:
+			return found
 		}
 	}
-	return nil
+	return found
+}
+
+// openedAt returns v with the cursors of an earlier view. A restore or a move ends the past.
+func (v *View) openedAt(earlier *View) *View {
+	opened := *v
+	opened.records = maps.Clone(v.records)
+	for key, c := range v.records {
+		if was := earlier.records[key].sight; was.home == c.sight.home && was.cursor.Epoch == c.sight.cursor.Epoch && was.cursor.Position < c.sight.cursor.Position {
+			c.sight.cursor, c.sight.mine = was.cursor, withMine(c.sight.mine, was.mine...)
+			opened.records[key] = c
+		}
+	}
+	return &opened
 }
 
 // beforeDeletes ranges over the cells that a record had when the app deleted one of its rows.

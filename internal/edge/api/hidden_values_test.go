@@ -53,7 +53,7 @@ func TestAPartIsNotWrittenOnTheOtherSideOfItsPartition(t *testing.T) {
 	startWithSteps(t, `{create: inspections, fields: {kind: string, cost: int}}`,
 		`{partition: inspections, into: repairs, where: 'kind == "repair"'}, {extract: repairs, fields: [cost], into: bills, parent: job}`).scene("over HTTP", func(s scene) {
 		s.office.send(2, create("j", `{"kind": "survey", "cost": 80}`), op("delete", "bills", "j", ""), op("create", "bills", "j", `{"cost": 1}`)).
-			verdicts("applied", "record_missing", "id_taken")
+			verdicts("applied", "record_missing", "record_missing")
 		s.endsAs(2, `{"cost": 80}`)
 	})
 }

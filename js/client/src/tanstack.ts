@@ -1,6 +1,10 @@
 // Lets TanStack DB query a collection, for joins, aggregates and search.
 
 import type { CollectionConfig } from "@tanstack/db";
+import { places } from "./api/collection.js";
+import { put, valueAt } from "./base/data.js";
+import { detach } from "./edit/draft.js";
+import type { Fields } from "./lens/index.js";
 import type { Collection, CollectionTypes, FormValues, Frozen, Query } from "./api/types.js";
 
 /**
@@ -37,15 +41,35 @@ export function shapeshiftCollectionOptions<T extends CollectionTypes>(
       },
     },
     async onInsert({ transaction: { mutations } }) {
-      await Promise.all(mutations.map(({ modified }) => collection.create(modified)));
+      await Promise.all(
+        mutations.map(({ modified }) => collection.create(ownFields(modified) as T["input"])),
+      );
     },
     async onUpdate({ transaction: { mutations } }) {
       const save = ({ original, changes }: (typeof mutations)[number]) =>
-        collection.update(original as Frozen<Item>, changes as FormValues<T>);
+        collection.update(
+          original as Frozen<Item>,
+          withCleared(collection, changes) as FormValues<T>,
+        );
       await Promise.all(mutations.map(save));
     },
     async onDelete({ transaction: { mutations } }) {
       await Promise.all(mutations.map(({ key }) => collection.delete(key)));
     },
   };
+}
+
+/** TanStack DB gives each row members of its own, whose names start with a dollar. */
+const ownFields = (row: object) =>
+  Object.fromEntries(Object.entries(row).filter(([name]) => !name.startsWith("$")));
+
+/** As in the SDK's own drafts, a field that has been deleted or set to undefined goes back to its default, or to null. */
+function withCleared(collection: object, changes: object): Fields {
+  const values = detach(changes) as Fields;
+  const { view, name } = places.get(collection) ?? {};
+  const { fields = [], lists = [] } = view?.shape(name!) ?? {};
+  for (const field of [...fields, ...lists])
+    if (field.keys[0] in changes && valueAt(values, field.keys) === undefined)
+      put(values, field.keys, ("def" in field ? field.def.default : null) ?? null);
+  return values;
 }

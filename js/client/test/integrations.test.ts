@@ -47,6 +47,16 @@ test("a server that cannot start says why", async () => {
   await expect(startServer({ migrations: "absent", binary: BINARY })).rejects.toThrow("absent");
 });
 
+test("TanStack DB clears a field that a draft deletes, and copies a row", async () => {
+  const { inspections } = await launch(1);
+  await inspections.create({ id: "a", title: "Valve", notes: "Gas" });
+  const rows = createCollection(shapeshiftCollectionOptions(inspections));
+  await rows.preload();
+  await rows.update("a", (draft: any) => void delete draft.notes).isPersisted.promise;
+  await rows.insert({ ...rows.get("a"), id: "b" }).isPersisted.promise;
+  expect(inspections.list()).toMatchObject([{ notes: null }, { id: "b", title: "Valve" }]);
+});
+
 test("TanStack DB joins, counts and searches live, and its writes are edits", async () => {
   const server = await start();
   const [ana, bo] = [await server.device(fernhollow(5)), await server.device(fernhollow(1))];

@@ -189,6 +189,9 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   for (const { slot } of intent.redo ? writes : []) sight.sawOnlyBase(slot);
   if (move)
     sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });
+  // An entity's delete depends on every record that refers to it.
+  if (isDelete && shape.source?.kind === "entity")
+    for (const part of view.replica.pending.all()) sight.sawOwn([part.layer, part.stamp.op]);
   if (isDelete && shown) sawEntries(sight, shape, shown);
   else if (isDelete) {
     for (const [key, deleted] of editedBelow(view, layer, { table: shape.slot, id })) {

@@ -31,9 +31,14 @@ import { complete } from "./complete.js";
 import type { Edit, Verdict } from "./types.js";
 import type { Write } from "./writer.js";
 
+interface Built {
+  layer: Layer;
+  write: Write;
+}
+
 interface Unsaved {
   edit: WrittenEdit;
-  shown: { layer: Layer };
+  shown: Built;
   resolve(edit: Edit): void;
   reject(error: unknown): void;
 }
@@ -91,7 +96,7 @@ export class Editor {
     if (this.options.awaitsUser()) edit.unnamed = store.rows.tab;
     if (!fits(edit)) edit.ops = lightened(views.space(space), ops);
     if (edit.ops !== ops && !fits(edit)) {
-      views.replica.discard(shown);
+      this.discard(shown);
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }
     // A commit that reports failure may still have happened, so a number is never used again.
@@ -122,7 +127,7 @@ export class Editor {
   /** Builds an edit, and takes it back before anything else can see it. */
   rehearse(space: string, build: (write: Write) => void): Layer {
     const shown = this.build(space, build);
-    this.options.views.replica.discard(shown);
+    this.discard(shown);
     return shown.layer;
   }
 
@@ -196,7 +201,7 @@ export class Editor {
     return entry(this.writers.bySpace, space, () => ({ writer: randomNumber(), seq: 0 }));
   }
 
-  private build(space: string, build: (write: Write) => void): { layer: Layer } {
+  private build(space: string, build: (write: Write) => void): Built {
     if (this.building) throw invalid("an edit cannot start inside another");
     const { views } = this.options;
     const { replica, lenses } = views;
@@ -204,33 +209,40 @@ export class Editor {
     const { writer, seq } = this.writerOf(space);
     const shown = replica.begin({ space, version: lenses.version, writer, seq: seq + 1 });
     let open = (this.building = true);
+    const write: Write = (intents) => {
+      if (!open) throw invalid("the edit is over; it cannot be async");
+      if (shown.layer.ops.length + intents.length > MAX_OPS)
+        throw new ShapeshiftError("too_large", `one edit can change at most ${MAX_OPS} records`);
+      const count = shown.layer.ops.length;
+      try {
+        return intents.flatMap((intent) => {
+          const parts = replica.add(shown.layer, complete(view, shown.layer, intent));
+          view.refresh();
+          return parts;
+        });
+      } catch (error) {
+        // The app may catch this inside a transaction, and go on.
+        replica.truncate(shown, count);
+        throw error;
+      }
+    };
+    const built = Object.assign(shown, { write });
     try {
-      build((intents) => {
-        if (!open) throw invalid("the edit is over; it cannot be async");
-        if (shown.layer.ops.length + intents.length > MAX_OPS)
-          throw new ShapeshiftError("too_large", `one edit can change at most ${MAX_OPS} records`);
-        const count = shown.layer.ops.length;
-        try {
-          return intents.flatMap((intent) => {
-            const parts = replica.add(shown.layer, complete(view, shown.layer, intent));
-            view.refresh();
-            return parts;
-          });
-        } catch (error) {
-          // The app may catch this inside a transaction, and go on.
-          replica.truncate(shown, count);
-          throw error;
-        }
-      });
+      build(write);
       if (shown.layer.ops.length === 0) replica.discard(shown);
       doubtRemovals(view, shown.layer.ops);
-      return shown;
+      return built;
     } catch (error) {
-      replica.discard(shown);
+      this.discard(built);
       throw error;
     } finally {
       open = this.building = false;
     }
+  }
+
+  private discard(built: Built): void {
+    built.write.hasFailed = true;
+    this.options.views.replica.discard(built);
   }
 
   private async saveAll(): Promise<void> {
@@ -249,6 +261,10 @@ export class Editor {
       batch.forEach(({ shown, resolve }, i) => {
         views.replica.saved(shown, keys[i]);
         resolve({ verdict: verdict(keys[i]) });
+        const { write } = shown;
+        void verdict(keys[i]).then(
+          (v) => (write.hasFailed = "code" in v && v.code !== "rule_undecided"),
+        );
       });
     };
     this.saving = true;
@@ -258,7 +274,7 @@ export class Editor {
     } catch (error) {
       views.replica.unpin();
       for (const { shown, reject } of this.unsaved.splice(0)) {
-        views.replica.discard(shown);
+        this.discard(shown);
         reject(error);
       }
       this.saving = false;

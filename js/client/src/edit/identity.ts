@@ -1,7 +1,7 @@
 // Which item of an array each object of a saved value is. An object that the device gave out is known by its identity, and so is
 // its copy in a draft. Any other is matched with what was on show.
 
-import { entry, valueAt } from "../base/data.js";
+import { valueAt } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
 import { keysOf, type ShapeField, type Slot, type Value, type View } from "../lens/index.js";
@@ -20,6 +20,7 @@ import {
 import { surplusOf } from "../replica/lay.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import { originalOf, wasTakenFrom } from "./draft.js";
+import { Memo, type Stands } from "./memo.js";
 import type { Shown } from "./shown.js";
 
 /** What a call knows of where the objects that it saves have come from. */
@@ -34,10 +35,11 @@ export interface Origins {
   earlier?(): readonly View[];
   /** Reports whether the app has itself taken an item out of the record. */
   hasRemoved?(item: string): boolean;
+  stands?: Stands;
 }
 
-/** By view and slot, the items that saves from that view have added. */
-const addedItems = new WeakMap<View, Map<Slot, Item[]>>();
+/** By view and slot, the items that saves from that view have added, and their later values. */
+const addedItems = new Memo<{ item: Item; isNew: boolean }>();
 
 /**
  * Returns the value that a field is to have, with a hidden id in each item, and its base. `saved` is the app's own value, and
@@ -48,7 +50,7 @@ export function identify(
   shown: Shown | undefined,
   saved: unknown,
   value: Value,
-  { withIds, draft, passed, earlier, hasRemoved }: Origins,
+  { withIds, draft, passed, earlier, hasRemoved, stands }: Origins,
 ): Given & { base: Value } {
   const { slot, node, path } = field;
   const { type } = field.def;
@@ -80,7 +82,9 @@ export function identify(
   });
 
   // A form that is saved twice adds its new items once.
-  const added = (shown && addedItems.get(shown)?.get(slot)) ?? [];
+  const notes = shown && passed ? addedItems.of(shown, slot) : [];
+  const latest = new Map(notes.map(({ item }) => [idOf(item), item]));
+  const added = notes.flatMap(({ item, isNew }) => (isNew ? [latest.get(idOf(item))!] : []));
   const addedIds = new Set(idsOf(added));
   const base = added.length > 0 ? [...listOf(onShow), ...added] : onShow;
   // An item that a draft has lost without being copied has been removed, unless the whole array has been made anew.
@@ -107,32 +111,30 @@ export function identify(
   const changes = passed || shown.unsure?.length ? cut(type, result.base, given.value) : [];
   for (const { id, before } of changes)
     if (before && shown.unsure?.includes(id) && !given.guessed.includes(id)) given.guessed.push(id);
-  const additions = changes.flatMap(({ id, after, before }) =>
-    after && (!before || addedIds.has(id)) ? [after] : [],
-  );
-  if (passed && additions.length > 0)
-    entry(addedItems, shown, () => new Map()).set(slot, [
-      ...added.filter((item) => !idsOf(additions).includes(idOf(item))),
-      ...additions,
-    ]);
+  for (const { id, after, before } of passed ? changes : [])
+    if (after && (!before || addedIds.has(id)))
+      addedItems.add(shown, slot, { item: after, isNew: !before }, stands!);
   return result;
 }
 
-/** By view and slot, how many of each plain value saves from that view have added. */
-const addedValues = new WeakMap<View, Map<Slot, Map<string, number>>>();
+/** By view and slot, the JSON of each plain value that saves from that view have added. */
+const addedValues = new Memo<string>();
 
 /** Returns the base for a form's write to a list of plain values. It has those that the form has added before, and still has. */
-export function withAdded(shown: View, slot: Slot, base: Value, value: Value): Value {
-  const added = entry(
-    entry(addedValues, shown, () => new Map()),
-    slot,
-    () => new Map(),
-  );
+export function withAdded(
+  shown: View,
+  slot: Slot,
+  base: Value,
+  value: Value,
+  stands: Stands,
+): Value {
+  const added = addedValues.of(shown, slot);
   const repeated = [] as Value[];
   for (const [member, count] of surplusOf(base, value)) {
-    const before = added.get(member) ?? 0;
-    for (let n = Math.min(before, count); n > 0; n--) repeated.push(JSON.parse(member));
-    added.set(member, Math.max(before, count));
+    const before = added.filter((each) => each === member).length;
+    for (let n = 0; n < count; n++)
+      if (n < before) repeated.push(JSON.parse(member));
+      else addedValues.add(shown, slot, member, stands);
   }
   if (repeated.length === 0) return base;
   const whole = [...listOf(base), ...repeated];

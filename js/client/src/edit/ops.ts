@@ -3,9 +3,10 @@
 // Ops name only the slots and the entries that changed. That is all it takes for a write to leave
 // alone what its version cannot see: hidden fields, and entries that it has not heard of yet.
 
-import { entry, equal, valueAt } from "../base/data.js";
+import { equal, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { newId } from "../base/random.js";
+import { compareText } from "../expr/index.js";
 import { bornKey, checkValue, DELETED, entriesOf, isDeleted, makeDiff } from "../lens/index.js";
 import { MAX_OPS, meets, text, visible, zero } from "../lens/index.js";
 import type {
@@ -27,6 +28,7 @@ import type { Intent } from "./complete.js";
 import { asLeft, detach, isSingledOut, wasAssigned } from "./draft.js";
 import { identify, withAdded, type Origins } from "./identity.js";
 import { match, matchChanged } from "./match.js";
+import { Memo } from "./memo.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
 import { after, baseIn, checkNames } from "./saved.js";
 import { asEntries, asShown, type Shown } from "./shown.js";
@@ -38,13 +40,16 @@ export interface Manner extends Origins {
 }
 
 /** By the view of a record and the name of a list, the entries that saves from that view have added. */
-const addedEntries = new WeakMap<View, Map<string, Shown[]>>();
+const addedEntries = new Memo<Shown>();
 
 /** By an entry of a list, the id of the copy that an edit has made of it. */
 export type Copies = Map<string, string>;
 
 /** Builds the ops of one call. A field that the values leave out stays as it is, unless they are a draft. */
 export class OpBuilder {
+  /** The entries that a form has taken out of their lists, in this save or an earlier one, as it showed them. */
+  takenOut = new Map<string, Shown>();
+
   private readonly intents: Intent[] = [];
   /** Entries that have left their lists. They are deleted last, unless they turn up in another. */
   private readonly removed = new Map<string, Intent>();
@@ -61,7 +66,7 @@ export class OpBuilder {
   /** `links` are the parent and the position of a list's entry. It returns the record as it has been saved. */
   create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): Shown {
     checkNames(shape, id, wanted);
-    this.mustShow(shape, id, "id_taken");
+    this.mustShow(shape, id, shape.part ? "record_missing" : "id_taken");
     const record = this.view.record(shape.slot, id);
     // To create a record that is on show is to update it, so that the values which it has already stay as they are.
     if (record.born || shape.part)
@@ -197,7 +202,7 @@ export class OpBuilder {
       const { reader, version } = this.view.lenses;
       const repeats = this.manner.form && reader.rules.of(slot, version) === "list";
       const base = repeats
-        ? withAdded(shown, slot, baseIn(shown, field), value)
+        ? withAdded(shown, slot, baseIn(shown, field), value, this.manner.stands!)
         : baseIn(shown, field);
       return equal(value, base) ? undefined : { slot, value, base: makeDiff(base, value) };
     }
@@ -286,13 +291,7 @@ export class OpBuilder {
 
   private list(shape: Shape, parent: Shown, seen: Shown[], wanted: Fields[]): Shown[] {
     // A form that is saved twice adds its new entries once.
-    const added = this.manner.form
-      ? entry(
-          entry(addedEntries, parent, () => new Map()),
-          shape.name,
-          () => [],
-        )
-      : [];
+    const added = this.manner.form ? addedEntries.of(parent, shape.name) : [];
     const matches = match(shape, [...seen, ...added], wanted);
     matchChanged(shape, seen, wanted, matches);
     const kept = new Set(matches);
@@ -308,7 +307,11 @@ export class OpBuilder {
         (saved[i] = Object.assign(made, { isUnnamed: values.id === undefined }));
       if (known && isUnread) saved[i] = known;
       else if (known) note(this.update(shape, known, values, links));
-      else this.additions.push(() => added.push(note(this.add(shape, parent.id, values, links))));
+      else
+        this.additions.push(() => {
+          const made = note(this.add(shape, parent.id, values, links));
+          if (this.manner.form) addedEntries.add(parent, shape.name, made, this.manner.stands!);
+        });
     });
     return saved;
   }
@@ -318,12 +321,22 @@ export class OpBuilder {
     const record = (id: string) => this.view.record(shape.slot, id);
     // There is no need to place an entry that a colleague has removed.
     const isLive = (each?: Shown) => !each || (record(each.id).born && !isDeleted(record(each.id)));
-    const indexes = [...matches.keys()].filter((i) => isLive(matches[i]));
+    let indexes = [...matches.keys()].filter((i) => isLive(matches[i]));
     const order = new Map(seen.map((each, i) => [each, i]));
     const ranks = indexes.flatMap((i) => order.get(matches[i]!) ?? []);
     const reorders = ranks.some((rank, i) => rank < ranks[i - 1]);
     // Changing fields and removing entries moves nothing, even where two entries share a position.
     if (!reorders && ranks.length === indexes.length) return [];
+    if (!reorders) {
+      // The entries of a form that the device does not remember have the places that a colleague has since given them.
+      const isSeen = (i: number) => order.has(matches[i]!);
+      const key = (i: number) => standing(matches[i]!).position;
+      const sorted = indexes
+        .filter(isSeen)
+        .sort((a, b) => compareText(key(a), key(b)))
+        .reverse();
+      indexes = indexes.map((i) => (isSeen(i) ? sorted.pop()! : i));
+    }
     const standings = indexes.map((i) => {
       const each = matches[i];
       const { id } = wanted[i];
@@ -340,6 +353,7 @@ export class OpBuilder {
 
   private remove(shape: Shape, shown: Shown): void {
     const record = this.view.record(shape.slot, shown.id);
+    if (this.manner.form) this.noteTakenOut(shape, shown);
     if (!record.born || isDeleted(record)) return;
     const copy = this.copies.get(keyOf(shape, shown.id));
     if (copy && visible(shape, copy, this.view.record(shape.slot, copy), this.view))
@@ -348,6 +362,13 @@ export class OpBuilder {
       ...deletion(shape, shown.id, true),
       ...(this.manner.form && { shown }),
     });
+  }
+
+  private noteTakenOut(shape: Shape, shown: Shown): void {
+    this.takenOut.set(keyOf(shape, shown.id), shown);
+    shape.lists.forEach((list, i) =>
+      shown.lists?.[i].forEach((each) => this.noteTakenOut(list, each)),
+    );
   }
 
   /** An edit that adds an entry to one list and then takes it out of another has moved it. */
@@ -385,14 +406,28 @@ export class OpBuilder {
     this.added.add(keyOf(shape, id));
     if (first && !record.born) return this.create(shape, id, wanted, links);
     const live = { ...record, cells: record.cells.filter(({ slot }) => slot !== DELETED) };
-    if (first && this.isLeaving(shape, id)) this.removed.delete(keyOf(shape, id));
-    else if (first && isDeleted(record) && visible(shape, id, live, this.view))
-      this.restore(shape, id);
+    const shown = this.takenOut.get(keyOf(shape, id));
+    // An entry that a colleague has removed from another record stays there.
+    const { author } = record.cells.findLast(({ slot }) => slot === DELETED)?.stamp ?? {};
+    const mayReturn =
+      shown ||
+      text(record, shape.link!.slot) === parent ||
+      !author ||
+      author === device(this.view.rows).author;
+    if (
+      first &&
+      (this.isLeaving(shape, id) ||
+        (shown && !isDeleted(record) && !visible(shape, id, record, this.view)))
+    )
+      this.removed.delete(keyOf(shape, id));
+    else if (first && isDeleted(record) && mayReturn && visible(shape, id, live, this.view))
+      this.intents.push({ ...deletion(shape, id, false), shown });
     else {
       const copy = newId();
       this.copies.set(keyOf(shape, id), copy);
       return this.create(shape, copy, { ...wanted, id: undefined }, links);
     }
+    if (shown) return this.update(shape, shown, wanted, links);
     return this.arrive(shape, id, wanted, links, { ...this.manner, form: false });
   }
 

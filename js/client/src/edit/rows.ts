@@ -3,11 +3,12 @@
 
 import { equal, isPlain, type Plain } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
-import { holds, ITEMS, NOBODY, rowsOf } from "../lens/index.js";
+import { randomNumber } from "../base/random.js";
+import { holds, ITEMS, keysOf, NOBODY, rowsOf } from "../lens/index.js";
 import type { Row, Shape, Type, Value, View } from "../lens/index.js";
 import {
   CHOSEN,
-  hasIds,
+  give,
   idOf,
   idsOf,
   isList,
@@ -204,19 +205,17 @@ export class RowWriter {
 
   /** Returns a present row with the values that a form showed put back. Only those say what its user had seen. */
   private asShown(row: Row, passed: Plain): Row {
-    const { slot } = this.source.fields[0];
+    const { slot, def, node } = this.source.fields[0];
     const stale = Object.keys(passed).filter(
       (name) => passed[name] !== undefined && !equal(passed[name], row.view.fields[name]),
     );
     const array = this.arrayOf(row.holder);
-    const item = this.withValues(
-      array[row.index],
-      passed,
-      stale.filter((name) => !isNested(this.source, name)),
-    );
+    const item = this.withValues(array[row.index], passed, stale);
+    const how = { keys: keysOf(node), seed: randomNumber() };
+    const { value } = give(def.type, array, spliced(array, row.index, 1, item), how);
     const holder: Shown = {
       ...row.holder,
-      withIds: new Map([[slot, spliced(array, row.index, 1, item)]]),
+      withIds: new Map([[slot, value]]),
       stale: [slot],
     };
     return {
@@ -241,16 +240,18 @@ export class RowWriter {
     const index = changed.includes(position) ? values[position] : undefined;
     const item = this.withValues(array[shown.index], values, changed);
     const stays = parent === present.record;
+    if (!stays) this.arrayOf(this.holders.present(parent)); // or else the call would fail halfway
     const others = spliced(array, shown.index, 1);
     this.writeArray(
       shown.holder,
       spliced(others, indexFor(stays ? index : undefined, shown.index), 0, item),
       flags,
     );
-    if (!stays) this.move(present, parent, index);
+    if (!stays) this.move(present, parent, index, shown.view.fields[parentPath] as string);
   }
 
-  private move({ record: from, item: id }: Row, to: string, index: unknown): void {
+  /** The op names the record in which the user saw the item, so a colleague's later move makes it a conflict. */
+  private move({ record: from, item: id }: Row, to: string, index: unknown, seenIn: string): void {
     const { view, source } = this;
     const { slot, node } = source.fields[0];
     const order = idsOf(this.arrayOf(this.holders.present(to))).filter(
@@ -272,8 +273,17 @@ export class RowWriter {
       items[i] ? { slot: each, value: moved(nodes.get(each)!.def.type, items[i], from, to) } : [],
     );
     const presumed = guessesIn(view.record(source.slot, from).basis, slots).includes(id);
-    const move = { slot, item: id, value, to, order, carries, ...(presumed && { presumed }) };
-    this.write([{ shape: source, id: from, writes: [], move }]);
+    const seen = seenIn === from ? value : moved(node.def.type, value, from, seenIn);
+    const move = {
+      slot,
+      item: idOf(seen),
+      value: seen,
+      to,
+      order,
+      carries,
+      ...(presumed && { presumed }),
+    };
+    this.write([{ shape: source, id: seenIn, writes: [], move }]);
   }
 
   /** Returns an item with some of a row's values. Those that say where it is are not its own. */
@@ -308,8 +318,6 @@ function patched(type: Type | undefined, value: unknown, patch: unknown): unknow
     names.map((name) => [name, patched(typeAt(type, name), value[name], patch[name])]),
   );
 }
-
-const isNested = ({ fields: [{ def }] }: Shape, name: string) => hasIds(def.type.of!.fields![name]);
 
 /** Returns the index that a row's position asks for. */
 const indexFor = (position: unknown, otherwise: number) =>

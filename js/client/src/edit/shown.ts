@@ -32,6 +32,8 @@ export interface Shown extends View {
   lists?: Shown[][];
   /** The values as a form last saved them, which may lack defaults and the ids of new entries. */
   given?: Fields;
+  /** The entries that a form has taken out of its lists, and may put back. */
+  takenOut?: ReadonlyMap<string, Shown>;
   /** It is an entry that a form has saved with no id, and so will again. */
   isUnnamed?: boolean;
 }
@@ -50,12 +52,16 @@ export function findShown(
     other?.id === present.id && homeOf(other) === homeOf(present);
   const known = view.recall.of(shown) ?? others.map(({ recall }) => recall.of(shown)).find(isSame);
   if (known?.collection === shape.name) return [known, known.opening];
-  const recent = [
+  const recent: (Document & Shown)[] = [
     present,
     ...view.recall.earlierOf(shape.name, present.id),
     ...others.flatMap((other) => other.given(shape.name, present.id)).filter(isSame),
   ];
-  const [found, opening] = lastFitting<Document & Shown>(recent, ({ fields, given }) =>
+  // Only the form's own last save tells of the entries that it has taken out, or has added with no id.
+  const saved = recent.find(({ given }) => given && equal(given, detach(shown)));
+  if (saved && (saved.takenOut!.size > 0 || !equal(saved.given, saved.fields)))
+    return [saved, saved.opening];
+  const [found, opening] = lastFitting(recent, ({ fields, given }) =>
     [fields, given].some((each) => mayBeCopyOf(shown, each)),
   );
   return [found ?? { ...present, ...asShown(view, shape, present, shown) }, opening];
@@ -112,7 +118,9 @@ function entriesAsShown(view: SpaceView, list: Shape, now: View[], shown: Fields
     const id = typeof fields.id === "string" ? fields.id : "";
     const entry =
       matches[i] ?? view.lenses.reader.assemble(list, id, view.record(list.slot, id), view);
-    return asShown(view, list, entry, fields);
+    const result = asShown(view, list, entry, fields);
+    if (!matches[i]) result.stale!.push(list.link!.slot);
+    return result;
   });
 }
 

@@ -1,6 +1,6 @@
 // One collection as part of an edit that is being made. Its writes are synchronous.
 
-import { entry, equal, isPlain, valueAt } from "../base/data.js";
+import { equal, isPlain, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { isDeleted, type Fields, type Shape } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
@@ -10,15 +10,18 @@ import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
 import type { Intent } from "./complete.js";
 import { detach, isWithin, withDraft } from "./draft.js";
+import { Memo } from "./memo.js";
 import { OpBuilder, type Copies, type Manner } from "./ops.js";
 import { withLists } from "./saved.js";
 import { findShown, type Shown } from "./shown.js";
 
-/** Adds ops to the edit that is being made, and returns what they do to each record. */
-export type Write = (intents: readonly Intent[]) => PendingOp[];
-
-/** By the edit that is being made, the copies that it has made of lists' entries. */
-const copies = new WeakMap<Write, Copies>();
+/** The edit that is being made. To call it adds ops, and returns what they do to each record. */
+export interface Write {
+  (intents: readonly Intent[]): PendingOp[];
+  copies?: Copies;
+  /** It has been discarded or rejected. */
+  hasFailed?: boolean;
+}
 
 export type Flags = Pick<Intent, "opening" | "wholeCopy">;
 
@@ -26,7 +29,7 @@ export type Flags = Pick<Intent, "opening" | "wholeCopy">;
  * By the record that a form has passed and what that showed, the paths that saves from it have changed. Another save from it may
  * be that of a second form, so a value that it has as it was is not taken back.
  */
-const savedPaths = new WeakMap<object, WeakMap<Fields, Set<readonly string[]>>>();
+const savedPaths = new Memo<readonly string[]>();
 
 /** Writes to a collection that is not a composite. */
 export class RecordWriter {
@@ -63,11 +66,7 @@ export class RecordWriter {
     const { view, shape } = this;
     const present = this.present(id);
     const [shown, opening] = findShown(view, shape, present, passed);
-    const earlier = entry(
-      entry(savedPaths, passed, () => new WeakMap()),
-      shown.fields,
-      () => new Set(),
-    );
+    const earlier = savedPaths.of(passed, shown.fields);
     const manner = { ...this.originsOf(id), passed: { view: shown, fields: passed } };
     const differsFrom =
       ({ fields }: Shown) =>
@@ -75,7 +74,7 @@ export class RecordWriter {
         valueAt(values, keys) !== undefined &&
         !mayBeCopyOf(valueAt(values, keys), valueAt(fields, keys), 1);
     const changed = pathsOf(shape).filter(differsFrom(shown));
-    if (changed.length === 0 && [...earlier].some(differsFrom(present)))
+    if (changed.length === 0 && earlier.some(differsFrom(present)))
       throw invalid(
         "a save from this record has changed it, so pass the values that were saved in its place",
       );
@@ -83,7 +82,7 @@ export class RecordWriter {
     const { reader, version } = view.lenses;
     const wholeCopy = shape.fields.some(
       ({ keys, slot, node }) =>
-        earlier.has(keys) &&
+        earlier.includes(keys) &&
         changed.includes(keys) &&
         !node.hasIds &&
         /set|text/.test(reader.rules.of(slot, version) ?? ""),
@@ -92,17 +91,22 @@ export class RecordWriter {
       opening: opening ?? { cursor: shown.cursor, mine: [] },
       wholeCopy,
     });
-    for (const keys of changed) earlier.add(keys);
+    for (const keys of changed)
+      savedPaths.add(passed, shown.fields, keys, () => !this.write.hasFailed);
   }
 
   /** The same, given the document that was on show. With no opening, that is the present one. */
   saveFrom(shown: Document & Shown, values: unknown, manner: Manner, flags: Flags): void {
     const { view, shape } = this;
     const { opening = { cursor: view.cursor, mine: [] } } = flags;
+    const takenOut = new Map(shown.takenOut);
     let saved!: Shown;
     const parts = this.build(
       { ...manner, form: true },
-      (builder) => (saved = builder.update(shape, shown, values)),
+      (builder) => {
+        builder.takenOut = takenOut;
+        saved = builder.update(shape, shown, values);
+      },
       flags,
     );
     if (parts.length === 0) return;
@@ -113,6 +117,7 @@ export class RecordWriter {
     view.recall.keep({
       ...withLists(shape, saved),
       given,
+      takenOut,
       collection: shape.name,
       cursor: opening.cursor,
       opening,
@@ -160,18 +165,17 @@ export class RecordWriter {
     add: (builder: OpBuilder) => unknown,
     flags: Flags = {},
   ): PendingOp[] {
-    const builder = new OpBuilder(
-      this.view,
-      manner,
-      entry(copies, this.write, () => new Map()),
-    );
+    const { write } = this;
+    let parts: PendingOp[] = [];
+    const stands = () => parts.length > 0 && !write.hasFailed;
+    const builder = new OpBuilder(this.view, { ...manner, stands }, (write.copies ??= new Map()));
     add(builder);
     const { opening, wholeCopy } = flags;
-    return this.write(
+    return (parts = write(
       builder
         .finish()
         .map((intent) => ({ ...intent, wholeCopy, opening: intent.shown && opening })),
-    );
+    ));
   }
 }
 
