@@ -41,8 +41,8 @@ func TestAListItemKeepsItsHiddenValues(t *testing.T) {
 	node.scene("a repeated create does not take back an item that has moved", func(s scene) {
 		upsert := create("k", `{"checks": [{"text": "Seal"}]}`)
 		s.office.send(1, upsert)
-		moved := string(s.job(s.space, "k", 1).body)
-		s.ana.look().send(1, create("j", moved[:len(moved)-len(`,"id":"k"}`+"\n")]+"}")+","+gone).verdicts("applied")
+		id := decode[struct{ Checks []struct{ ID string } }](s.job(s.space, "k", 1).body).Checks[0].ID
+		s.ana.look().send(1, create("j", `{}`), `{"op": "update", "collection": "inspections.checks", "id": "`+id+`", "parent": "j"}`, gone)
 		s.office.look().send(1, upsert).verdicts("record_deleted")
 		s.endsAs(1, `{"checks": [{"text": "Seal"}]}`)
 	})
