@@ -49,8 +49,9 @@ func (b *builder) entries() (ops []entryOp, err error) {
 		w := wholeList{shape: list.shape, parent: b.op.ID, creates: b.kind == Create || b.name.inCreate}
 		if w.wanted, err = list.asEntries(list.value); err != nil {
 			return nil, err
+		} else if err := w.checkIDs(); err != nil {
+			return nil, err
 		}
-		unnameRepeats(w.wanted)
 		w.isRecalled = b.knewOf(b.op.Key)
 		if b.kind == Create && !(b.Space != nil && (b.seen().Record(b.op.Table, b.op.ID).IsLive() || b.knew().Record(b.op.Table, b.op.ID).IsLive())) {
 			ops = append(ops, b.createEntries(&w)...)
@@ -75,16 +76,17 @@ func isAnonymous(fields map[string]any) bool {
 	return !named
 }
 
-// unnameRepeats takes its id from each entry that repeats that of an earlier one, as a duplicated row does. It is another entry.
-func unnameRepeats(entries []map[string]any) {
+// checkIDs refuses a list in which two entries have one id.
+func (w *wholeList) checkIDs() error {
 	met := map[string]bool{}
-	for _, fields := range entries {
-		if id, isNamed := fields["id"].(string); isNamed && met[id] {
-			delete(fields, "id")
-		} else if isNamed {
-			met[id] = true
+	for _, fields := range w.wanted {
+		id := text(fields["id"])
+		if met[id] && id != "" {
+			return fmt.Errorf("two items of %s have the same id, %s", w.Name, quote(id))
 		}
+		met[id] = true
 	}
+	return nil
 }
 
 // asEntries returns the entries of a whole list, each as an op's set.

@@ -46,9 +46,8 @@ func TestAListItemKeepsItsHiddenValues(t *testing.T) {
 		s.office.look().send(1, upsert).verdicts("record_deleted")
 		s.endsAs(1, `{"checks": [{"text": "Seal"}]}`)
 	})
-	node.scene("two items with one id are two", func(s scene) {
-		s.office.send(1, create("j", `{"checks": [{"id": "c", "text": "Seal"}, {"id": "c", "text": "Vent"}]}`))
-		s.endsAs(1, `{"checks": [{"id": "c", "text": "Seal"}, {"text": "Vent"}]}`)
+	node.scene("two items with one id are refused", func(s scene) {
+		s.office.send(1, create("j", `{"checks": [{"id": "c", "text": "Seal"}, {"id": "c", "text": "Vent"}]}`)).verdicts("invalid").says("the same id")
 	})
 }
 
