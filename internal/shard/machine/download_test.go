@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
@@ -193,4 +194,27 @@ func TestASlicedDownloadGainsBetweenFolds(t *testing.T) {
 		t.Errorf("a step has %d bytes", d.largest)
 	}
 	d.sync()
+}
+
+// A device continues a frame on its next connection only if that has the same bytes.
+func TestALargeRecordKeepsItsBytesThroughFoldsUntilItIsErased(t *testing.T) {
+	w := newWorld(t, 1, shardtest.Config{})
+	w.fill(0, 100_000, 0)
+	w.rest()
+	d := w.newcomer()
+	d.pull.Sliced = true
+	d.step(w.Leading(), 1)
+	pull := d.pull
+	again := func() string { return must.Get(w.Leading().Pull(pull)).Frames }
+	first := again()
+	for _, erased := range []string{"0001", "0000"} {
+		w.fill(1, 3, 0)
+		w.Do(w.name, func(tx *lead.Tx) {
+			erase.List(tx, "", tx.Head(), 1, []erase.Erasure{{Address: lens.Address{Key: lens.Key{Table: fernhollow().inspections, ID: erased}}}})
+		})
+		if w.rest(); (again() == first) != (erased == "0001") {
+			t.Errorf("after the erasure of %s, the answer is the same: %t", erased, again() == first)
+		}
+		d.sync()
+	}
 }

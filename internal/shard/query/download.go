@@ -90,6 +90,8 @@ type sender struct {
 	frames     []byte
 	room       int // bytes
 	pieceBytes int
+	records    []lens.Key // those in the frames, if the pull is sliced
+	hasLog     bool       // the frames have more than pages
 }
 
 // sendDownload takes up the download in a pull's token, or else begins one. Unless whole is set, a new
@@ -100,6 +102,10 @@ func (server *Server) sendDownload(v *space.View, pull *Pull, whole bool, answer
 		s.scope = wire.Freeze(wire.AppendUint(nil, server.opening))
 	}
 	if pull.Sliced {
+		if p := server.pins.find(v, pull); p != nil {
+			answer.Resume = p.resume
+			return []byte(p.frames)
+		}
 		s.room = 2 * sliceBytes
 	}
 	const lastStep = 64 << 10
@@ -112,6 +118,11 @@ func (server *Server) sendDownload(v *space.View, pull *Pull, whole bool, answer
 		if s.after != wire.LastKey {
 			if s.keepAheadOfTrimming(); s.room > 0 {
 				s.sendPages()
+			}
+			if pull.Sliced && s.room < -sliceBytes && !s.hasLog { // a large record has ended the answer
+				answer.Resume = s.token(s.scope)
+				server.pins.keep(v, pull, &pin{frames: string(s.frames), resume: answer.Resume, records: s.records})
+				return s.frames
 			}
 		} else if s.exact < s.Floor {
 			s.goRoundAgain()
@@ -131,7 +142,7 @@ func (server *Server) sendDownload(v *space.View, pull *Pull, whole bool, answer
 // send adds a step, which leaves the device where the sender now stands.
 func (s *sender) send(step *wire.Snapshot) {
 	s.sent = min(s.sent+uint64(len(step.Page)+len(step.Log)), value.MaxSafeInt)
-	step.Resume = s.token(s.scope)
+	step.Resume, s.hasLog = s.token(s.scope), s.hasLog || step.Log != ""
 	s.add(step)
 }
 

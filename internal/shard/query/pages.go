@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,6 +18,10 @@ import (
 type outgoingPage struct {
 	after, through lens.Key
 	encoded        string
+}
+
+func (o *outgoingPage) covers(k lens.Key) bool {
+	return o.after.Compare(k) < 0 && k.Compare(o.through) <= 0
 }
 
 func (s *sender) sendPages() {
@@ -53,6 +58,9 @@ func (s *sender) sendPage(page *space.Page) {
 	} else if s.pull.Sliced && len(out.encoded) <= s.pieceBytes {
 		out = s.slice(page)
 	}
+	if s.pull.Sliced {
+		s.noteRecords(page, out)
+	}
 	size, conflicts := uint64(len(out.encoded)), s.conflictsOf(page, out)
 	checksum := binary.LittleEndian.Uint32([]byte(out.encoded[size-crc32.Size:]))
 	for i := range conflicts {
@@ -75,6 +83,14 @@ func (s *sender) sendPage(page *space.Page) {
 			s.pass(out.through)
 		}
 		s.send(&step)
+	}
+}
+
+func (s *sender) noteRecords(page *space.Page, out outgoingPage) {
+	for _, r := range page.Records() {
+		if out.covers(r.Key) {
+			s.records = append(s.records, lens.Key{Table: r.Table, ID: strings.Clone(r.ID)})
+		}
 	}
 }
 
@@ -116,7 +132,7 @@ func (s *sender) conflictsOf(page *space.Page, out outgoingPage) (parts []wire.P
 		s.view.Unreadable(err)
 		var b []byte
 		for i, c := range conflicts {
-			if out.after.Compare(c.Record) < 0 && c.Record.Compare(out.through) <= 0 {
+			if out.covers(c.Record) {
 				b = c.Append(b)
 			}
 			if len(b) >= s.pieceBytes || len(b) > 0 && i == len(conflicts)-1 {

@@ -111,12 +111,13 @@ type Server struct {
 	reads   map[string]Runner
 	budget  *budget.Node
 	opening uint64
+	pins    pins
 }
 
 // NewServer returns a server that has these reads and this package's own, and charges a budget for them. The number opening is
 // random, and new each time that the node's store is opened.
 func NewServer(reads []Runner, budget *budget.Node, opening uint64) *Server {
-	s := &Server{reads: map[string]Runner{}, budget: budget, opening: opening}
+	s := &Server{reads: map[string]Runner{}, budget: budget, opening: opening, pins: pins{all: map[pinKey]*pin{}}}
 	for _, read := range append([]Runner{Holds, CatalogAfter}, reads...) {
 		s.reads[read.name()] = read
 	}
