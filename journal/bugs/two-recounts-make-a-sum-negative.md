@@ -6,8 +6,8 @@
 
 **Cause.** Each assignment took away 488, and its base was explained by its cursor.
 
-**Fix.** An assignment that takes a sum below zero, with the help of an unseen write, has a conflict that offers the typed figure (`mayBeRecount` in `model/resolve/field/sum.go`). We did not make every race of two typed figures a conflict, since two forms that each add a few parts are what the setting is for. So two recounts that stay above zero still add up. Their edits are exactly those of two withdrawals.
+**Fix.** An assignment that takes a sum below zero, with the help of an unseen write, has a conflict that offers the typed figure (`mayBeRecount` in `model/resolve/field/sum.go`). We did not make every race of two typed figures a conflict, since two forms that each add a few parts are what the setting is for. At first any overdraft counted. The fleet then had many conflicts, as two people who each take the last part would, so the figure must now fall by more than 10. Two recounts that are smaller, or stay above zero, still add up. Their edits are exactly those of two withdrawals.
 
-**Test.** The story "Two people type figures over one sum" in `spec/vectors/lenses/sums.yaml`. A test in `internal/ops/revert` had demanded that there be no conflict, and now demands one.
+**Test.** The story "Two people type figures over one sum" in `spec/vectors/lenses/sums.yaml`. A test in `internal/ops/revert` had demanded that there be no conflict, and now demands one. The national fleet types random figures over a sum, so its judge now allows this doubt too.
 
-**Cost.** A real overdraft by a typed figure is a conflict too.
+**Cost.** A real overdraft by a large typed withdrawal is a conflict too.

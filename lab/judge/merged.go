@@ -19,6 +19,7 @@ func (r *record) judgeSum(writes []change) bool {
 		if w.base == "" {
 			total, isKnown = 0, true
 		}
+		w.by.isDoubtful = w.by.isDoubtful || w.mayBeRecount(total, total+is-was)
 		total, isKnown = total+is-was, isKnown && w.value != value.Null
 	}
 	if !isKnown || math.IsNaN(total) {
@@ -29,6 +30,12 @@ func (r *record) judgeSum(writes []change) bool {
 		r.fail("P1", "the %d changes of %s add up to %v, and it reads %v", len(writes), s.Def.Name, total, got)
 	}
 	return true
+}
+
+// mayBeRecount reports whether a change takes away more than a few, and so takes a sum below zero, where its author did not have it.
+// Two people who each type 12 over 500 do not mean -476.
+func (c change) mayBeRecount(present, result float64) bool {
+	return c.base != "" && result < 0 && min(present, figure(c.value)) >= 0 && figure(c.base)-figure(c.value) > 10
 }
 
 // figureIn returns a figure of one slot in the unit of another, or NaN if that cannot hold it.

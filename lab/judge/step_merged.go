@@ -26,7 +26,7 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 			s.fail("P12", "%v had not seen %v change %s, and has replaced its figure, and there is no conflict", s.by, lost.by, c.slot.Def.Name)
 		}
 	}
-	s.by.isDoubtful = s.by.isDoubtful || base != present && (s.by.Create || !s.wasOnShow(f, c))
+	s.by.isDoubtful = s.by.isDoubtful || base != present && (c.mayBeRecount(figure(present), figure(result)) || s.by.Create || !s.wasOnShow(f, c))
 }
 
 // wasOnShow reports whether the base of a change to a sum is surely the figure at its author's cursor.

@@ -70,7 +70,7 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 	}
 	r.Outlived()(add)
 	r.RevertedAcross(res.t)(add) // the shorter history may no longer show these
-	r.StartedFromOthers(res.t)(add)
+	r.StartedForGood(res.t)(add)
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
 			return e.kind != outlivedEntry && e.kind != trimmedEntry

@@ -1,7 +1,6 @@
 package resolve
 
 import (
-	"cmp"
 	"reflect"
 	"slices"
 
@@ -169,30 +168,7 @@ func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(
 			replayed[e.stamp.Op] = true
 		}
 	}
-	isFoundAnew := func(id lens.ConflictID) bool {
-		return id.Kind == lens.Overwrite && (replayed[id.Lost] || replayed[id.Won])
-	}
-	fresh := &Record{Record: r.Record}
-	fresh.Cells, fresh.Conflicts = r.start(), slices.DeleteFunc(slices.Clone(r.Conflicts), func(c lens.Conflict) bool { return isFoundAnew(c.ID()) })
-	fresh.originals = len(fresh.Cells)
-	stays := slices.Clone(fresh.Conflicts)
-	var buried []lens.Conflict
-	for _, raw := range r.entries(0) {
-		if raw.kind() == stepEntry {
-			e := raw.decode()
-			buried = append(buried, res.replay(key, fresh, e, isFoundAnew)...)
-			buried = slices.DeleteFunc(buried, func(c lens.Conflict) bool { return !fresh.Deleted() || slices.Contains(e.effect.Closed, c.ID()) })
-		} else if raw.kind() != shedEntry {
-			fresh.history = append(fresh.history, raw...)
-		}
-	}
-	for _, c := range buried {
-		if !slices.ContainsFunc(stays, func(open lens.Conflict) bool { return open.ID() == c.ID() }) {
-			stays = append(stays, c)
-		}
-	}
-	fresh.Conflicts = append(stays, slices.DeleteFunc(fresh.Conflicts, func(c lens.Conflict) bool { return !isFoundAnew(c.ID()) })...)
-	slices.SortStableFunc(fresh.Conflicts, func(a, b lens.Conflict) int { return cmp.Compare(openedAt(&a), openedAt(&b)) })
+	fresh := res.replaySparingly(key, r, replayed)
 	fresh.sound, fresh.last = res.revision, r.last
 	note := res.Pack(key.Table, fresh)
 	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
@@ -235,54 +211,3 @@ func sameLists[T any](a, b []T) bool {
 }
 
 func openedAt(c *lens.Conflict) uint64 { return max(c.Lost.Position, c.Won.Position) }
-
-// replay decides one entry again, on a record that has had those before it. For a delete, it returns the work that it had not seen there.
-func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(lens.ConflictID) bool) (buried []lens.Conflict) {
-	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
-	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
-	if e.op != nil && e.op.Settle != nil && isFoundAnew(e.op.Settle.Conflict) {
-		s.settleAnew()
-	}
-	if s.deletes() {
-		buried = s.buriedWork(key.Table, r, lens.Key{})
-	}
-	s.run()
-	s.commit(0)
-	return buried
-}
-
-// settleAnew applies a settlement to its conflict as a repair has found that. If the digest has changed, its author chose between other
-// sides in the amended fields. So the conflict is open again in those, and stays settled in the rest.
-func (s *step) settleAnew() {
-	settle := s.op.Settle
-	c := s.conflict(settle.Conflict)
-	isChanged := c != nil && c.Digest != settle.Digest
-	if isAboutItems(settle.Conflict) {
-		if isChanged {
-			s.effect.Closed = nil
-		}
-		return
-	} else if s.note.writes = nil; c == nil { // with the right lens, there was no conflict
-		return
-	}
-	settled := *c
-	if isChanged {
-		isAmended := func(set lens.Set) bool { return s.IsAmended(set.Slot, s.revision) }
-		open := withoutSets(*c, func(set lens.Set) bool { return !isAmended(set) })
-		if settled = withoutSets(*c, isAmended); len(open.Lost.Sets) > 0 {
-			if s.effect.Closed = nil; len(settled.Lost.Sets) > 0 {
-				*c = open
-				s.setDigest(c)
-			}
-		}
-	}
-	if settle.Lost {
-		s.note.writes = s.undo(&settled)
-	}
-}
-
-// withoutSets returns a conflict whose sides lack some of their sets.
-func withoutSets(c lens.Conflict, isLeftOut func(lens.Set) bool) lens.Conflict {
-	c.Lost.Sets, c.Won.Sets = slices.DeleteFunc(slices.Clone(c.Lost.Sets), isLeftOut), slices.DeleteFunc(slices.Clone(c.Won.Sets), isLeftOut)
-	return c
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // buryBehindWrongLens has Ana replace Bo's street, though only by a wrong lens. Cy, who has seen neither edit, then deletes the job.
@@ -88,5 +89,34 @@ func TestAnAmendmentLeavesAConflictSettledOnceItsSettlementHasLeftTheHistory(t *
 			amend(true)
 			needSameConflicts(t, []string{"bo 1 lost to cy"}, h.conflicts())
 		})
+	}
+}
+
+// The log is installed without its results, which is how a release that never merged would have left the record.
+func TestARepairKeepsWhatOtherRulesDecidedWithoutTheLens(t *testing.T) {
+	units := func(factor string) string {
+		return convert("g", "hg", "number", "X / "+factor, "X * "+factor) + ", " + convert("ml", "dl", "number", "X / "+factor, "X * "+factor)
+	}
+	s := story.NewSpace(translator(`{create: c, fields: {g: {type: number, merge: sum}, ml: {type: number, merge: sum}, n: {type: int, merge: sum}}}`, units("10.0")))
+	ana := s.NewDevice("ana")
+	must.Get(ana.Edit(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: values{"g": 500, "ml": 0, "n": 500}}}, false))
+	ana.Sync()
+	bo := s.NewDevice("bo")
+	must.Get(ana.Edit(1, update("c", "r", values{"g": 510, "n": 510, "ml": 10}), false))
+	must.Get(bo.Edit(1, update("c", "r", values{"g": 502, "n": 502}), false))
+	must.Get(bo.Edit(2, update("c", "r", values{"dl": 1}), false))
+	ana.Sync()
+	bo.Sync()
+	records, key := map[lens.Key]*resolve.Record{}, s.Keys()[0]
+	for _, e := range s.Log {
+		if e.Version == 1 {
+			e.Results = wire.Packed{}
+		}
+		e.Install(records)
+	}
+	must.Get(0, s.Migrate(entryOf(migration.Amend(s.Translator().Catalog(), migrationFile(2, 1, units("100.0"))))))
+	s.Public.Put(key, s.Resolver().Repair(key, records[key], 9, nil).Effects[0].Whole)
+	if got, _ := s.Public.Get(1, "c", "r"); got["g"] != 502.0 || got["n"] != 502.0 || number(got["ml"]) != 110 {
+		t.Errorf("the record is %v", got)
 	}
 }

@@ -27,6 +27,8 @@ type Resolver struct {
 
 	mu     sync.RWMutex
 	fields map[fieldKey]*compiledField
+	// former has the resolvers of earlier revisions that repairs have needed.
+	former sync.Map
 }
 
 // An era is the revisions of the catalog that have the same versions, and so the same slots and merge settings.
@@ -100,6 +102,18 @@ func (res *Resolver) translatorAt(entries []schema.Entry) func() *lens.Translato
 		t, _ := lens.New(catalog)
 		return cmp.Or(t, res.t)
 	})
+}
+
+// at returns the resolver of an earlier revision of the catalog.
+func (res *Resolver) at(revision uint64) *Resolver {
+	if revision >= res.LastAmendment() {
+		return res
+	}
+	former, ok := res.former.Load(revision)
+	if !ok {
+		former, _ = res.former.LoadOrStore(revision, New(res.translatorAt(res.t.Catalog().Entries()[:revision])(), res.lineage))
+	}
+	return former.(*Resolver)
 }
 
 // Translator returns the translator of the resolver's catalog.

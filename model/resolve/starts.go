@@ -35,14 +35,11 @@ func (s *step) starts(f *compiledField, w *lens.Write) (starts []lens.Cell, isNa
 }
 
 // evaluate notes the value of a formula that a write ends, unless the write's base stands for that.
-// A repair evaluates it again for an increment, if it has been amended and reads only its own record.
 func (s *step) evaluate(formula *lens.Slot, w *lens.Write) {
 	var space lens.Source
 	if s.decision != nil && (w.Increment || s.decision.mayRestOnAbsentEdit(w.Slot)) {
 		space = s.decision
-	} else if !w.Increment || s.record == nil || !s.IsAmended(formula.ID, s.revision) {
-		return
-	} else if _, isLocal := s.t.Sources(formula); !isLocal {
+	} else if s.repair == nil || !slices.Contains(s.repair.restarted, formula.ID) {
 		return
 	}
 	v := s.t.Values(s.key.ID, &s.record.Record, space, []schema.Slot{formula.ID})[0]
@@ -65,20 +62,52 @@ func (s *step) cellsAfter(starts []lens.Cell) []lens.Cell {
 	return slices.Concat(starts, s.claims.cells)
 }
 
-// StartedFromOthers ranges over the slots that an increment started from a formula which reads other records, with the revision of
-// the catalog at that time. A repair cannot tell what those records held.
-func (r *Record) StartedFromOthers(t *lens.Translator) iter.Seq2[schema.Slot, uint64] {
+// restarted returns the amended formulas that a repair evaluates again. Each reads only its own record, and its field has had nothing
+// but increments. A figure that somebody has typed since may already put the mistake right.
+func (res *Resolver) restarted(r *Record) (slots []schema.Slot) {
+	for _, raw := range r.entries(0) {
+		if raw.kind() != stepEntry {
+			continue
+		}
+		e := raw.decode()
+		for _, slot := range e.incrementedFormulas(res.t) {
+			if _, isLocal := res.t.Sources(res.t.Slot(slot)); isLocal && res.IsAmended(slot, e.revision) {
+				slots = append(slots, slot)
+			}
+		}
+		slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool {
+			return e.op != nil && slices.ContainsFunc(e.op.Writes, func(w lens.Write) bool { return !w.Increment && res.sameField(w.Slot, slot) })
+		})
+	}
+	return slots
+}
+
+// StartedForGood ranges over the slots that an increment started from a formula which no repair evaluates again, with the revision of
+// the catalog at that time. The formula reads other records, or a figure has been typed since, or an earlier release left no note.
+func (r *Record) StartedForGood(t *lens.Translator) iter.Seq2[schema.Slot, uint64] {
 	return func(yield func(schema.Slot, uint64) bool) {
+		cells, started := slices.Clip(r.start()), map[*lens.Slot]uint64{}
 		for _, raw := range r.entries(0) {
 			if raw.kind() != stepEntry {
 				continue
 			}
 			e := raw.decode()
-			for _, slot := range e.incrementedFormulas(t) {
-				if _, isLocal := t.Sources(t.Slot(slot)); !isLocal && !yield(slot, e.revision) {
-					return
+			for i := 0; e.op != nil && i < len(e.op.Writes) && e.op.Writes[i].Slot != lens.DeletedSlot; i++ {
+				w := &e.op.Writes[i]
+				for _, s := range t.Slot(w.Slot).Field() {
+					isForGood := !w.Increment
+					if w.Increment && s.HasFormula() && !t.IsWritten(s, cells) {
+						_, isLocal := t.Sources(s)
+						started[s], isForGood = e.revision, !isLocal || !slices.Contains(e.incrementedFormulas(t), s.ID)
+					}
+					if revision, ok := started[s]; ok && isForGood {
+						if delete(started, s); !yield(s.ID, revision) {
+							return
+						}
+					}
 				}
 			}
+			cells = e.appendCells(cells)
 		}
 	}
 }

@@ -26,6 +26,7 @@ type step struct {
 	revision uint64
 
 	decision *decision
+	repair   *repairing
 	record   *Record
 	logged   *lens.Effect
 	// unclaimed are the logged cells that no write has yet been given.
@@ -103,6 +104,10 @@ func (s *step) writeAll(writes []lens.Write) {
 func (s *step) write(w *lens.Write) {
 	f := s.fieldOf(w.Slot)
 	if f == nil {
+		return
+	}
+	if s.repair != nil && s.logged == nil && slices.ContainsFunc(s.repair.spared, f.has) {
+		s.writeAsLogged(f, w)
 		return
 	}
 	own := s.claims.take(f)

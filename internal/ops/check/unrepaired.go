@@ -60,10 +60,10 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 }}
 
 // hasDecided reports whether a wrong lens may have had a part in a live record's expired ops, in a revert of it,
-// or in a figure that it took from other records.
+// or in a figure that an increment has fixed.
 func (in *incident) hasDecided(record *resolve.Record) bool {
 	return record.Public().IsLive() && (in.wasWrongFor(record.Outlived()) || in.wasWrongFor(record.RevertedAcross(in.t)) ||
-		in.wasWrongFor(record.StartedFromOthers(in.t)))
+		in.wasWrongFor(record.StartedForGood(in.t)))
 }
 
 // wasWrongFor reports whether the field of any of some slots had a wrong lens at the revision that comes with it.

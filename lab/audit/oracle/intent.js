@@ -36,11 +36,13 @@ function results(whole, { fact, value, base, formerParts = [] }, before) {
     Object.fromEntries([[fact, joined], ...whole.parts.map((part, i) => [part, parts[i]])]);
   const present = whole.parts.map((part) => before[part] ?? null);
   if (same(base, before[fact])) {
-    return [named(cutLike(whole, value, present) ?? cut(whole, value), value)];
+    return cutsLike(whole, value, present).map((parts) => named(parts, value));
   }
 
-  const readings = (text, ...models) =>
-    [cut(whole, text), ...models.map((parts) => cutLike(whole, text, parts))].filter(Boolean);
+  const readings = (text, ...models) => [
+    cut(whole, text),
+    ...models.flatMap((parts) => cutsLike(whole, text, parts)),
+  ];
   const merges = readings(base, present, ...formerParts).flatMap((was) =>
     readings(value, present, was).map((is) =>
       named(is.map((part, i) => (same(part, was[i]) ? present[i] : part))),
@@ -48,7 +50,8 @@ function results(whole, { fact, value, base, formerParts = [] }, before) {
   );
   const isClear =
     same(present, cut(whole, before[fact])) &&
-    [base, value, before[fact]].every((each) => hasOneReading(whole, each));
+    [base, value, before[fact]].every((each) => hasOneReading(whole, each)) &&
+    !mayHaveShifted(cut(whole, base), cut(whole, value), present);
   // Otherwise the write may stay whole. Whoever loses a part by that must be told, which merges.js checks.
   return isClear ? merges : [...merges, ...readings(value, present).map((is) => named(is, value))];
 }
@@ -58,14 +61,45 @@ const cut = (whole, value) =>
 const join = (whole, parts) =>
   parts.every((part) => part === null) ? null : whole.join(...parts)[0];
 
-/** Cuts a text where some parts are cut, if it has as many pieces. A part may hold the separator. */
-function cutLike(whole, text, parts) {
-  if (!whole.between || !text) return undefined;
-  const pieces = text.split(whole.between);
-  const sizes = parts.map((part) => (part ?? "").split(whole.between).length);
-  if (pieces.length !== sizes.reduce((a, b) => a + b)) return undefined;
-  const like = sizes.map((size) => pieces.splice(0, size).join(whole.between) || null);
-  return join(whole, like) === text ? like : undefined;
+/**
+ * The cuts that a text may get beside some parts. Unless one of those holds the separator, that is the lens's. Otherwise it is the
+ * one with parts of the same sizes, if that leaves as many pieces in place. With other sizes, a cut must leave more than the lens's.
+ */
+function cutsLike(whole, text, parts) {
+  const byLens = cut(whole, text);
+  if (!whole.between || !text) return [byLens];
+  const piecesOf = (part) => (part ?? "").split(whole.between);
+  const inPlace = (cut) =>
+    cut.flatMap((part, i) => piecesOf(part).filter((p) => part && piecesOf(parts[i]).includes(p)))
+      .length;
+  const all = everyCut(piecesOf(text), parts.length)
+    .map((groups) => groups.map((group) => group.join(whole.between) || null))
+    .filter((each) => join(whole, each) === text);
+  const sizes = (cut) => cut.map((part) => piecesOf(part).length);
+  const alike = all.find((each) => same(sizes(each), sizes(parts)));
+  if (alike && piecesOf(text).length === piecesOf(join(whole, parts)).length)
+    return [inPlace(alike) >= inPlace(byLens) ? alike : byLens];
+  const isOdd = sizes(parts).some((size) => size > 1);
+  const better = all.filter((each) => isOdd && inPlace(each) > inPlace(byLens));
+  return [byLens, ...(alike ? [alike] : []), ...better];
+}
+
+function everyCut(pieces, count) {
+  if (count === 1) return [[pieces]];
+  return Array.from({ length: pieces.length + 1 }, (_, size) =>
+    everyCut(pieces.slice(size), count - 1).map((rest) => [pieces.slice(0, size), ...rest]),
+  ).flat();
+}
+
+/** Reports whether a piece may have left its part on one side, so that its position no longer says which piece it is. */
+function mayHaveShifted(was, is, present) {
+  const clashes = was.some((part, i) => part !== is[i] && ![part, is[i]].includes(present[i]));
+  const filled = (parts) => parts.map(Boolean);
+  return [is, present].some((side) => {
+    const moved = was.some((part, i) => part && part !== side[i] && side.includes(part));
+    const resized = was.some(Boolean) && side.some(Boolean) && !same(filled(was), filled(side));
+    return moved + resized + clashes > 1;
+  });
 }
 
 /** A text has several readings if a part holds the separator. An array always has, since its items shift. */

@@ -178,6 +178,8 @@ func (g *Graph) cutAt(h *hop, state, like State, grown, gained int) State {
 		if rest = ""; i < last {
 			if pieces := strings.SplitN(part, h.literals[i+1], count+2); len(pieces) == count+2 {
 				part, rest = strings.Join(pieces[:count+1], h.literals[i+1]), pieces[count+1]
+			} else if h.def.Text.Pattern != nil {
+				return nil
 			}
 		} else if part != "" && h.separators(i, part) != count {
 			return nil

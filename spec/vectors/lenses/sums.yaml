@@ -89,7 +89,12 @@ vectors:
     - amend: {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 60}]}
     - v2 reads: {minutes: 136}
     - open conflicts: []
-  so it does if the formula reads a field that is amended:
+  but it leaves a figure that somebody has typed since:
+    - v2 increments: {minutes: 15}
+    - v2 updates: {minutes: 135}
+    - amend: {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 60}]}
+    - v2 reads: {minutes: 135}
+  it repairs one whose formula reads a field that is amended:
     - publish: {version: 3, steps: [{add: c.left, type: int, merge: sum, from: minutes}]}
     - v3 increments: {left: -5}
     - amend: {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 60}]}
@@ -122,3 +127,10 @@ vectors:
     - bo v1 increments: {n: -20}
     - conflicts: []
     - v1 reads: {n: -8}
+  nor are two who each take the last few:
+    - v1 updates: {n: 2}
+    - cy goes offline
+    - ana v1 updates: {n: 0}
+    - cy v1 updates: {n: 0}
+    - conflicts: []
+    - v1 reads: {n: -2}
