@@ -41,7 +41,6 @@ func (r *record) judge() {
 	r.lost = map[lens.OpKey][]*conflict{}
 	for _, c := range r.conflicts[r.key] {
 		r.lost[c.Lost.Op] = append(r.lost[c.Lost.Op], c)
-		r.judgeConflict(c)
 	}
 	r.judgeDeletes()
 	fields := map[schema.Slot][]change{}
@@ -57,6 +56,9 @@ func (r *record) judge() {
 	}
 	for _, first := range slices.Sorted(maps.Keys(fields)) {
 		r.judgeField(fields[first])
+	}
+	for _, c := range r.conflicts[r.key] { // the fields have now said which figures may be in doubt
+		r.judgeConflict(c)
 	}
 }
 
