@@ -15,13 +15,17 @@ import (
 
 // startWithSteps returns a server with one version for each list of steps.
 func startWithSteps(t *testing.T, versions ...string) *server {
-	return start(t, func(config *node.Config) {
+	return start(t, withSteps(versions...))
+}
+
+func withSteps(versions ...string) func(*node.Config) {
+	return func(config *node.Config) {
 		config.Migrations = nil
 		for i, steps := range versions {
 			source := fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps)
 			config.Migrations = append(config.Migrations, must.Get(migration.Parse(fmt.Sprint(i+1, ".yaml"), source)))
 		}
-	})
+	}
 }
 
 // ownSpace returns a space that no other test uses.

@@ -1,7 +1,10 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
 
 // Version 1 cannot see the finding of a check.
@@ -84,5 +87,18 @@ func TestARowOfAnArrayIsWrittenAsARecordIs(t *testing.T) {
 		for _, set := range []string{`{"job": 5}`, `{"job": null}`, `{"rank": "zz"}`, `{"place.roof": 1}`} {
 			s.office.send(2, op("update", "meters", "m", set)).verdicts("invalid")
 		}
+	})
+}
+
+func TestAFullRecordLetsItsRowsBeDeleted(t *testing.T) {
+	t.Parallel()
+	start(t, withSteps(`{create: inspections, fields: {cost: {type: int, default: 1}, photos: {type: array, of: {url: string}}}},
+		{extract: inspections.photos, into: photos, parent: job}, {extract: inspections, fields: [cost], into: bills, parent: job}`),
+		func(config *node.Config) { config.Quotas.Record = 4 << 10 }).scene("of an array and of a part", func(s scene) {
+		add := func(id string, bytes int) string {
+			return op("create", "photos", id, `{"job": "j", "url": "`+strings.Repeat("x", bytes)+`"}`)
+		}
+		s.office.send(1, create("j", `{}`), op("update", "bills", "j", `{"cost": 5}`), add("a", 1), add("b", 5000))
+		s.office.send(1, add("c", 1), op("delete", "bills", "j", ""), op("delete", "photos", "b", "")).verdicts("quota_exceeded", "applied", "applied")
 	})
 }

@@ -5,9 +5,6 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 const noConflicts = `{"conflicts": []}`
@@ -101,10 +98,7 @@ func TestASaveIsComparedWithWhatItsCursorHadRead(t *testing.T) {
 
 func TestASaveFromBeforeTheRetentionRemovesNothingInSilence(t *testing.T) {
 	t.Parallel()
-	start(t, briefRetention, func(config *node.Config) {
-		config.Migrations = append(config.Migrations[:0:0], must.Get(migration.Parse("1.yaml", []byte(
-			`{version: 1, steps: [{create: inspections, fields: {tags: {type: list, of: string}, permits: {type: array, of: {name: string}}}}]}`))))
-	}).scene("a list and an array", func(s scene) {
+	start(t, briefRetention, withSteps(`{create: inspections, fields: {tags: {type: list, of: string}, permits: {type: array, of: {name: string}}}}`)).scene("a list and an array", func(s scene) {
 		s.ana.send(1, create("j", `{"tags": ["gas", "safe"]}`))
 		s.office.look()
 		s.ana.send(1, create("j", `{"tags": ["gas", "safe", "urgent"], "permits": [{"name": "Entry"}]}`))

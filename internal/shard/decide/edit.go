@@ -329,12 +329,12 @@ func (w *work) checkQuotas(out *resolve.Outcome) (problem *lens.Error) {
 		problem = quotas.SpaceFull(w.tx.Name())
 	case quota.Reaches(w.spaceBytes(), quotas.Record): // nearly every space is too small to hold a full record
 		for i := 0; i < len(ops) && problem == nil; i++ {
-			if holder := w.marks.Holder(&ops[i]); quota.Adds(ops[i:i+1]) && w.marks.Holds(holder, quotas.Record) {
+			if holder := w.marks.Holder(&ops[i]); w.marks.Holds(holder, quotas.Record) && quota.Adds(w.tx.Translator(), ops[i:i+1]) {
 				problem = quotas.RecordFull(holder.ID)
 			}
 		}
 	}
-	if problem == nil || !quota.Adds(ops) || out.AppliedAt != nil && !slices.Contains(out.AppliedAt, 0) {
+	if problem == nil || !quota.Adds(w.tx.Translator(), ops) || out.AppliedAt != nil && !slices.Contains(out.AppliedAt, 0) {
 		return nil
 	}
 	return problem

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -37,10 +39,10 @@ const (
 
 // Adds reports whether any op can make a record larger. An edit that cannot is never rejected for a quota, since deleting
 // records and clearing fields is how room is made.
-func Adds(ops []lens.Op) bool {
+func Adds(t *lens.Translator, ops []lens.Op) bool {
 	for i := range ops {
 		op := &ops[i]
-		sets := slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return !clears(w.Value) })
+		sets := slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return !clears(w.Value) && !makesRoom(t.Slot(w.Slot), &w) })
 		if op.Create || op.Move != nil || op.Settle != nil && op.Settle.Lost || sets && op.Kind() != lens.Delete {
 			return true
 		}
@@ -51,6 +53,21 @@ func Adds(ops []lens.Op) bool {
 // clears reports whether a value is null, or an empty text, array or object.
 func clears(v value.Raw) bool {
 	return v == value.Null || len(v) == 2 && v.Tag() >= value.TagString
+}
+
+// makesRoom reports whether a write is as that of a row's delete: it only removes items, or puts back a default. The slot may be nil.
+func makesRoom(s *lens.Slot, w *lens.Write) bool {
+	if s == nil {
+		return false
+	}
+	v := w.Value.Decode()
+	if s.Def.Default != nil && expr.Equal(s.Bare(v), s.Def.Default) || s.Def.Required && expr.Equal(v, s.Def.Type.Zero()) {
+		return true
+	} else if w.Base == "" || !items.IsList(s.Def.Type) {
+		return false
+	}
+	changes := items.Cut(s.Def.Type, w.Base.Apply(w.Value).Decode(), v)
+	return len(changes) > 0 && !slices.ContainsFunc(changes, func(c items.Change) bool { return c.New != nil })
 }
 
 // Reaches reports whether so many bytes fill a quota.
