@@ -43,7 +43,7 @@ func (c *Client) retryAllowed() {
 	_ = c.update(func() error { // with no room, the edits stay rejected until the next Welcome
 		for _, e := range c.editsWhere(isAllowed) {
 			undoes := func(later *Edit) bool {
-				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && overlap(e, later)
+				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && mayUndo(c.translator, e, later)
 			}
 			if e.notes.Overtaken = slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
 				c.saveEdit(e)
@@ -60,12 +60,18 @@ func (c *Client) retryAllowed() {
 	}
 }
 
-// overlap reports whether two edits may write one field. Two versions may keep it in different slots.
-func overlap(a, b *Edit) bool {
-	return a.Space == b.Space && slices.ContainsFunc(a.edit.Ops, func(x lens.Op) bool {
-		return slices.ContainsFunc(b.edit.Ops, func(y lens.Op) bool {
-			isShared := func(w lens.Write) bool { return w.Slot == lens.DeletedSlot || y.Find(w.Slot) != nil }
-			return x.Key == y.Key && (a.Version != b.Version || slices.ContainsFunc(x.Writes, isShared))
+// mayUndo reports whether an edit may undo a later one. Two versions may keep one field in different slots.
+func mayUndo(t *lens.Translator, edit, later *Edit) bool {
+	return edit.Space == later.Space && slices.ContainsFunc(edit.edit.Ops, func(x lens.Op) bool {
+		return slices.ContainsFunc(later.edit.Ops, func(y lens.Op) bool {
+			clashes := func(a lens.Write) bool {
+				slot := t.Slot(a.Slot)
+				return a.Slot == lens.DeletedSlot || slices.ContainsFunc(y.Writes, func(b lens.Write) bool {
+					return !(a.Increment && b.Increment) && (slot == nil || slices.Contains(slot.Field(), t.Slot(b.Slot)))
+				})
+			}
+			movesItem := edit.Version != later.Version && (x.Move != nil || y.Move != nil)
+			return x.Key == y.Key && (movesItem || slices.ContainsFunc(x.Writes, clashes))
 		})
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,8 +49,8 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 	}
 	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: network.TLS}
 	defer transport.CloseIdleConnections()
-	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d", url.PathEscape(s.name), url.PathEscape(collection),
-		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number)
+	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d&key=%s", url.PathEscape(s.name), url.PathEscape(collection),
+		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number, rand.Text())
 	for try, strangers := 0, 0; ; try++ {
 		node := strings.TrimSuffix(network.URLs[try%len(network.URLs)], "/")
 		if rest, ok := strings.CutPrefix(node, "ws"); ok {

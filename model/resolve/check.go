@@ -67,6 +67,8 @@ func (d *decision) check() *lens.Error {
 	case !op.Create || !op.Needs.IsZero():
 		if err := d.need(op.Address, op.Needs); err != nil {
 			return err
+		} else if d.meansExpiredRecord(r) {
+			return &lens.Error{Code: lens.RecordMissing, Reason: d.name(op.Key) + " was deleted and has expired, and another record now has its id"}
 		}
 	case r != nil && (r.Arrived != 0 && !lens.IsFirstEntry(op.Key) || r.Home != op.Home):
 		return &lens.Error{Code: lens.IDTaken, Reason: d.name(op.Key) + " is the id of a record that has moved here from another space"}
@@ -79,6 +81,18 @@ func (d *decision) check() *lens.Error {
 		}
 	}
 	return d.checkParents(op.Writes)
+}
+
+// meansExpiredRecord reports whether the present op was made on a copy that is older than its record. An expired record frees its id.
+// A retry is exempt, since its user may have created the record again for it.
+func (d *decision) meansExpiredRecord(r *lens.Record) bool {
+	op, read := d.op, d.op.Seen.Cursor
+	if read.Position == 0 || read.Position >= r.Born/lens.MaxOps || read.Epoch != d.by.Epoch || r.Home != "" && r.Arrived == 0 ||
+		op.Program || op.Provisional || op.Again != nil || op.Settle != nil || !op.Needs.IsZero() {
+		return false
+	}
+	view, claims := d.by.View(d.lineage, aboutSlot(0)), d.claimsOf(op.Table, d.record(op.Key))
+	return claims.birth != nil && !view.Saw(claims.birth) && !slices.ContainsFunc(claims.creates, view.Saw)
 }
 
 // creatorOf returns the op that created a record. One that the history lacks is taken to be from the first epoch.

@@ -42,7 +42,7 @@ func (s *Server) move(c *call) error {
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
 	done, err := s.Shards.Move(ctx, routing.Move{
-		From: q.Space, To: in.To, Record: found.Body, Seen: found.Head.Position, CutOff: in.CutOff,
+		From: q.Space, To: in.To, Record: found.Body, Seen: found.Head.Position, Key: c.query.Get("key"), CutOff: in.CutOff,
 		Caller: decide.Caller{Subject: c.grant.Subject, Claims: c.grant.Claims, Admin: c.grant.Exempt()},
 	}, c.tab.Account)
 	if refusal, ok := errors.AsType[*lens.Error](err); ok && refusal.Code == lens.RuleRefused {

@@ -131,6 +131,12 @@ paths:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/fingerprint"
+        - name: key
+          in: query
+          description: >
+            Any text that is new for each move, and the same when the request is repeated. A repeat then
+            moves nothing, even if the record has meanwhile come back.
+          schema: { type: string }
       requestBody:
         required: true
         content:

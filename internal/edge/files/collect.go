@@ -119,7 +119,7 @@ func (s *Service) sweepSpace(ctx context.Context, shard uint32, name string, swe
 			}
 			for _, hash := range some {
 				if f := rows.Read(tx.View, hash); f.Generation != 0 {
-					rows.Put(tx, age(f, found.named[hash] || f.Offered <= heldThrough, aged, sweep.Retention))
+					rows.Put(tx, age(f, found.named[hash] || isSignpost(f) || f.Offered <= heldThrough, aged, sweep.Retention))
 				}
 			}
 			return nil
@@ -127,6 +127,9 @@ func (s *Service) sweepSpace(ctx context.Context, shard uint32, name string, swe
 	}
 	return err
 }
+
+// isSignpost reports whether a row still waits for bytes from another space. A record that has moved on finds them only through it.
+func isSignpost(f rows.File) bool { return f.IsWanted() && !f.IsGuess }
 
 // age returns a row as it is after a sweep.
 func age(f rows.File, isUsed bool, by uint64, retention time.Duration) rows.File {

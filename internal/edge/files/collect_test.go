@@ -9,6 +9,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func TestOnlyWhatNothingNamesIsCollected(t *testing.T) {
@@ -98,4 +101,20 @@ func TestAFileAgesByNeitherClockAlone(t *testing.T) {
 		must.Do(t, s.nodes[0].Files.Sweep(s.ctx, files.Sweep{Now: s.now().Add(i * day), Elapsed: time.Second, Retention: retention}))
 	}
 	s.reads(crew, f, "")
+}
+
+func TestAVeryLateUploadReachesARecordThatHasMovedTwice(t *testing.T) {
+	const third = "east:crew"
+	s, f := start(t, 1, files.Options{}), newFile(100)
+	s.write(1, 0, "create", "a", fields{"photo": f.String()})
+	s.move("a", crew, other, third)
+	must.Do(t, s.nodes[0].Leader.Do(s.ctx, 0, other, func(tx *lead.Tx) error {
+		for key, seats := range seat.All(tx.View) {
+			move.Forget(tx, lens.Address{Key: key, Home: seats[0].Home})
+		}
+		return nil
+	}))
+	must.Do(t, s.nodes[0].Fold(s.ctx, other))
+	s.pass(200)
+	s.reads(third, s.put(crew, f), "")
 }

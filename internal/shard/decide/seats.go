@@ -151,10 +151,12 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 }
 
 func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
-	if w.run.Redo != nil {
-		return
-	}
-	if v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq); found && v.Space == w.run.Space && v.Via != w.run.Space {
+	v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq)
+	if w.run.Redo != nil { // its ops count once by their keys, unless it was kept as text and has none
+		if found && v.Seq == e.seq && v.Code == "" && len(w.run.Drafts) > 0 {
+			e.verdict, e.isRepeat = v.Verdict, true
+		}
+	} else if found && v.Space == w.run.Space && v.Via != w.run.Space {
 		return // it was sent to another space, by a launch of release 0.1, which had one writer for all
 	} else if found && v.Seq == e.seq {
 		e.verdict, e.isRepeat = v.Verdict, true

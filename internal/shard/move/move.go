@@ -35,8 +35,12 @@ const (
 	seatsRow = "s" // its addresses
 )
 
-// An entry of the log has at most entryEffects effects, and takes no further record once it has entryBytes.
-const entryEffects, entryBytes = 1024, 256 << 10
+// entryEffects is the most effects in an entry of the log that freezes, thaws or drops records.
+const entryEffects = 1024
+
+// A device installs each entry by itself, so records arrive in one, or it could show a parent without its children. Only when they are
+// more than arrivalRecords, or a device would be sent more than arrivalBytes, does a further entry begin.
+const arrivalRecords, arrivalBytes = 1 << 15, 16 << 20
 
 // A Move describes the seats that are leaving a space.
 type Move struct {
@@ -209,7 +213,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			seat.Put(tx, a.Key, seat.Seat{Home: a.Home, Pointer: a.Home})
 		}
 	}
-	var effects []lens.Effect
+	effects := parcel.newEntities(tx.View)
 	var notes []space.Note
 	var unrepaired []lens.Key
 	position, size := first, 0
@@ -224,7 +228,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			}
 			notes = append(notes, space.Note{Op: len(effects), Text: tx.Facts().Resolver.Pack(a.Table, record)})
 			effects = append(effects, lens.Effect{Kind: lens.Put, Op: len(effects), Record: a, Whole: &record.Record, Space: parcel.From})
-			s.Moved, size = true, size+record.Weight()+record.LedgerBytes()
+			s.Moved, size = true, size+record.Weight()
 		}
 		seat.Put(tx, a.Key, s)
 		seat.PutPast(tx, a, t.past.Leaving(parcel.From, parcel.Number, t.held))
@@ -232,7 +236,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		for _, receipt := range t.Receipts {
 			seat.PutReceipt(tx, a, receipt)
 		}
-		if len(effects) == entryEffects || size >= entryBytes || i == len(parcel.Travellers)-1 {
+		if len(effects) >= arrivalRecords || size >= arrivalBytes || i == len(parcel.Travellers)-1 {
 			change := wire.OwnChange(effects...)
 			change.Position, change.Subject = position, parcel.Subject
 			tx.Append(&change, notes...)

@@ -23,6 +23,8 @@ type Parcel struct {
 	Travellers      []Traveller
 	// Staying are the parents of travellers that do not go with them.
 	Staying []lens.Address
+	// Entities are puts of those to which the travellers refer.
+	Entities []lens.Effect
 	// Bytes is about how large it is.
 	Bytes int
 }
@@ -57,7 +59,7 @@ func (p *Parcel) Files() files.Mentions {
 		scratch = p.Travellers[i].append(scratch[:0])
 		mentions.Add(wire.Freeze(scratch))
 	}
-	return mentions
+	return mentions.Add(wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
 }
 
 // fill adds a traveller for each address, and reports whether they fit in so many bytes.
@@ -78,7 +80,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 			return false
 		}
 	}
-	p.Staying = family.staying
+	p.Staying, p.Entities = family.staying, entitiesOf(v, p.Travellers)
 	return true
 }
 
@@ -111,8 +113,12 @@ func (t *Traveller) read(r *wire.Reader) {
 // Encode returns the bytes in which the parcel travels.
 func (p *Parcel) Encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendString(p.append(make([]byte, 0, 256+p.Bytes)), p.From), p.Epoch), p.Revision)
-	return wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
+	b = wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
+	return wire.AppendString(wire.AppendUint(b, entitiesTag), wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
 }
+
+// entitiesTag is that of a parcel's later field, which release 0.2 ignores.
+const entitiesTag = 1
 
 // DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.
 func DecodeParcel(encoded []byte) (*Parcel, error) {
@@ -120,5 +126,13 @@ func DecodeParcel(encoded []byte) (*Parcel, error) {
 	p.read(&r)
 	p.From, p.Epoch, p.Revision = r.Text(), r.Uint(), r.Uint()
 	p.Travellers, p.Staying = wire.ReadList(&r, (*Traveller).read), ReadAddresses(&r)
+	for r.More() {
+		if tag, field := r.Uint(), wire.NewReader(r.Text()); tag == entitiesTag {
+			p.Entities = wire.ReadList(&field, wire.ReadEffect)
+			if field.Done() != nil || slices.ContainsFunc(p.Entities, func(e lens.Effect) bool { return e.Kind != lens.Put || !e.Whole.Exists() }) {
+				r.Fail()
+			}
+		}
+	}
 	return p, r.End()
 }

@@ -1,6 +1,8 @@
 package notice
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -10,33 +12,41 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A change can lose after its record has left the space to which it was sent, and its author may follow only that one. So the
+// A change can lose or win after its record has left the space to which it was sent, and its author may follow only that one. So the
 // deciding space queues a notice in the same commit, and its leader carries that back. One that comes twice does no harm.
 
 // OutgoingRows are the notices that are still to be carried.
 var OutgoingRows = space.NewKind('Q', "notices for other spaces") // that space, an address, the conflict's id -> an effect
 
-// Send queues a notice about a record that is here, unless the lost edit was sent to this space. It reports whether it has.
-func Send(tx *lead.Tx, record lens.Address, c lens.Conflict) bool {
+// Send queues a notice about a record that is here, for each other space to which the edit of either side was sent. It reports whether there is any.
+func Send(tx *lead.Tx, record lens.Address, c lens.Conflict) (hasQueued bool) {
 	written := record
 	if c.Below.ID != "" {
 		owner, _ := seat.Read(tx.View, c.Below).Owner()
 		written = lens.Address{Key: c.Below, Home: owner.Home}
 	}
-	to := seat.Via(tx.View, written, &c.Lost.Stamp)
-	if to == "" {
-		to = seat.PastOf(tx.View, written).SpaceAt(c.Lost.Position)
+	losers, winners := sentTo(tx.View, written, &c.Lost.Stamp), sentTo(tx.View, record, &c.Won.Stamp)
+	for _, to := range slices.Compact([]string{losers, winners}) {
+		if to == "" || to == tx.Name() {
+			continue
+		}
+		told := c // a space's readers have no business knowing who writes elsewhere
+		if to != winners {
+			told.Won.Subject, told.Won.Author = "", ""
+		} else if to != losers {
+			told.Lost.Subject, told.Lost.Author = "", ""
+		}
+		effect := lens.Effect{Record: seat.Rebase(record, tx.Name(), to), Notices: []lens.Conflict{told}}
+		row := wire.AppendConflictID(new(c.ID()), wire.AppendAddress(&effect.Record, wire.AppendString(nil, to)))
+		tx.Put(OutgoingRows, wire.Freeze(row), wire.Freeze(wire.AppendEffect(&effect, nil)))
+		hasQueued = true
 	}
-	if to == "" || to == tx.Name() {
-		return false
-	}
-	if seat.Via(tx.View, record, &c.Won.Stamp) != to { // that space's readers have no business knowing who writes here
-		c.Won.Subject, c.Won.Author = "", ""
-	}
-	effect := lens.Effect{Record: seat.Rebase(record, tx.Name(), to), Notices: []lens.Conflict{c}}
-	row := wire.AppendConflictID(new(c.ID()), wire.AppendAddress(&effect.Record, wire.AppendString(nil, to)))
-	tx.Put(OutgoingRows, wire.Freeze(row), wire.Freeze(wire.AppendEffect(&effect, nil)))
-	return true
+	return hasQueued
+}
+
+// sentTo returns the space to which the edit with a stamp was sent, or "" if that is where its record still is.
+func sentTo(v *space.View, record lens.Address, stamp *lens.Stamp) string {
+	return cmp.Or(seat.Via(v, record, stamp), seat.PastOf(v, record).SpaceAt(stamp.Position))
 }
 
 // Repair repairs a record after an amendment, and sends a notice of each conflict that this opens. It reports whether it has queued any.

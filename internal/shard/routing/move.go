@@ -34,6 +34,8 @@ type Move struct {
 	Record   lens.Key
 	// Seen is a position of From at which the caller found the record. One that has arrived since is not moved.
 	Seen uint64
+	// Key, unless it is empty, is the same in each repeat of the request, and in no other.
+	Key string
 	// CutOff keeps those who may write to From, and not to the record's space, from editing it. It also works after the move.
 	CutOff bool
 	decide.Caller
@@ -45,8 +47,12 @@ type Departure struct{ Left, Arrived uint64 }
 // Move returns once both spaces show a move. A refusal is one of the errors above, or a [*lens.Error] from the rules. After any other
 // error the move may yet happen. To ask again is safe: a record that has already gone there is a success.
 func (c *Client) Move(ctx context.Context, m Move, account *budget.Account) (Departure, error) {
+	var key uint64
+	if m.Key != "" {
+		key = decide.ProgramOf(m.Subject, fmt.Sprintf("move %q %q %q", m.From, m.To, m.Key))
+	}
 	answer, err := c.order(ctx, account, moveOrder{
-		From: m.From, To: m.To, Seen: m.Seen, CutOff: m.CutOff, Subject: m.Subject, Claims: []byte(m.Claims), Admin: m.Admin,
+		From: m.From, To: m.To, Seen: m.Seen, Key: key, CutOff: m.CutOff, Subject: m.Subject, Claims: []byte(m.Claims), Admin: m.Admin,
 		Addresses: wire.AppendList(nil, []lens.Address{{Key: m.Record}}, wire.AppendAddress),
 	})
 	switch {

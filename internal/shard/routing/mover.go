@@ -37,11 +37,13 @@ type moveOrder struct {
 	From, To, Subject string
 	Claims            []byte
 	Admin, Metered    bool
-	Seen              uint64
+	Seen, Key         uint64
 	CutOff, IsFetch   bool
 	// Addresses has the record of a move. Of a fetch it has the parent and then the children, with their homes.
 	Addresses []byte
 }
+
+func (o *moveOrder) request() move.Request { return move.Request{Subject: o.Subject, Key: o.Key} }
 
 type moveAnswer struct {
 	Departure
@@ -162,8 +164,8 @@ func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveA
 	wanted := move.Move{To: order.To, Subject: order.Subject, Metered: order.Metered, Follows: !order.CutOff}
 	if order.IsFetch {
 		addresses = unborn(tx.View, addresses[0], addresses[1:], &wanted)
-	} else {
-		addresses, err = m.family(shard, tx, order, addresses[0].Key, answer)
+	} else if addresses, err = m.family(shard, tx, order, addresses[0].Key, answer); len(addresses) > 0 {
+		order.request().Note(tx, addresses[0])
 	}
 	if len(addresses) > 0 {
 		parcel, answer.Obstacle = move.Freeze(tx, wanted, addresses)
@@ -194,6 +196,10 @@ func (m *Mover) family(shard uint32, tx *lead.Tx, order *moveOrder, key lens.Key
 		if answer.Departure = (Departure{s.Left, s.Arrived}); order.CutOff {
 			move.CutOff(tx, s.Left)
 		}
+		return nil, nil
+	} else if order.request().WasUndone(tx.View, key, s) {
+		past := seat.PastOf(tx.View, lens.Address{Key: key, Home: s.Home})
+		answer.Departure = Departure{past.LastExit(order.From), past.LastExit(order.To)}
 		return nil, nil
 	} else if answer.IsMissing = !s.IsHere() || s.Erased || record.Deleted() || s.Stay > order.Seen; answer.IsMissing {
 		return nil, nil

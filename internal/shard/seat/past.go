@@ -39,6 +39,16 @@ func (p Past) SpaceAt(position uint64) string {
 	return ""
 }
 
+// LastExit returns the position at which the seat last began to leave a space, or 0.
+func (p Past) LastExit(space string) (position uint64) {
+	for _, e := range p {
+		if e.space == space {
+			position = e.position
+		}
+	}
+	return position
+}
+
 // Holders returns the spaces that may still hold a program's edits to the record, oldest first.
 func (p Past) Holders(program uint64) (spaces []string) {
 	for _, e := range p {

@@ -160,6 +160,7 @@ var asWritten lens.Effect
 
 func (s *Space) takeBirth(n uint32, step *lens.Step) {
 	r := &s.records[n]
+	r.born = step.Stamp.Position
 	r.state, r.floor, r.birth, r.birthOp = live, step.Stamp.Position, s.authorOf(&step.Stamp), uint16(step.Stamp.Op.Index)
 	if r.flags |= onlyBorn; step.Op.Home != "" || step.Stamp.Op.Index >= lens.MaxOps {
 		r.flags |= irregular
@@ -272,7 +273,7 @@ func (s *Space) reset(n uint32, whole *lens.Record, last uint64) {
 	if !whole.Exists() {
 		return
 	}
-	if r.state, r.floor = live, last; whole.Home != "" || whole.Arrived != 0 {
+	if r.state, r.floor, r.born = live, last, whole.Born/lens.MaxOps; whole.Home != "" || whole.Arrived != 0 {
 		r.flags |= irregular
 	}
 	if len(whole.Cells) > 0 && whole.Cells[0].Position == whole.Born/lens.MaxOps && whole.Cells[0].Op.Index < lens.MaxOps {

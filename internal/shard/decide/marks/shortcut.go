@@ -114,6 +114,8 @@ func (v *view) isInSight(n uint32) bool {
 func (v *view) update(n uint32, index int) bool {
 	if !v.isInSight(n) || !v.isBornOf(n, v.op.Needs) || !v.hasNeededParents() {
 		return false
+	} else if v.cursor != 0 && v.cursor < v.records[n].born && v.op.Needs.IsZero() { // it may mean an expired record with that id
+		return false
 	}
 	first, hard := len(v.slots), v.hard[:0]
 	for i := range v.op.Writes {

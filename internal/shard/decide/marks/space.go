@@ -66,6 +66,8 @@ type Space struct {
 type record struct {
 	// floor is the last position at which a field with no mark may have been written.
 	floor uint64
+	// born is the position of its create.
+	born uint64
 	// birth is the op that created the record. Its writer is 0 if that is not known.
 	birth     author
 	birthOp   uint16

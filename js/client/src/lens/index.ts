@@ -16,7 +16,7 @@ export { cellSets, fold, prune, setsOf } from "./fold.js";
 export { Reading } from "./formula.js";
 export * from "./op.js";
 export * from "./record.js";
-export { keysOf, type SlotNode } from "./route.js";
+export { connectedSlots, keysOf, type SlotNode } from "./route.js";
 export { checkOp, checkValue, parentsOf, type Shape, type ShapeField } from "./shape.js";
 export { listValue, Translator } from "./translator.js";
 export { holds, zero } from "./values.js";

@@ -317,3 +317,13 @@ function isIdle({ slot, def, initial, route, origin }: SlotNode): boolean {
     to.some((n) => n.slot < first && n.origin !== origin && n.initial === null),
   );
 }
+
+/** Returns the slots that lenses connect with one, in either direction. */
+export function connectedSlots(
+  nodes: ReadonlyMap<Slot, { marks: Set<Slot> }>,
+  slot: Slot,
+): Set<Slot> {
+  const connected = new Set([slot]);
+  for (const each of connected) for (const other of nodes.get(each)!.marks) connected.add(other);
+  return connected;
+}

@@ -1,7 +1,7 @@
 // Edits that were rejected only because the token could not write to their space. They are sent
 // again once the user has a token that can.
 
-import { kindOf } from "../lens/index.js";
+import { connectedSlots, kindOf, type SlotWrite, type Translator } from "../lens/index.js";
 import type { Readable } from "../store/buckets.js";
 import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
 import { isOwn } from "../store/queue.js";
@@ -24,29 +24,41 @@ export function allowedBy(token: string, rows: Readable, user: string) {
  * Returns the keys of the edits to send again with a token. A retry goes to the back of the queue, so one
  * that would there undo a later edit waits no longer, and is left to the app as any other rejected edit is.
  */
-export function takeAllowed(tx: Transaction, token: string, user: string): string[] {
+export function takeAllowed(
+  tx: Transaction,
+  token: string,
+  user: string,
+  lenses: Translator,
+): string[] {
   const allowed = allowedBy(token, tx, user);
   const queue = [...tx.all(QUEUE)].filter(([, edit]) => isOwn(edit, user));
   return allowed.flatMap(([key, edit]) => {
-    if (!queue.some(([at, later]) => at > key && !later.ops[0].again && overlap(edit, later)))
+    if (
+      !queue.some(([at, later]) => at > key && !later.ops[0].again && undoes(edit, later, lenses))
+    )
       return key;
     tx.put(REJECTED, key, { ...edit, awaitsAccess: false });
     return [];
   });
 }
 
-/** Two versions may keep one field in different slots. */
-function overlap(a: WrittenEdit, b: WrittenEdit): boolean {
-  if (a.space !== b.space) return false;
-  return a.ops.some((x) =>
-    b.ops.some(
-      (y) =>
-        x.table === y.table &&
-        x.id === y.id &&
-        (a.version !== b.version ||
-          ["delete", "restore"].includes(kindOf(x)) ||
-          x.writes.some(({ slot }) => y.writes.some((set) => set.slot === slot))),
-    ),
+/** Reports whether an edit may undo a later one. Two versions may keep one field in different slots. */
+function undoes(edit: WrittenEdit, later: WrittenEdit, lenses: Translator): boolean {
+  const clash = (a: SlotWrite, b: SlotWrite) =>
+    !(a.increment && b.increment) &&
+    (!lenses.nodes.has(a.slot) || connectedSlots(lenses.nodes, a.slot).has(b.slot));
+  return (
+    edit.space === later.space &&
+    edit.ops.some((x) =>
+      later.ops.some(
+        (y) =>
+          x.table === y.table &&
+          x.id === y.id &&
+          (["delete", "restore"].includes(kindOf(x)) ||
+            (edit.version !== later.version && !!(x.move || y.move)) ||
+            x.writes.some((a) => y.writes.some((b) => clash(a, b)))),
+      ),
+    )
   );
 }
 

@@ -3,6 +3,7 @@
 import { isFull, messageOf } from "../base/errors.js";
 import { dropHistory } from "../store/history.js";
 import { device, QUEUE } from "../store/layout.js";
+import { askAboutHeld } from "../store/queue.js";
 import { makeRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
@@ -10,6 +11,7 @@ import type { DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
 import { batchLength, inPieces, restoredTo } from "./batches.js";
 import { BRIEF_BYTES } from "./brevity.js";
 import { Channel } from "./channel.js";
+import { HeldTimer } from "./held.js";
 import { Reporter } from "./reporter.js";
 import type { Route } from "./route.js";
 import type { Session, Want } from "./session.js";
@@ -78,6 +80,7 @@ export class Connection {
   private batchLimit = Infinity;
   private hasMadeRoom = false;
   private stuckMs = 0;
+  private readonly heldTimer: HeldTimer;
 
   private heardBytes = 0;
   private sinceSentMs = 0;
@@ -98,6 +101,7 @@ export class Connection {
     const { pushes, inbox } = session.carried;
     this.channel = new Channel(options.hello, pushes, inbox, options.route.brevity);
     this.reporter = new Reporter(store.rows, pushes.user);
+    this.heldTimer = new HeldTimer(options.hello.revision);
     this.channel.onMeasure = (ms) => {
       this.answered = true;
       options.route.measure(ms);
@@ -341,6 +345,10 @@ export class Connection {
     const pingMs = Math.min(patienceMs / 3, alternative ? doubtMs : Infinity);
     if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= pingMs) this.probe();
     this.report();
+    if (this.heldTimer.isDue(this.store.rows, TICK_MS)) {
+      const { user } = this.session.carried.pushes;
+      this.store.transact((tx) => askAboutHeld(tx, user)).catch(() => {}); // the next connection asks too
+    }
     if ((this.renewInMs -= TICK_MS) <= 0) {
       this.renewInMs = RENEW_AGAIN_MS;
       // If no token comes in time, the server closes with needs_auth, and the app hears of that.

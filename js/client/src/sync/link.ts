@@ -269,8 +269,8 @@ export class Link {
   }
 
   private async retryAllowed(token: string, user: string, signal: AbortSignal): Promise<void> {
-    const { store, retry } = this.options;
-    const keys = await store.transact((tx) => takeAllowed(tx, token, user));
+    const { store, retry, lenses } = this.options;
+    const keys = await store.transact((tx) => takeAllowed(tx, token, user, lenses().reader));
     for (const key of keys.sort()) if (!signal.aborted) await retry(key);
   }
 

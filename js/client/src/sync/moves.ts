@@ -1,6 +1,7 @@
 // Asking for a record to move to another space. arrivals.ts has what a device does when one has.
 
 import { ShapeshiftError } from "../base/errors.js";
+import { newId } from "../base/random.js";
 import type { Fetch } from "./polling.js";
 
 const RETRY_MS = 1000;
@@ -22,8 +23,9 @@ export async function askToMove(
   path: string,
   body: { to: string; cutOff?: boolean },
 ): Promise<void> {
+  const keyed = `${path}&key=${newId()}`; // or a repeat would undo a later move back
   for (let i = 0, strangers = 0; ; i++) {
-    const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + path;
+    const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + keyed;
     const headers = { Authorization: `Bearer ${await token()}` };
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);

@@ -1,0 +1,162 @@
+// Requests that come again, and edits that come after their records have moved, expired or been out of reach.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { SPACE, story, World } from "./world.js";
+
+const OTHER = "h:other";
+const JOBS = `{create: jobs, fields: {title: string, status: string, used: {type: int, merge: sum},
+    readings: {type: list, of: {remark: string}}, lines: {type: array, of: {sku: string, note: string}}}}`;
+const op = (op, collection, id, set, base) => ({ op, collection, id, set, base });
+const move = (w, space, to, record = "jobs/j", version = 1) =>
+  w.http(`records/${record}/move?version=${version}`, { to }, { space });
+const there = (w, path) => w.http(path, undefined, { space: OTHER });
+const codes = ({ db }) => db.rejected.map(({ code }) => code);
+
+story("a move whose answer is lost does not undo a later move back", async () => {
+  const w = await World.start([JOBS]);
+  await w.post(1, op("create", "jobs", "j"));
+  const ana = await w.device(1);
+  let calls = 0;
+  ana.options.fetch = async (url, request) => {
+    const answer = await fetch(url, request);
+    if (!url.includes("/move") || calls++ > 0) return answer;
+    await move(w, OTHER, SPACE);
+    throw new Error("the signal is lost");
+  };
+  await ana.launch();
+  await ana.s.jobs.move("j", OTHER);
+  assert.deepEqual([calls, ana.s.jobs.get("j")?.id], [2, "j"]);
+  await ana.s.jobs.move("j", OTHER);
+  assert.equal((await there(w, "records/jobs/j?version=1")).id, "j");
+});
+
+story("an admin's repeated apply counts once, although the record has moved", async () => {
+  const w = await World.start([JOBS, "{extract: jobs.lines, parent: job_id, key: sku}"]);
+  for (const id of ["j", "k", "l", "m", "n"]) {
+    const edit = [
+      op("update", "jobs", id, { used: 5 }, { used: 0 }),
+      op("update", "lines", id, { note: "Fitted" }),
+    ];
+    await w.post(2, op("create", "jobs", id, { used: 0 }));
+    assert.equal((await w.post(2, edit, { writer: "ana" })).code, "record_missing");
+    await w.post(2, op("create", "lines", id, { job_id: id, sku: id }));
+    await move(w, SPACE, OTHER, `jobs/${id}`);
+    const { position } = (await w.http("rejections")).rejections.at(-1);
+    const url = `${w.url}/v1/admin/spaces/${SPACE}/rejections/${position}/apply`;
+    await Promise.all([1, 2, 3].map(() => fetch(url, { method: "POST", body: "{}" })));
+    assert.equal((await there(w, `records/jobs/${id}?version=1`)).used, 5);
+  }
+});
+
+story("a job arrives in one entry with its children, however long its history", async () => {
+  const w = await World.start([JOBS]);
+  await w.post(1, op("create", "jobs", "j"));
+  for (let i = 0; i < 3; i++) {
+    await w.post(1, op("update", "jobs", "j", { title: randomBytes(60_000).toString("hex") }));
+    const reading = (_, n) => ({ ...op("create", "jobs.readings", `${i}-${n}`), parent: "j" });
+    await w.post(1, Array.from({ length: 1500 }, reading));
+  }
+  const ana = await w.device(1, [SPACE, OTHER]);
+  await move(w, SPACE, OTHER);
+  await ana.sync();
+  assert.equal(ana.db.space(OTHER).jobs.get("j").readings.length, 4500);
+  const feed = await fetch(`${w.url}/v1/spaces/${OTHER}/changes?version=1&follow=false`);
+  assert.equal((await feed.text()).match(/"movedFrom"/g).length, 1);
+  const last = op("update", "jobs.readings", "2-999", { remark: "Dry" });
+  assert.equal((await w.post(1, last)).status, "applied");
+});
+
+story("a late writer is told that she has overwritten the new crew's work", async () => {
+  const w = await World.start([JOBS]);
+  await w.post(1, op("create", "jobs", "j", { status: "open" }));
+  const ana = (await w.device(1)).off();
+  await ana.s.jobs.update("j", { status: "done" });
+  await move(w, SPACE, OTHER);
+  const bo = await w.device(1, [OTHER]);
+  await bo.db.space(OTHER).jobs.update("j", { status: "unsafe" });
+  await bo.sync();
+  await w.settle();
+  await w.until(() => ana.db.conflicts.length === 1);
+  assert.doesNotMatch(JSON.stringify(ana.db.conflicts), /unsafe/);
+  await ana.db.conflicts[0].keep("won");
+  await w.settle();
+  assert.deepEqual(ana.db.conflicts, []);
+});
+
+story("a moved order finds what was written to its customer", async () => {
+  const w = await World.start([
+    "{create: orders, fields: {customer: string}}",
+    [
+      "{extract: orders, key: customer, into: customers, reference: customer_id}",
+      "{add: customers.hazard, type: string}",
+    ],
+  ]);
+  const note = (id, hazard, as) => w.post(2, op("update", "customers", id, { hazard }), as);
+  const bo = { space: OTHER, writer: "bo" };
+  await w.post(1, op("create", "orders", "his", { customer: "Acme" }), bo);
+  await note("Acme", "Steep drive", bo);
+  for (const customer of ["Wile", "Acme"]) {
+    await w.post(1, op("create", "orders", customer, { customer }));
+    await note(customer, "Dog");
+    await move(w, SPACE, OTHER, `orders/${customer}`);
+  }
+  const hazards = (records) => records.map(({ hazard }) => hazard);
+  const device = await w.device(2, [SPACE, OTHER]);
+  assert.deepEqual(hazards(device.db.space(OTHER).customers.list()), ["Steep drive", "Dog"]);
+  await device.db.space(OTHER).customers.update("Wile", { hazard: "Two dogs" });
+  await device.sync();
+  assert.equal((await there(w, "records/customers/Wile?version=2")).hazard, "Two dogs");
+  assert.deepEqual(hazards(device.s.customers.list()), ["Dog", "Dog"]);
+  assert.deepEqual(device.db.conflicts, []);
+});
+
+story("a late edit to an expired job does not land on a new one with its id", async () => {
+  const w = await World.start([JOBS], { settings: ["--retention", "1s"] });
+  await w.post(1, op("create", "jobs", "j"));
+  const ana = (await w.device(1)).off();
+  await ana.s.jobs.update("j", { status: "failed" });
+  await w.post(1, op("delete", "jobs", "j"));
+  for (const kind of ["create", "delete"])
+    await w.post(
+      1,
+      Array.from({ length: 1001 }, (_, i) => op(kind, "jobs", `draft-${i}`)),
+    );
+  await w.until(async () => !(await w.http("records/jobs/j?version=1&deleted=true")));
+  await w.post(1, op("create", "jobs", "j", { title: "New pump" }));
+  await ana.sync();
+  assert.deepEqual([codes(ana), (await w.get(1, "jobs", "j")).status], [["record_missing"], null]);
+});
+
+story("forbidden edits are retried unless they would undo a pending one", async () => {
+  const w = await World.start(
+    [JOBS, "{split: jobs.status, into: [state, cause], separator: '/'}"],
+    { auth: true },
+  );
+  await w.post(1, op("create", "jobs", "j", { used: 0 }));
+  const ana = await w.device(1, [SPACE], w.token("ana", "--read", SPACE));
+  await ana.s.jobs.update("j", { title: "Friday" });
+  await ana.s.jobs.increment("j", "used", 2);
+  await ana.s.jobs.update("j", { status: "open" });
+  await ana.sync();
+  ana.off().options.token = w.token("ana", "--write", SPACE);
+  await ana.launch(await w.schema(2));
+  await ana.s.jobs.increment("j", "used", 3);
+  await ana.s.jobs.update("j", { state: "done" });
+  await w.settle();
+  const { title, used, status } = await w.get(1, "jobs", "j");
+  assert.deepEqual([title, used, status, codes(ana)], ["Friday", 5, "done", ["forbidden"]]);
+});
+
+story("a connected device hears that mended rules have refused its held edit", async () => {
+  const w = await World.start([JOBS], { auth: true });
+  const allow = (test) =>
+    w.publishRules(1, { name: "approval", collection: "jobs", on: "update", allow: test });
+  await w.post(1, op("create", "jobs", "j", { title: "Pump" }));
+  allow("int(after.title) > 0");
+  const ana = await w.device(1, [SPACE], w.token("ana", "--write", SPACE));
+  await ana.s.jobs.update("j", { status: "done" });
+  await ana.sync();
+  assert.deepEqual(codes(ana), ["rule_undecided"]);
+  allow('auth.sub == "sue"');
+  await w.until(() => codes(ana)[0] === "rule_refused");
+});
