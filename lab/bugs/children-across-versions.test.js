@@ -97,6 +97,18 @@ story("a cascade that was rolled back hides no work", async () => {
   assert.deepEqual([verdict.status, await w.conflicts(1)], ["applied", []]);
 });
 
+story("a child that only older versions hide with its deleted job can be edited", async () => {
+  const w = await World.start([...LINKED_LATER, "{alter: defects.job, on_delete: keep}"]);
+  await w.post(3, [create("jobs", "j"), create("defects", "d", { job: "j" })]);
+  await w.post(3, { op: "delete", collection: "jobs", id: "j" });
+  const change = { op: "update", collection: "defects", id: "d", set: { text: "Rust" } };
+  assert.equal((await w.post(2, change)).code, "record_deleted");
+  assert.equal((await w.post(3, change)).status, "applied");
+  await (await w.device(3)).s.defects.update("d", { text: "Deep rust" });
+  await w.settle();
+  assert.deepEqual(await w.conflicts(3), []);
+});
+
 // Ana writes twice in the job's first space, offline. Bo writes twice wherever the job is at "bo". Each syncs at a capital letter.
 for (const order of ["move bo Bo Ana", "move bo Ana Bo", "bo Bo move Ana", "move bo Ana move Bo"])
   story(`two people fill in an unwrapped field: ${order}`, async () => {

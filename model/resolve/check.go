@@ -160,7 +160,7 @@ func (d *decision) checkProgram() *lens.Error {
 		}
 		switch {
 		case r == nil && op.Withdraws():
-		case len(hiders) == 0:
+		case len(hiders) == 0, !r.Deleted() && d.showsIn(d.edit.Stamp.Version, op.Key, r):
 			return nil
 		case err != nil, table != nil && table.List != nil && (d.OnlyPlaces(op) || op.Kind() == lens.Delete && r.Deleted()):
 		case hiders[0] == op.Key:

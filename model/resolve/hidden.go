@@ -36,12 +36,28 @@ func (d *decision) reportHidden(own *step) {
 				d.reportHiddenBy(s, worker, s.key, work)
 			}
 			for _, key := range d.deletedAbove(s.key, &r) {
-				if above := d.step(key); !above.revives() {
+				if worker == d.by && d.outlives(s.key, &r, key) {
+					continue
+				} else if above := d.step(key); !above.revives() {
 					d.reportHiddenBy(above, worker, s.key, work)
 				}
 			}
 		}
 	}
+}
+
+// showsIn reports whether a version shows a record.
+func (d *decision) showsIn(version uint32, key lens.Key, r *lens.Record) bool {
+	return slices.ContainsFunc(d.t.Catalog().Version(version).Tables, func(table schema.Table) bool {
+		return table.Slot == key.Table && d.t.Visible(version, table.Identity(), key.ID, r, d)
+	})
+}
+
+// outlives reports whether the present op knowingly works on a record whose parent is deleted. Only older versions hide that record.
+func (d *decision) outlives(key lens.Key, r *lens.Record, parent lens.Key) bool {
+	view := d.by.View(d.lineage, aboutSlot(0))
+	knows := d.op.Program && d.op.Seen.Cursor.Position == 0 || view.Saw(&field.Actor{Stamp: d.record(parent).Last(lens.DeletedSlot).Stamp})
+	return knows && d.showsIn(d.by.Version, key, r) && d.showsIn(d.t.Catalog().Head(), key, r)
 }
 
 // preview returns the cells that the step's record has after it.

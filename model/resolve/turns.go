@@ -57,7 +57,7 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 func (s *step) onlyRaces(f *compiledField, w *lens.Write, r *turns) bool {
 	isOnTop := func(turn *step) bool {
 		view := turn.by.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
-		return turn.by != s.by && view.Saw(s.by) && turn.by.Seen.Cursor.Position < s.by.First.Position
+		return turn.by != s.by && view.Saw(s.by) && !turn.by.HadHeardOfHold(s.by)
 	}
 	return slices.ContainsFunc(r.conflicts, func(c lens.Conflict) bool { return !s.hasHad(c.ID()) }) ||
 		f.Rule(f.index(w.Slot)) == schema.MergeText && !slices.ContainsFunc(r.steps, isOnTop)
@@ -88,17 +88,37 @@ func (s *step) replayInTurn(f *compiledField, last *lens.Write) turns {
 	entries, steps := s.turnsAt(f)
 	first := firstOutOfTurn(steps)
 	oldest := max(len(entries)-maxTurns, 0)
-	r := turns{isWhole: first >= oldest, isSure: true}
+	r := turns{isWhole: first >= oldest}
 	first = max(first, oldest)
 	for i, bytes := len(entries)-1, 0; i >= first; i-- {
 		if bytes += entries[i].leastBytes(); bytes > maxTurnBytes {
 			first, r.isWhole = i+1, false
 		}
 	}
-	trial := s.claimsAfter(entries[:oldest], entries[oldest:first])
-
-	r.steps = steps[first:]
+	before := func() *claims { return s.claimsAfter(entries[:oldest], entries[oldest:first]) } // each play uses them up
+	r.steps, r.isSure = steps[first:], s.decidesAlike(f, before(), entries[first:])
 	slices.SortStableFunc(r.steps, func(a, b *step) int { return a.by.Turn().Compare(b.by.Turn()) })
+	s.play(f, &r, before(), last)
+	return r
+}
+
+// decidesAlike reports whether some entries, as they came, give the field the value that was logged. They may not if an earlier release
+// decided them, and a replay must not change what that did. Entries that are themselves late cannot be checked so.
+func (s *step) decidesAlike(f *compiledField, trial *claims, entries []*entry) bool {
+	var again turns
+	logged := slices.Clone(trial.cells)
+	for _, e := range entries {
+		if again.steps = append(again.steps, s.stepOf(s.key, nil, e)); e.actor().IsLate() || len(e.actor().Former) > 0 {
+			return true
+		}
+		logged = e.appendCells(logged)
+	}
+	s.play(f, &again, trial, nil)
+	return f.Agree(again.state, f.fold(logged))
+}
+
+// play takes the steps of a replay in order, on some claims. This step's own writes end with last.
+func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write) {
 	var starts []lens.Set // whichever write comes first ends the formula
 	for _, turn := range r.steps {
 		starts = append(starts, turn.note.starts...)
@@ -123,7 +143,6 @@ func (s *step) replayInTurn(f *compiledField, last *lens.Write) turns {
 		r.conflicts = append(r.conflicts, turn.effect.Opened...)
 	}
 	r.state = f.fold(trial.cells)
-	return r
 }
 
 // turnsAt returns the entries of the history that wrote to a field. It also returns a new step, with no claims, for each of them

@@ -22,6 +22,11 @@ func (g *Graph) DifferInOrder(a, b State, slot int) bool {
 	return slices.Equal(slices.Sorted(slices.Values(added)), slices.Sorted(slices.Values(removed)))
 }
 
+// HadHeardOfHold reports whether an op's author had read as far as where another op was held, which was then no longer on show.
+func (a *Actor) HadHeardOfHold(held *Actor) bool {
+	return len(held.Former) == 0 && a.Seen.Cursor.Position >= held.First.Position
+}
+
 // laterClaims returns the claims of the ops that have overtaken the write.
 func (r *resolution) laterClaims() (later []claim) {
 	if by := r.w.By; !by.IsLate() && len(by.Former) == 0 {
@@ -50,7 +55,8 @@ func (r *resolution) carryClaims(later []claim) {
 func (r *resolution) lossesOutOfTurn(wanted []change, later []claim) (losses []Loss) {
 	for _, c := range wanted {
 		isOnTop := func(other claim) bool {
-			return r.isForm(c.slot, r.Index(other.slot)) && (c.rule == "" || other.onRejected || c.rule == schema.MergeList) && r.w.SeenBy(other.by)
+			mayHavePieces := (other.onRejected || c.rule == schema.MergeList) && !other.by.HadHeardOfHold(r.w.By)
+			return r.isForm(c.slot, r.Index(other.slot)) && (c.rule == "" || mayHavePieces) && r.w.SeenBy(other.by)
 		}
 		at := slices.IndexFunc(later, isOnTop)
 		if at < 0 || r.w.Keeps || slices.ContainsFunc(r.losses, func(l Loss) bool { return l.Lost.By == r.w.By && l.Lost.Slot == c.slot }) {
