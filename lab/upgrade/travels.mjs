@@ -145,8 +145,8 @@ function dropReserve(file) {
   db.exec("DELETE FROM shapeshift_files; VACUUM").close();
 }
 
-async function record() {
-  const w = await travelWorld();
+/** Plays a story on one node of release 0.1 with four versions, kills that, and packs up all that it has left. */
+export async function record(w, fixture, play) {
   if (!w.offline("version").includes("protocol 7"))
     throw new Error("a fixture must be made by release 0.1");
   const file = (v) => w.text(`migrations/00${v}.yaml`, w.story.migrations[v]);
@@ -164,16 +164,14 @@ async function record() {
   // Release 0.1 forwards only the edits of those whom a space had met before a move.
   for (const as of ["ana", "cy"])
     await w.write(as, A, 3, [op("create", as, { title: as })]);
-  await addLateChildren(w);
-  await editOnDevices(w);
-  await strandEdits(w);
+  for (const part of play) await part(w);
   await w.stop(["SIGKILL"]);
-  dropReserve(w.at("devices/tom.db"));
+  for (const name in w.story.devices) dropReserve(w.at(`devices/${name}.db`));
   execFileSync("tar", [
     "--owner=0",
     "--group=0",
     "-cJf",
-    FIXTURE,
+    fixture,
     "-C",
     w.dir,
     ...fs.readdirSync(w.dir),
@@ -181,4 +179,9 @@ async function record() {
   process.exit();
 }
 
-if (process.argv[1] === fileURLToPath(import.meta.url)) await record();
+if (process.argv[1] === fileURLToPath(import.meta.url))
+  await record(await travelWorld(), FIXTURE, [
+    addLateChildren,
+    editOnDevices,
+    strandEdits,
+  ]);

@@ -41,6 +41,12 @@ func TestRecordsThatHadMovedAreFound(t *testing.T) {
 	run(t, "node", "lab/upgrade/travels.test.mjs")
 }
 
+func TestNothingIsTakenForItsLookalike(t *testing.T) {
+	t.Chdir("../..")
+	t.Setenv("SHAPESHIFT_BIN", localtest.Binary(t))
+	run(t, "node", "lab/upgrade/lookalikes.test.mjs")
+}
+
 // unpack returns a folder with what testdata/surroundings.sh has recorded.
 func unpack(t *testing.T) string {
 	dir := t.TempDir()

@@ -30,11 +30,19 @@ func TestRematch(t *testing.T) {
 			[]any{item("b", "Seal", false), item("a", "", false)}, []any{item("a", "Seal", false), item("c", "", false)},
 			[]any{item("a", "Seal", false), item("c", "Valve", false)}, "[b a] [b a] []",
 		},
+		"unless the ids account for more items": {
+			[]any{item("a", "Valve 0", false), item("b", "Valve 1", false)}, []any{item("a", "Valve 1", false), item("b", "Valve 2", false)},
+			[]any{item("a", "Valve 1", true), item("b", "Valve 2", false)}, "[a b] [a b] []",
+		},
+		"and if they account for as many, it is a guess": {
+			[]any{item("a", "Valve 2", false), item("b", "Valve 1", false)}, []any{item("a", "Valve 1", false), item("b", "Valve 2", false)},
+			[]any{item("a", "Valve 1", true), item("b", "Valve 2", false)}, "[b a] [b a] [b]",
+		},
 		"a new item stays apart from the one that has its id": {
 			[]any{item("b", "Seal", false)}, []any{item("a", "Seal", false)}, []any{item("a", "Seal", false), item("b", "", false)}, "[b] [b b+] []",
 		},
 	} {
-		base, value, guessed := items.Rematch(list, nil, c.present, c.base, c.value)
+		base, value, guessed := items.Rematch(list, nil, nil, c.present, c.base, c.value)
 		if got := fmt.Sprint(items.IDs(base), items.IDs(value), guessed); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}

@@ -274,7 +274,7 @@ func (r *Record) wasCreatedBy(key lens.OpKey) bool {
 			return true
 		}
 	}
-	return false
+	return r.hadBeforeUpgrade(key)
 }
 
 // Sets ranges over the values that the record's ledger holds and its cells may not, such as files that a replay could need.

@@ -31,7 +31,7 @@ func matchItems(s *lens.Slot, w *lens.Write, record string, shown any, arrived i
 		}
 		base = items.Insert(base, item, items.IDs(old))
 	}
-	base, old, guessed := items.Rematch(t, s.Keys(), shown, base, old)
+	base, old, guessed := items.Rematch(t, s.Keys(), nil, shown, base, old)
 	v, notes := items.Give(t, base, items.Strip(t, old), items.Save{Keys: s.Keys(), Seed: rand.Uint64()})
 	if list, ok := v.([]any); ok && items.IsList(t) && slices.ContainsFunc(s.Field(), func(form *lens.Slot) bool { return form.Def.Type.Keyed }) {
 		v = withShownIDs(t, items.IDs(base), list, old.([]any))

@@ -209,6 +209,7 @@ paths:
               properties:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
                 home: { type: string, description: From the list of erasures. The erasure then spares any other record that has the id in the space. }
+                succeeds: { type: string, description: From the list of erasures. The record that had the id before is then spared. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
                 spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
                 epoch: { type: integer, description: From the list of erasures. A lost child that had left the record in that history is then spared. }
@@ -532,6 +533,7 @@ paths:
                         time: { type: string, format: date-time }
                         home: { type: string, description: The space to which the record's create was sent. }
                         spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. }
+                        succeeds: { type: string, description: The home of a record that had the id until release 0.1 moved it. }
                         epoch: { type: integer, description: Names the history in which the record was first erased. }
                         inferred: { type: boolean, description: The record was missing and had last been seen below an erased parent. }
         default: *problem

@@ -25,7 +25,8 @@ func Again(all []model.Erasure, erase func(model.Erasure, model.Erase) error) []
 		for _, i := range due {
 			e := all[i]
 			failures[i] = erase(e, model.Erase{
-				Reserve: true, Home: e.Home, Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}],
+				Reserve: true, Home: e.Home, Succeeds: e.Succeeds,
+				Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}],
 			})
 			if problem, ok := errors.AsType[*model.Problem](failures[i]); ok && problem.Code == model.Refused.Code && e.Field == "" {
 				refused = append(refused, i)
@@ -43,7 +44,7 @@ func Again(all []model.Erasure, erase func(model.Erasure, model.Erase) error) []
 func OrderOf(space string, record lens.Key, subject string, how model.Erase) Order {
 	return Order{
 		Space: space, Record: record, Home: how.Home, Subject: subject, Reserve: how.Reserve, Childless: how.Childless, Spared: how.Spared,
-		Repeats: Origin{Epoch: how.Epoch, IsInferred: how.Inferred},
+		Repeats: Origin{Epoch: how.Epoch, IsInferred: how.Inferred}, Succeeds: how.Succeeds,
 	}
 }
 

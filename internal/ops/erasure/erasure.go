@@ -90,6 +90,8 @@ type Order struct {
 	Spared    []string
 	// Repeats is the origin of the erasure that the order repeats after a restore, if it does.
 	Repeats Origin `json:",omitzero"`
+	// Succeeds is the home of a record that had the address before, and is to be spared: see converted.go.
+	Succeeds string `json:",omitempty"`
 	// OnlyUnborn spares an address that has a record.
 	OnlyUnborn bool
 	// CheckedGifts is how many items that the records have had from others have been looked into.
@@ -112,6 +114,20 @@ func (r *Refusal) Error() string { return r.Reason }
 // Erase returns once no record, log or kept edit has the values, and their files are deleted. It gives the spaces in which it has
 // taken effect. After any error but [ErrUnknown] and a [*Refusal], the erasure may yet be finished. To ask again is safe.
 func (e *Eraser) Erase(ctx context.Context, order Order) (spaces []string, _ error) {
+	if home, err := e.formerHome(ctx, &order); err != nil {
+		return nil, err
+	} else if home != "" {
+		former := order
+		former.Space, former.Home = home, home
+		if spaces, err = e.erase(ctx, former); err != nil {
+			return spaces, err
+		}
+	}
+	more, err := e.erase(ctx, order)
+	return appendNew(spaces, more...), err
+}
+
+func (e *Eraser) erase(ctx context.Context, order Order) (spaces []string, _ error) {
 	var giver string
 	answer, err := e.send(ctx, &order)
 	for ; err == nil && answer.Gifts != nil; answer, err = e.send(ctx, &order) {

@@ -17,7 +17,7 @@ import (
 )
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{readHolders, readGivers, readList, readFamily}
+var Reads = []query.Runner{readHolders, readGivers, readList, readFamily, readUnmoved}
 
 // listedAtOnce is about how many records a page of the list has.
 const listedAtOnce = 4096
@@ -62,6 +62,7 @@ func listed(v *space.View, e *erase.Erasure) model.Erasure {
 	return model.Erasure{
 		Version: version.Number, Space: v.Name(), Home: cmp.Or(e.Home, v.Name()), Collection: version.TableBySlot(e.Table).Name, ID: e.ID,
 		Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared, Epoch: origin.Epoch, Inferred: origin.IsInferred,
+		Succeeds: predecessorOf(v, e.Address),
 	}
 }
 

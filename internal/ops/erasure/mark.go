@@ -39,6 +39,10 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 		if order.From != "" {
 			order.Home = seat.Renamed(tx.View, lens.Address{Key: order.Record, Home: order.Home}, order.From).Home
 		}
+		if isPredecessor(tx.View, &order) {
+			answer = orderAnswer{Home: order.Home}
+			return
+		}
 		a, isKnown := addressOf(tx.View, &order)
 		own := seatOf(tx.View, a)
 		answer = orderAnswer{Home: cmp.Or(a.Home, s.name), Pointer: own.Pointer}

@@ -130,6 +130,11 @@ func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
 // isSameMark reports whether two marks are on one field, and offer the same values.
 func isSameMark(a oldlens.Untranslated, b lens.Untranslated) bool {
 	return a.Field == b.Field && slices.EqualFunc(a.Written, b.Written, func(x oldlens.Write, y lens.NamedWrite) bool {
+		// Where the writer's version shows an array only as rows, release 0.1 called it "items", which no migration had named it.
+		if path, isUnnamed := strings.CutPrefix(x.Field, "items."); isUnnamed {
+			array, _, _ := strings.Cut(a.Field, ".")
+			x.Field = array + "." + path
+		}
 		return x.Field == y.Field && reflect.DeepEqual(x.Value, y.Value)
 	})
 }

@@ -43,7 +43,7 @@ func (w *work) findHomes(e *edit) {
 // homeMeant returns the home of the record that a provisional op means by an address.
 func (w *work) homeMeant(op *lens.Op, a lens.Address) string {
 	if !w.isGuest() {
-		a.Home = w.seats.Read(w.tx.View, a.Key).HomeMeant(a.Home, op.Seen.Cursor.Position)
+		a.Home = w.seats.Read(w.tx.View, a.Key).HomeMeant(a.Home, op.Seen.Cursor.Position, len(w.tx.Epochs()) > 1)
 	}
 	if w.isGuest() && a.Home == "" || seat.IsConverted(a.Home) {
 		return w.homeFound(a)
@@ -115,12 +115,23 @@ func (w *work) valueOf(key lens.Key, s *lens.Slot) any {
 	return w.tx.Translator().FoldField(s, w.marks.Record(key.Table, key.ID).Cells)[s.Index].Value
 }
 
+// valueAtUpgrade returns what a slot held when its items got their hidden ids, or nil if the space did not have the record then.
+func (w *work) valueAtUpgrade(key lens.Key, s *lens.Slot) any {
+	t := w.tx.Translator()
+	then, _ := w.marks.Record(key.Table, key.ID).At(w.tx.Layout().Converted, func(cells []lens.Cell) []lens.Cell { return t.Prune(key.Table, cells) })
+	if then.Born == 0 {
+		return nil
+	}
+	return t.FoldField(s, then.Cells)[s.Index].Value
+}
+
 func (w *work) rematchWrite(key lens.Key, write *lens.Write) {
 	s := w.tx.Translator().Slot(write.Slot)
 	if s == nil || !s.HasItems() || write.Base == "" {
 		return
 	}
-	base, v, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s), write.Base.Apply(write.Value).Decode(), write.Value.Decode())
+	base, v, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueAtUpgrade(key, s), w.valueOf(key, s),
+		write.Base.Apply(write.Value).Decode(), write.Value.Decode())
 	write.Value = encoded(v)
 	write.Base = value.MakeDiff(encoded(base), write.Value)
 	if write.Items != nil {
@@ -133,11 +144,7 @@ func (w *work) rematchWrite(key lens.Key, write *lens.Write) {
 // rematchMove leaves the id of an item that can only be guessed, so that its move becomes a conflict.
 func (w *work) rematchMove(key lens.Key, move *lens.ItemMove) {
 	s := w.tx.Translator().Slot(move.Slot)
-	base, _, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s), []any{move.Value.Decode()}, nil)
-	if len(guessed) > 0 {
-		return
-	}
-	item := base.([]any)[0]
+	item := items.RematchAlone(s.Def.Type, s.Keys(), w.valueAtUpgrade(key, s), w.valueOf(key, s), move.Value.Decode())
 	if at := slices.Index(move.Order, items.Rehome(move.Item, key.ID, move.To.ID)); at >= 0 {
 		move.Order[at] = items.Rehome(items.ID(item), key.ID, move.To.ID)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -73,4 +74,15 @@ func (c *Client) findApplied(ctx context.Context, run *Run, record lens.Address)
 		spaces = append(spaces, slices.DeleteFunc(t.Onward, func(name string) bool { return slices.Contains(spaces, name) })...)
 	}
 	return nil, nil
+}
+
+// spareUnborn lets an edit create the children that release 0.1 was sending after their parent when it stopped. The next space has not
+// heard of such a child, so its seat is still at its home, where no move has cut anybody off. The parent's place says who may write.
+func spareUnborn(search *decide.Search, places []Place) {
+	for i, a := range search.Named {
+		isBirth := func(b decide.Birth) bool { return b.Child == a && b.Parent != a }
+		if p := &places[i]; seat.IsConverted(p.Space) && !p.Exists && slices.ContainsFunc(search.Births, isBirth) {
+			p.IsCutOff = false
+		}
+	}
 }

@@ -234,6 +234,7 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	if err != nil {
 		return decide.Reply{}, err
 	}
+	spareUnborn(search, places)
 	isForbidden := func(p Place) bool {
 		return p.Space != run.Space && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
 	}

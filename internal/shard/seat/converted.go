@@ -99,12 +99,14 @@ func (all Seats) homeSeen(position uint64, hasMoved bool) string {
 }
 
 // HomeMeant returns the home of the record that a provisional op means, given its cursor's position. A device can only guess the home
-// of a record that it knows to have moved.
-func (all Seats) HomeMeant(named string, position uint64) string {
+// of a record that it knows to have moved. If a restore has undone that move, the record has an ordinary home once it is moved again.
+func (all Seats) HomeMeant(named string, position uint64, isRestored bool) string {
 	if named != "" && (!IsConverted(named) || all.Of(named).Moved) {
 		return named
 	} else if home := all.homeSeen(position, named != ""); home != "" {
 		return home
+	} else if owner, _ := all.Owner(); isRestored && named != "" && owner.Moved {
+		return owner.Home
 	}
 	return named
 }
@@ -113,7 +115,7 @@ func (all Seats) HomeMeant(named string, position uint64) string {
 func (all Seats) HomeAsked(home string) string {
 	named, digits, isProvisional := strings.Cut(home, lens.SeenAt)
 	if position, err := strconv.ParseUint(digits, 10, 64); isProvisional && err == nil {
-		return all.HomeMeant(named, position)
+		return all.HomeMeant(named, position, false)
 	}
 	return home
 }

@@ -10,6 +10,8 @@ type Erase struct {
 	Reserve bool `json:"reserve,omitempty"`
 	// Home is that of an [Erasure]. With it, the erasure spares any other record that has the id in the space.
 	Home string `json:"home,omitempty"`
+	// Succeeds is that of an [Erasure].
+	Succeeds string `json:"succeeds,omitempty"`
 	// Childless refuses the erasure while the record has a child, so that it takes no record but this one.
 	Childless bool `json:"childless,omitempty"`
 	// Spared is that of an [Erasure]. Those items count as children.
@@ -45,6 +47,8 @@ type Erasure struct {
 	Spared []string `json:"spared,omitempty"`
 	// Epoch names the history in which the record was first erased. The list has all the children that it had there.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Succeeds is the home of a record that had the same id in the space, until release 0.1 moved it. A restore may bring it back.
+	Succeeds string `json:"succeeds,omitempty"`
 	// Inferred says that the record was missing, and had last been seen below an erased parent.
 	Inferred bool `json:"inferred,omitempty"`
 }
