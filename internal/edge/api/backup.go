@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -168,6 +169,11 @@ func (s *Server) finishRestore(c *call) error {
 	}
 	if in.RevokeAll && c.grant.HasToken() {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, c.grant)
+	}
+	if restored.Erasing && !in.Erasing {
+		if err := s.Eraser.Clean(ctx); err != nil {
+			return fmt.Errorf("erased values are still being removed, so ask again: %w", err)
+		}
 	}
 	keep := func() error {
 		return s.Lasting.Keep(ctx, model.Lists{Revoked: in.Revoked, LastSetAside: in.LastSetAside})

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
@@ -86,10 +87,25 @@ func (s *Server) erasures(c *call) error {
 	if err != nil {
 		return err
 	}
+	if c.query.Get("files") != "true" {
+		all = slices.DeleteFunc(all, func(e model.Erasure) bool { return e.File != "" })
+	}
 	page := model.Erasures{Erasures: append([]model.Erasure{}, all...)}
 	if next != nil {
 		encoded, _ := json.Marshal(next) // it has only text and numbers
 		page.Next = new(base64.RawURLEncoding.EncodeToString(encoded))
 	}
 	return c.reply(page)
+}
+
+func (s *Server) fileAgain(c *call) error {
+	var in model.FileAgain
+	if err := c.decode(&in); err != nil {
+		return err
+	} else if wire.CheckSpace(in.Space) != nil || !schema.IsHash(in.File) || !slices.Contains([]string{model.HoldFile, model.ReleaseFile, model.EraseFile}, in.Step) {
+		return model.BadRequest.With("give a space, the hash of a file, and a step, which is hold, release or erase")
+	} else if err := s.Files.Repeat(c.ctx, in); err != nil {
+		return err
+	}
+	return c.reply(struct{}{})
 }

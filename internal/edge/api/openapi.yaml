@@ -508,9 +508,10 @@ paths:
       summary: List the erased fields and records
       parameters:
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: files, in: query, description: Also list the files that erasures have taken or kept., schema: { type: boolean } }
       responses:
         "200":
-          description: A page of erasures. Each has a field, or else a space, a collection and an id.
+          description: A page of erasures. Each has a field; or a space, a collection and an id; or a space and a file.
           content:
             application/json:
               schema:
@@ -524,7 +525,7 @@ paths:
                       type: object
                       required: [version, time]
                       properties:
-                        version: *version
+                        version: { type: integer, description: It is 0 for a file. }
                         field: { type: string }
                         space: { type: string }
                         collection: { type: string }
@@ -536,6 +537,27 @@ paths:
                         succeeds: { type: string, description: The home of a record that had the id until release 0.1 moved it. }
                         epoch: { type: integer, description: Names the history in which the record was first erased. }
                         inferred: { type: boolean, description: The record was missing and had last been seen below an erased parent. }
+                        file: { type: string, description: The hash of a file that an erasure took from the space. }
+                        kept: { type: boolean, description: It kept the file instead since something else named it. }
+        default: *problem
+
+  /v1/admin/erasures/file:
+    post:
+      operationId: repeatForFile
+      summary: Take one step by which `erase again` repeats a listed erasure for a file
+      description: No erasure takes a file between `hold` and `release`. `erase` takes it only if nothing names it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [space, file, step]
+              properties: { space: { type: string }, file: { type: string }, step: { type: string, enum: [hold, release, erase] } }
+      responses:
+        "200":
+          description: The step has been taken.
+          content: { application/json: { schema: { type: object } } }
         default: *problem
 
   /v1/admin/rules:

@@ -190,6 +190,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/catalog/retire", operator, s.formed(s.retire)},
 		{post, "/v1/admin/catalog/erase", operator, s.formed(s.eraseField)},
 		{get, "/v1/admin/erasures", operator, s.formed(s.erasures)},
+		{post, "/v1/admin/erasures/file", operator, s.formed(s.fileAgain)},
 		{get, "/v1/admin/catalog/impact", operator, s.formed(s.impact)},
 		{get, "/v1/admin/catalog/unrepaired", operator, s.formed(s.unrepaired)},
 		{get, "/v1/admin/catalog/review", operator, s.formed(s.review)},

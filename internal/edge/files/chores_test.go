@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func TestAMoveTakesAFileThatOnlyItsHashNames(t *testing.T) {
@@ -197,6 +198,28 @@ func TestAnErasureLetsAFileFollowAnotherRecordThatHasMoved(t *testing.T) {
 			s.move(y, crew, other, third)
 			s.put(crew, f)
 			return third
+		},
+		"both have it from late edits in other spaces": func() string {
+			s.write(1, 0, "update", x, fields{"photo": nil})
+			f = newFile(100)
+			s.move(x, crew, third)
+			s.move(y, crew, other)
+			attach(x)
+			attach(y)
+			erase(third, x)
+			s.put(crew, f)
+			return other
+		},
+		"a late edit has given it to x, which has come back": func() string {
+			f = newFile(100)
+			s.move(x, crew, other)
+			attach(x)
+			s.put(crew, f)
+			s.move(x, other, crew)
+			op := lens.NamedOp{Op: "update", Collection: "jobs", ID: x, Set: fields{"title": f.String()}}
+			must.Get(admin.New(s.nodes[0].URL, s.token).Submit(s.ctx, other, model.Edits{Version: 1, Writer: "bo", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}))
+			erase(crew, x)
+			return ""
 		},
 		"y comes back": func() string {
 			attach(y)

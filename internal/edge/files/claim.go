@@ -66,7 +66,12 @@ func (s *Service) decideClaim(ctx context.Context, shard uint32, c claim) (claim
 		return answer, err
 	}
 	// The same bytes may belong to a record that is not erased.
-	if found, err := s.search(shard, c.Space, c.Payer, []string{c.Hash}, 0); err != nil || !found.named[c.Hash] {
+	var borrowed []string
+	found, err := s.search(shard, c.Space, c.Payer, []string{c.Hash}, 0)
+	if err == nil && !found.named[c.Hash] && answer.Row.IsLent && s.Require(erasureGate) == nil {
+		borrowed, err = s.borrowed(ctx, c.Space, []string{c.Hash})
+	}
+	if err != nil || !found.named[c.Hash] && len(borrowed) == 0 {
 		return answer, err
 	}
 	return s.tryClaim(ctx, shard, c, true)

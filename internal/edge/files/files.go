@@ -114,6 +114,8 @@ func New(config Config) *Service {
 	claimMethod.Handle(s.Leader, s.decideClaim)
 	storedMethod.Handle(s.Leader, s.decideStored)
 	doomMethod.Handle(s.Leader, s.takeSentence)
+	namesMethod.Handle(s.Leader, s.names)
+	repeatMethod.Handle(s.Leader, s.takeRepeat)
 	return s
 }
 
@@ -158,7 +160,7 @@ func withStoreTimeout(ctx context.Context, bytes int64) (context.Context, contex
 }
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{findFile, hasFiles, foldersInUse}
+var Reads = []query.Runner{findFile, hasFiles, readRows}
 
 type question struct{ Space, Hash string }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 )
@@ -76,6 +77,9 @@ func TestErasureReachesAFollower(t *testing.T) {
 	}
 	for _, args := range restores {
 		fresh := restoredFrom(t, args[0], args[1:]...)
+		if log := must.Get(admin.Get[json.RawMessage](fresh.ctx, fresh.Client, "/v1/spaces/"+spaces[0]+"/log")); strings.Contains(string(log), secrets[1]) {
+			t.Errorf("%v shows the erased field", args)
+		}
 		erased := string(must.Get(json.Marshal(must.Get(fresh.Erasures(fresh.ctx, "")))))
 		left := len(must.Get(fresh.AllRecords(fresh.ctx, spaces[0], "inspections", 6))) + len(must.Get(fresh.AllRecords(fresh.ctx, spaces[1], "inspections", 6)))
 		if left != 2 || !strings.Contains(erased, "inspections.fax") {

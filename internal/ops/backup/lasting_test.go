@@ -181,3 +181,17 @@ func TestAnEditIsSetAsideEvenIfItsAuthorMayNotWrite(t *testing.T) {
 	fresh.setsAside(launch(fresh), "Dover")
 	fresh.setsAside(launch(fresh, crew), "Dover")
 }
+
+// Release 0.2 did not note its order in the file store.
+func TestAnOrderThatTheFileStoreLacksIsNotedThere(t *testing.T) {
+	old, _, _, _ := withRecord(t)
+	store := t.TempDir()
+	fresh := start(t, local.Config{Shards: 1, Args: []string{"--files", store}})
+	fresh.run(true, "Restored backup", "restore", old.backUpTo(), "--set-aside")
+	must.Do(t, errors.Join(fresh.cluster.Kill(), os.RemoveAll(store+"/lists"), fresh.cluster.Start()))
+	for len(must.Get(filepath.Glob(store+"/lists/*/*.json"))) == 0 {
+		if !pause.For(fresh.ctx, 10*time.Millisecond) {
+			t.Fatal("the file store has no note")
+		}
+	}
+}

@@ -35,7 +35,7 @@ func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) 
 
 func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure, _ error) {
 	for after := new(string); after != nil; {
-		page, err := client.Erasures(ctx, *after)
+		page, err := client.ErasuresAndFiles(ctx, *after)
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +47,7 @@ func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure,
 // Unerased returns the erasures in the lists that a restored cluster lacks.
 func (b *Backup) Unerased(ctx context.Context, client *admin.Client) ([]model.Erasure, error) {
 	done, err := erasuresOf(ctx, client)
-	return model.Lacking(done, b.Erased), err
+	return model.Due(done, b.Erased), err
 }
 
 // Learn adds lists that were current at some time.

@@ -112,22 +112,27 @@ give that child another parent, or erase it, and run the command again.`,
 			}
 			defer file.Close()
 			var all []model.Erasure
-			for lines := json.NewDecoder(file); ; {
-				var e model.Erasure
-				if err = lines.Decode(&e); err == io.EOF {
+			var numbers []int // of the line that has each
+			count := 0
+			for lines := json.NewDecoder(file); ; count++ {
+				var line backup.ErasureLine
+				if err = lines.Decode(&line); err == io.EOF {
 					break
 				} else if err != nil {
-					return fmt.Errorf("%s, line %d: %w", args[0], len(all)+1, err)
+					return fmt.Errorf("%s, line %d: %w", args[0], count+1, err)
 				}
-				all = append(all, e)
+				for _, e := range line.All() {
+					all, numbers = append(all, e), append(numbers, count+1)
+				}
 			}
 			var failures []error
+			failed := 0
 			for i, err := range eraseAgain(cmd.Context(), client, all) {
-				if err != nil {
-					failures = append(failures, fmt.Errorf("%s, line %d: %w", args[0], i+1, err))
+				if err != nil && numbers[i] != failed {
+					failed, failures = numbers[i], append(failures, fmt.Errorf("%s, line %d: %w", args[0], numbers[i], err))
 				}
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d erasures are in force.\n", len(all)-len(failures), len(all))
+			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d erasures are in force.\n", count-len(failures), count)
 			return errors.Join(failures...)
 		}),
 	}
@@ -135,12 +140,14 @@ give that child another parent, or erase it, and run the command again.`,
 
 // eraseAgain returns the error of each erasure.
 func eraseAgain(ctx context.Context, client *admin.Client, all []model.Erasure) []error {
-	return erasure.Again(all, func(e model.Erasure, how model.Erase) (err error) {
+	file := func(again model.FileAgain) error { return client.FileAgain(ctx, again) }
+	erase := func(e model.Erasure, how model.Erase) (err error) {
 		if e.Field != "" {
 			_, err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
 		} else {
 			_, err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
 		}
 		return err
-	})
+	}
+	return erasure.Repeater{Erase: erase, File: file}.Again(all)
 }

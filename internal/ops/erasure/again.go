@@ -1,30 +1,72 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
-// Again has some listed erasures made again, and returns the error of each. The list has each child that went with its parent, and a
-// recovered cluster may give that parent others. So each record is erased alone, and one that is refused is tried again once others have gone.
-func Again(all []model.Erasure, erase func(model.Erasure, model.Erase) error) []error {
-	failures, due := make([]error, len(all)), make([]int, len(all))
+// A Repeater makes the erasure of a record or a field again, and takes the steps for a file.
+type Repeater struct {
+	Erase func(model.Erasure, model.Erase) error
+	File  func(model.FileAgain) error
+}
+
+// Again repeats some listed erasures, and returns the error of each. It holds the files that were kept, until the records are erased.
+func (r Repeater) Again(all []model.Erasure) []error {
+	failures, isTaken := make([]error, len(all)), map[[2]string]bool{}
+	for _, e := range all {
+		isTaken[[2]string{e.Space, e.File}] = isTaken[[2]string{e.Space, e.File}] || !e.Kept
+	}
+	eachFile := func(step string) {
+		for i, e := range all {
+			if e.File != "" && isTaken[[2]string{e.Space, e.File}] == (step == model.EraseFile) {
+				failures[i] = cmp.Or(failures[i], r.File(model.FileAgain{Space: e.Space, File: e.File, Step: step}))
+			}
+		}
+	}
+	eachFile(model.HoldFile)
+	unheld := map[string]error{}
+	for i, e := range all {
+		unheld[e.Space] = cmp.Or(unheld[e.Space], failures[i])
+	}
+	for i, e := range all {
+		failures[i] = cmp.Or(unheld[e.Space], unheld[e.Home])
+	}
+	r.eachRecord(all, failures)
+	eachFile(model.EraseFile)
+	eachFile(model.ReleaseFile)
+	return failures
+}
+
+// eachRecord also does the fields. The list has each child that went with its parent, and a recovered cluster may give that parent others.
+// So each record is erased alone, and one that is refused is tried again once others have gone.
+func (r Repeater) eachRecord(all []model.Erasure, failures []error) {
+	var due []int
 	spared := map[[2]string][]string{} // the cluster may have a record in another space than the one where it gave an item away
 	for i, e := range all {
-		due[i], spared[[2]string{e.Collection, e.ID}] = i, append(spared[[2]string{e.Collection, e.ID}], e.Spared...)
+		if e.File == "" && failures[i] == nil {
+			due, spared[[2]string{e.Collection, e.ID}] = append(due, i), append(spared[[2]string{e.Collection, e.ID}], e.Spared...)
+		}
 	}
 	for {
 		var refused []int
 		for _, i := range due {
 			e := all[i]
-			failures[i] = erase(e, model.Erase{
+			failures[i] = r.Erase(e, model.Erase{
 				Reserve: true, Home: e.Home, Succeeds: e.Succeeds,
 				Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}],
 			})
@@ -33,7 +75,7 @@ func Again(all []model.Erasure, erase func(model.Erasure, model.Erase) error) []
 			}
 		}
 		if len(refused) == len(due) {
-			return failures
+			return
 		}
 		slices.Reverse(refused) // so that a chain takes few rounds, whichever end of it is listed first
 		due = refused
@@ -55,9 +97,10 @@ func (e *Eraser) Repeat(ctx context.Context, wanted []model.Erasure) error {
 		if err != nil {
 			return err
 		}
-		wanted, from = model.Lacking(page, wanted), next
+		wanted, from = model.Due(page, wanted), next
 	}
-	return errors.Join(Again(wanted, func(listed model.Erasure, how model.Erase) error {
+	file := func(again model.FileAgain) error { return e.Files.Repeat(ctx, again) }
+	erase := func(listed model.Erasure, how model.Erase) error {
 		if listed.Field != "" {
 			return e.Shards.Evolve(ctx, func(catalog *schema.Catalog) (schema.Entry, bool, error) {
 				entry, changed, err := migration.Erase(catalog, listed.Version, listed.Field)
@@ -74,5 +117,32 @@ func (e *Eraser) Repeat(ctx context.Context, wanted []model.Erasure) error {
 			return model.Refused.With("%s %s %.80q: %v", listed.Space, listed.Collection, listed.ID, err)
 		}
 		return err
-	})...)
+	}
+	return errors.Join(Repeater{erase, file}.Again(wanted)...)
+}
+
+// readUnclean returns the spaces that may show erased values. A quarantined one shows nothing.
+var readUnclean = query.Read[struct{}, []string]{Name: "unclean spaces", Run: func(r *space.Reader, _ struct{}) (names []string, _ error) {
+	for name := range r.Spaces("") {
+		v := r.Space(name)
+		if due := erase.Searches(v); !v.Quarantined() && (len(newFields(v)) > 0 || !due.IsEmpty()) {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}}
+
+// Clean returns once no space shows an erased value. A restore needs that, since it may bring in a field's erasure that no space has had.
+func (e *Eraser) Clean(ctx context.Context) error {
+	var shards errgroup.Group
+	for shard := range uint32(e.Shards.Count()) {
+		shards.Go(func() error {
+			names, err := routing.Ask(ctx, e.Shards, shard, readUnclean, struct{}{})
+			for i := 0; i < len(names) && err == nil; i++ {
+				_, err = routing.Call(ctx, e.Shards, names[i], finishMethod, names[i])
+			}
+			return err
+		})
+	}
+	return shards.Wait()
 }

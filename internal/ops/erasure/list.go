@@ -4,23 +4,29 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{readHolders, readGivers, readList, readFamily, readUnmoved}
+var Reads = []query.Runner{readHolders, readGivers, readList, readFamily, readUnmoved, readUnclean}
 
 // listedAtOnce is about how many records a page of the list has.
 const listedAtOnce = 4096
+
+// afterAll is the position of a [Place] that comes after all of its space.
+const afterAll = value.MaxSafeInt
 
 // A Place is where a page of the list begins: in a shard, after a position of one of its spaces.
 type Place struct {
@@ -43,15 +49,23 @@ var readList = query.Read[Place, listPage]{Name: "erasures", Run: func(r *space.
 			from.Position = 0
 		}
 		v := r.Space(name)
+		if from.Position == afterAll {
+			continue
+		}
 		for e := range erase.After(v, from.Position) {
 			if len(page.Erasures) >= listedAtOnce && (name != last.Space || e.Position != last.Position) {
 				page.Next = &last
 				return page, nil
-			} else if last.Space, last.Position = name, e.Position; !e.IsRecord() || seatOf(v, e.Address).Pointer != "" {
-				continue
+			} else if last.Space, last.Position = name, e.Position; e.Table == 0 {
+				page.Erasures = append(page.Erasures, model.Erasure{Space: name, File: e.ID, Time: time.UnixMilli(int64(e.Time)).UTC()})
+			} else if e.IsRecord() && seatOf(v, e.Address).Pointer == "" {
+				page.Erasures = append(page.Erasures, listed(v, e))
 			}
-			page.Erasures = append(page.Erasures, listed(v, e))
 		}
+		for hash := range files.Spared(v) {
+			page.Erasures = append(page.Erasures, model.Erasure{Space: name, File: strings.Clone(hash), Kept: true})
+		}
+		last.Space, last.Position = name, afterAll
 	}
 	return page, nil
 }}

@@ -1,14 +1,20 @@
 package erasure_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/cli"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -94,5 +100,37 @@ func TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure(t *test
 				}
 			}
 		})
+	}
+}
+
+func TestARestoreErasesJustTheFilesThatTheFirstErasureTook(t *testing.T) {
+	t.Parallel()
+	p, shared := planter{newWorld(t, 0)}, "A scan of two jobs"
+	bo, ref := p.tablets[0], fmt.Sprintf("sha256:%s:%d:", hashOf(shared), len(shared))
+	p.jobs = []*job{{id: "x", home: spaces[0], isDoomed: true}, {id: "y", home: spaces[0]}}
+	p.post(lens.NamedOp{Op: "create", Collection: "jobs", ID: "x", Set: fields{"scan": ref}}, lens.NamedOp{Op: "create", Collection: "jobs", ID: "y"})
+	p.send(upload{space: spaces[0], content: shared})
+	unattached := p.file()
+	p.backUp()
+	p.sync(bo)
+	must.Get(bo.Space(spaces[0]).Update("jobs", "y", fields{"scan": ref}))
+	p.sync(bo)
+	p.post(lens.NamedOp{Op: "update", Collection: "jobs", ID: "x", Set: fields{"scan": unattached}})
+	p.erase(p.jobs[0])
+	list, b := filepath.Join(t.TempDir(), "erasures"), must.Get(backup.Open(p.backup))
+	var lines bytes.Buffer
+	must.Do(t, errors.Join(backup.WriteErasures(p.Context(), p.Client, &lines), os.WriteFile(list, lines.Bytes(), 0o600), b.LearnFromDirectory(list)))
+	p.startCluster(nil)
+	b.Erase = func() error { return errors.Join(cli.EraseAgain(p.Context(), p.Client, b.Erased)...) }
+	must.Do(t, b.Restore(p.Context(), p.Client, func(backup.Progress) {}))
+	p.launch()
+	p.sync(bo)
+	p.hasScans()
+	p.settle()
+
+	p.jobs[1].isDoomed = true
+	p.erase(p.jobs[1])
+	if _, err := admin.Get[json.RawMessage](p.Context(), p.Client, "/v1/spaces/"+spaces[0]+"/files/"+hashOf(shared)); !admin.Is(err, model.Erased) {
+		t.Errorf("once its last job is erased, the file gives %v", err)
 	}
 }

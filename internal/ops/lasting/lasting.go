@@ -64,7 +64,7 @@ type item struct {
 	Erased   uint64         `json:"erased,omitempty"`
 }
 
-// New returns a keeper that answers other nodes at once. It needs [Keeper.Run] and [Keeper.RepeatErasures].
+// New returns a keeper that answers other nodes at once. It needs [Keeper.Run] and [Keeper.Tend].
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config}
 	data, err := os.ReadFile(filepath.Join(k.Dir, fileName))

@@ -92,9 +92,15 @@ func (k *Keeper) noted(ctx context.Context) (model.Lists, error) {
 	return model.ListsIn(notes), err
 }
 
-// RepeatErasures makes again those in the file store that an unsafe recovery has undone, until ctx ends. The first shard's leader does it.
-func (k *Keeper) RepeatErasures(ctx context.Context) {
+// Tend keeps the cluster and its file store level, until ctx ends. It notes there an order that release 0.2 has left, and makes again
+// the erasures that an unsafe recovery has undone. The first shard's leader does both.
+func (k *Keeper) Tend(ctx context.Context) {
+	var noted model.SetAside
 	for repeated, rest := uint64(0), firstRest; pause.For(ctx, rest); {
+		if order, isKnown := k.SetAside(); isKnown && model.SetAside(order) != noted && k.Cluster.Leads(0) &&
+			k.Files.Note(ctx, model.Lists{LastSetAside: model.SetAside(order)}) == nil {
+			noted = model.SetAside(order)
+		}
 		epoch := k.Cluster.Identity().Epoch
 		if epoch == repeated || !k.Cluster.Overridden() || !k.Cluster.Leads(0) {
 			continue

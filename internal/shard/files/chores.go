@@ -77,7 +77,7 @@ func (d *Doom) row() string {
 
 // Spares reports whether a file stays even if nothing names it.
 func (d *Doom) Spares(f *File) bool {
-	return f.IsLent || d.Sender != "" && (f.IsShared || f.Uploader != "" && f.Uploader != d.Sender)
+	return d.Sender != "" && (f.IsShared || f.Uploader != "" && f.Uploader != d.Sender)
 }
 
 // Condemn stores a doom for each of some files. A bare hash gets one only if it is a file's.

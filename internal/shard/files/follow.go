@@ -97,10 +97,10 @@ func HasRoom(v *space.View, mentions Mentions, quota uint64) bool {
 	return more == 0 || quota == 0 || ReadTotals(v).Bytes+more <= quota
 }
 
-// Lend keeps from erasure the files that an edit refers to, as it leaves to follow its record. Its device will upload them here.
+// Lend marks the files that an edit refers to, as it leaves to follow its record. Its device will upload them here.
 func Lend(tx *lead.Tx, body string) {
 	for _, hash := range schema.HashesOfRefs(body) {
-		if f := Read(tx.View, hash); !f.IsLent {
+		if f := Read(tx.View, hash); !f.IsLent || f.Erased {
 			f.Begin(now())
 			f.IsLent = true
 			Put(tx, f)

@@ -26,8 +26,9 @@ var Rows = space.NewKind('V', "files")
 
 // The rows of that kind.
 const (
-	totalsRow = "0" // -> Totals
-	fileRow   = "1" // a hash -> a File
+	totalsRow = "0"  // -> Totals
+	fileRow   = "1"  // a hash -> a File
+	sparedRow = "2s" // a hash -> whether it is held: see spared.go
 )
 
 // overhead is the least that a file counts for against a quota, which bounds the number of rows.
@@ -133,6 +134,9 @@ func Put(tx *lead.Tx, f File) {
 	}
 	if before.Generation != 0 && before.Generation != f.Generation && !before.IsGuess {
 		PutTrash(tx, Trash{File: before})
+	}
+	if before.Generation != 0 && f.Generation == 0 {
+		tx.Delete(Rows, sparedRow+f.Hash)
 	}
 	if f.IsWanted() {
 		tx.Put(ChoreRows, wantedRow+f.Hash, "")

@@ -5,6 +5,7 @@ import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import BetterSqlite from "better-sqlite3";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { Pipe } from "../src/files/pipe.js";
 import { sqlite } from "../src/storage/sqlite.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { crew } from "./support/crew.js";
@@ -351,5 +352,44 @@ test("the photo of a rejected edit leaves its device when the record is erased",
   expect([db.rejected.length, marks()]).toEqual([1, ["gone-edit", "gone-file", "gone-name"]]);
   await erase("record", SPACE, "jobs", "x", "--version", "1");
   await db.synced();
+  await vi.waitFor(() => expect(marks()).toEqual([]), { timeout: 60_000 });
+});
+
+/** Has the next call of a method wait for some work, before it begins or before it returns. */
+function interrupt(method: "ask" | "pump", when: "before" | "after", work: () => Promise<unknown>) {
+  const real = Pipe.prototype[method] as (...args: unknown[]) => Promise<never>;
+  const spy = vi.spyOn(Pipe.prototype, method);
+  spy.mockImplementationOnce(async function (this: Pipe, ...args: unknown[]) {
+    if (when === "before") await work();
+    const result = await real.apply(this, args);
+    if (when === "after") await work();
+    return result;
+  });
+  onTestFinished(() => spy.mockRestore());
+}
+
+test("a photo that is erased in one space is still sent to another", async () => {
+  const { cluster, erase, device } = await start(join(import.meta.dirname, "media"));
+  const { db, jobs } = await device(1);
+  db.disconnect();
+  const photo = await db.files.add(new Blob(["kept-file"]));
+  await jobs.create({ id: "x", photo });
+  await db.space(AWAY).jobs.create({ id: "y", photo });
+  interrupt("ask", "before", () => erase("record", SPACE, "jobs", "x", "--version", "1"));
+  db.connect();
+  await db.files.uploaded();
+  const stored = await fetch(`${cluster.url}/v1/spaces/${AWAY}/files/${photo.split(":")[1]}`);
+  expect(await stored.text()).toBe("kept-file");
+});
+
+test("a photo that is erased just as its upload ends leaves the device", async () => {
+  const { erase, device } = await start(join(import.meta.dirname, "media"));
+  const { db, jobs, marks } = await device(1);
+  interrupt("pump", "after", async () => {
+    await erase("record", SPACE, "jobs", "x", "--version", "1");
+    await db.synced();
+  });
+  await jobs.create({ id: "x", photo: await db.files.add(new Blob(["gone-file"])) });
+  await db.files.uploaded();
   await vi.waitFor(() => expect(marks()).toEqual([]), { timeout: 60_000 });
 });

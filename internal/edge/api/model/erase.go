@@ -51,7 +51,24 @@ type Erasure struct {
 	Succeeds string `json:"succeeds,omitempty"`
 	// Inferred says that the record was missing, and had last been seen below an erased parent.
 	Inferred bool `json:"inferred,omitempty"`
+	// File is the hash of a file that an erasure took from the space, or else Kept there since something still named it.
+	File string `json:"file,omitempty"`
+	Kept bool   `json:"kept,omitempty"`
 }
+
+// A FileAgain is one step by which the erasures of a list are repeated for a file.
+type FileAgain struct {
+	Space string `json:"space"`
+	File  string `json:"file"`
+	Step  string `json:"step"`
+}
+
+// The steps. No erasure takes a file while it is held, and EraseFile takes one only if nothing names it.
+const (
+	HoldFile    = "hold"
+	ReleaseFile = "release"
+	EraseFile   = "erase"
+)
 
 // Erasures is a page of a cluster's erasures.
 type Erasures struct {

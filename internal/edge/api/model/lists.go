@@ -39,6 +39,9 @@ func ListsIn(notes []Note) (all Lists) {
 // Lacking returns those of some wanted erasures that are not among the known.
 func Lacking(known, wanted []Erasure) []Erasure {
 	nameOf := func(e Erasure) string {
+		if e.File != "" {
+			return fmt.Sprint(e.Space, " ", e.File, " ", e.Kept)
+		}
 		return fmt.Sprintf("%d %q", e.Version, []string{e.Field, e.Home, e.Collection, e.ID})
 	}
 	isKnown := map[string]bool{}
@@ -46,4 +49,9 @@ func Lacking(known, wanted []Erasure) []Erasure {
 		isKnown[nameOf(e)] = true
 	}
 	return slices.DeleteFunc(slices.Clone(wanted), func(e Erasure) bool { return isKnown[nameOf(e)] })
+}
+
+// Due returns what a cluster that has some erasures needs in order to repeat others: those that it lacks, and every file that was kept.
+func Due(done, wanted []Erasure) []Erasure {
+	return Lacking(slices.DeleteFunc(slices.Clone(done), func(e Erasure) bool { return e.Kept }), wanted)
 }

@@ -2,11 +2,14 @@
 // The row goes only when the server says that the file is stored, and until then the device keeps its copy.
 // The tab that holds the connection for edits does the sending. If it has no code for files, the others do.
 
-import { entry } from "../base/data.js";
+import { entry, equal } from "../base/data.js";
 import { isFull, messageOf } from "../base/errors.js";
+import { eraseFiles } from "../store/erase.js";
 import {
+  COUNTERS,
   device,
   FILES,
+  noteErasure,
   numbered,
   QUEUE,
   REJECTED,
@@ -139,6 +142,7 @@ export class Uploads {
     const { pipe, copies, neighbours } = this;
     const [file, { user }] = [parse(ref), this.host.credentials];
     const { restores } = device(this.host.store.rows);
+    const erasures = this.host.store.rows.get(COUNTERS, "erasures");
     // One user may save a form that another began. And an edit may only repeat a reference, or bring one over from another space.
     const unlessRepeated = (error: Failure) => {
       if (!repeats || error.code !== "not_arrived") throw error;
@@ -170,12 +174,15 @@ export class Uploads {
     this.backlogs.delete(key);
     const { store } = this.host;
     const done = (tx: Transaction) => {
+      // If it has been erased meanwhile, only a new answer can say whether that was in this space.
+      const isErased = id && tx.get(FILES, id)?.spaces.includes("");
+      if (isErased && !equal(erasures, tx.get(COUNTERS, "erasures"))) return;
       tx.delete(UPLOADS, key);
       if (id && !tx.get(SPACES, space)) noteSent(tx, file.hash, space, user);
       for (const [id, { user: adder }] of copies.of(file, true)) {
         const copy = tx.get(FILES, id);
         if (!copy) continue;
-        const spaces = [...new Set([...copy.spaces, space])];
+        const spaces = [...new Set([...copy.spaces, space])].filter(Boolean);
         tx.put(FILES, id, { ...copy, spaces, ...(adder !== undefined && { restores }) });
       }
     };
@@ -223,11 +230,12 @@ export class Uploads {
     const error = { code, message: messageOf(cause) };
     let unrecorded: UploadError | undefined;
     try {
-      if (code === "erased")
-        for (const [id] of this.copies.of(parse(upload.ref), true)) await this.copies.remove(id);
       await store.transact((tx) => {
         const now = tx.get(UPLOADS, key);
         tx.put(UPLOADS, key, now && code !== "erased" ? { ...now, error } : undefined);
+        if (code !== "erased") return;
+        eraseFiles(tx, [parse(upload.ref).hash]); // it stays while another upload needs it
+        noteErasure(tx);
       });
     } catch {
       // The storage has failed, which the app is told of. The upload is still there to be tried again.

@@ -184,7 +184,7 @@ function parentsOf({ parents, under }: OwnOp) {
   return isNamed ? parents : [...(parents ?? []), under];
 }
 
-function eraseFiles(tx: Transaction, hashes: string[]): void {
+export function eraseFiles(tx: Transaction, hashes: string[]): void {
   // No device keeps a space with no name, so the file leaves the cache.
   for (const [id, copy] of tx.all(FILES))
     if (hashes.includes(copy.hash)) tx.put(FILES, id, { ...copy, spaces: [""] });

@@ -1,0 +1,172 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A sentence passes some dooms on to a space from which their files have come.
+type sentence struct {
+	Space string
+	Dooms []rows.Doom
+}
+
+var doomMethod = lead.Method[sentence, struct{}]{Name: "condemn files"}
+
+func (s *Service) takeSentence(ctx context.Context, shard uint32, q sentence) (none struct{}, _ error) {
+	return none, s.Leader.Do(ctx, shard, q.Space, func(tx *lead.Tx) error {
+		for _, d := range q.Dooms {
+			rows.Condemn(tx, rows.Mentions{d.Hash: true}, d.Sender, "")
+		}
+		return nil
+	})
+}
+
+// Erase erases the files of a space that only erased values have named, and deletes the bytes in its trash. It returns the spaces
+// from which any of those files came, which then have the same to do. The node must lead the shard.
+func (s *Service) Erase(ctx context.Context, shard uint32, name string) (sources []string, _ error) {
+	before, isHeld := map[string]rows.File{}, map[string]bool{}
+	var rewrites uint64
+	dooms, err := listed(s, shard, name, func(v *space.View) (dooms []rows.Doom) {
+		if rewrites = erase.ReadState(v).Rewrites; isClean(v, rewrites) {
+			dooms = slices.Collect(rows.Dooms(v))
+		}
+		for _, d := range dooms {
+			before[d.Hash], isHeld[d.Hash] = rows.Read(v, d.Hash), rows.IsHeld(v, d.Hash)
+		}
+		return dooms
+	})
+	if err == nil && len(dooms) > 0 {
+		sources, err = s.carryOut(ctx, shard, name, dooms, before, isHeld, rewrites)
+	}
+	if err = cmp.Or(err, s.emptyTrash(ctx, shard, name, false)); s.Require(erasureGate) == nil {
+		err = cmp.Or(err, s.emptyTrash(ctx, shard, name, true)) // which needs every shard, so it must not hold up the rest
+	}
+	return sources, err
+}
+
+// isClean reports whether a space's records have lost their erased values, which would otherwise keep the files that they name, and
+// whether it has had just so many rewrites.
+func isClean(v *space.View, rewrites uint64) bool {
+	due := erase.Searches(v)
+	return (due.After > 0 || due.IsEmpty()) && erase.ReadState(v).Rewrites == rewrites
+}
+
+func (s *Service) carryOut(
+	ctx context.Context, shard uint32, name string, dooms []rows.Doom, before map[string]rows.File, isHeld map[string]bool, rewrites uint64,
+) ([]string, error) {
+	found, err := s.search(shard, name, "", slices.Collect(maps.Keys(before)), 0)
+	if err != nil {
+		return nil, err
+	}
+	dooms, unasked := s.askBorrowers(ctx, name, dooms, before, found.named)
+	goes := func(d rows.Doom, f rows.File) bool { return !found.named[d.Hash] && !d.Spares(&f) && !isHeld[d.Hash] }
+	var fates []model.Erasure
+	for _, d := range dooms {
+		if f := before[d.Hash]; f.Generation != 0 {
+			fates = append(fates, model.Erasure{Space: name, File: d.Hash, Kept: !goes(d, f)})
+		}
+	}
+	if len(fates) > 0 {
+		if err := s.Note(ctx, model.Lists{Erased: fates}); err != nil {
+			return nil, err
+		}
+	}
+	// The sources hear first, since an erased row no longer lists them.
+	sentences := map[string][]rows.Doom{}
+	for _, d := range dooms {
+		for _, source := range append(slices.Clip(before[d.Hash].Sources), d.Via) {
+			if source != "" && goes(d, before[d.Hash]) {
+				sentences[source] = append(sentences[source], d)
+			}
+		}
+	}
+	for source, theirs := range sentences {
+		if _, err := call(ctx, s, source, doomMethod, sentence{source, theirs}); err != nil {
+			return nil, err
+		}
+	}
+	for some := range slices.Chunk(dooms, rowsAtOnce) {
+		err := s.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+			if err := found.catchUp(tx.View); err != nil {
+				return err
+			}
+			var gone []erase.Erasure
+			isSure := isClean(tx.View, rewrites)
+			for _, d := range some {
+				f := rows.Read(tx.View, d.Hash)
+				if f.IsLent != before[d.Hash].IsLent || found.named[d.Hash] && !isSure {
+					continue // it must be looked at again
+				} else if rows.ForgetDoom(tx, d); f.Erased || !goes(d, f) {
+					rows.Spare(tx, d.Hash)
+					continue
+				}
+				rows.Put(tx, rows.File{Hash: d.Hash, Erased: true, IsLent: f.IsLent})
+				rows.PutTrash(tx, rows.Trash{File: rows.File{Hash: d.Hash}})
+				if d.Sender == "" || f.Stored { // devices may have it in their caches
+					gone = append(gone, erase.Erasure{Address: lens.Address{Key: lens.Key{ID: d.Hash}}})
+				}
+			}
+			erase.Announce(tx, "", gone)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.Collect(maps.Keys(sentences)), unasked
+}
+
+// askBorrowers marks as named the lent files that another space names. It returns the dooms that can be decided now.
+func (s *Service) askBorrowers(ctx context.Context, name string, dooms []rows.Doom, before map[string]rows.File, named map[string]bool) (_ []rows.Doom, err error) {
+	var lent, borrowed []string
+	for hash, f := range before {
+		if f.IsLent && !f.Erased && !named[hash] {
+			lent = append(lent, hash)
+		}
+	}
+	if len(lent) > 0 && s.Require(erasureGate) == nil {
+		if borrowed, err = s.borrowed(ctx, name, lent); err == nil {
+			lent = nil
+		}
+	}
+	for _, hash := range borrowed {
+		named[hash] = true
+	}
+	return slices.DeleteFunc(dooms, func(d rows.Doom) bool { return slices.Contains(lent, d.Hash) }), err
+}
+
+var repeatMethod = lead.Method[model.FileAgain, struct{}]{Name: "repeat the fate of a file"}
+
+// Repeat takes one step by which a recovered cluster does to a file what an erasure did before.
+func (s *Service) Repeat(ctx context.Context, again model.FileAgain) error {
+	err := s.Require(erasureGate)
+	if err == nil {
+		_, err = call(ctx, s, again.Space, repeatMethod, again)
+	}
+	return err
+}
+
+func (s *Service) takeRepeat(ctx context.Context, shard uint32, again model.FileAgain) (none struct{}, _ error) {
+	err := s.Leader.Do(ctx, shard, again.Space, func(tx *lead.Tx) error {
+		if again.Step == model.EraseFile {
+			rows.Condemn(tx, rows.Mentions{again.File: true}, "", "")
+		} else {
+			rows.Hold(tx, again.File, again.Step == model.HoldFile)
+		}
+		return nil
+	})
+	if err == nil && again.Step == model.EraseFile {
+		_, err = s.Erase(ctx, shard, again.Space)
+	}
+	return none, err
+}
