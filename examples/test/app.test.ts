@@ -291,3 +291,20 @@ test("a dispatcher reassigns one of 5,000 inspections, and offline work follows 
   await ana.sees("Flange", "gauge", "valve");
   await eve.counts("12");
 });
+
+test("a reload saves what is being typed, and an upgrade outlasts its tab", async () => {
+  const { visit } = await start();
+  const page = await visit();
+  const [ana, ben] = await crew(page);
+  await ana.press("Upgrade to v3");
+  await ana.shows({ Street: "4 Mill Lane" });
+  await page.getByLabel("Street", { exact: true }).first().fill("9 Foss Bank");
+  const isHeldUp = await page.evaluate(
+    () => !dispatchEvent(new Event("beforeunload", { cancelable: true })),
+  );
+  expect(isHeldUp).toBe(true);
+  await ben.shows({ Street: "9 Foss Bank" });
+
+  await page.close();
+  await tablet(await visit(), "Ana").shows({ Street: "9 Foss Bank" });
+});

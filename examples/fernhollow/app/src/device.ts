@@ -7,16 +7,24 @@ import { BUILDS, type Version } from "./builds";
 import type { Cluster } from "./cluster";
 import { Session, type Person } from "./session";
 
-/** Like useState, but it outlasts a reload of the tab. */
-export function useSetting<T>(key: string, initial: T): [T, (value: T) => void] {
-  const [value, setValue] = useState<T>(() => JSON.parse(sessionStorage[key] ?? "null") ?? initial);
-  useEffect(() => sessionStorage.setItem(key, JSON.stringify(value)), [key, value]);
+/** Like useState, but it outlasts a reload of the tab, and in `localStorage` the tab itself. */
+export function useSetting<T>(
+  key: string,
+  initial: T,
+  storage = sessionStorage,
+): [T, (value: T) => void] {
+  const [value, setValue] = useState<T>(() => JSON.parse(storage[key] ?? "null") ?? initial);
+  useEffect(() => storage.setItem(key, JSON.stringify(value)), [key, value, storage]);
   return [value, setValue];
 }
 
 export function useDevice(cluster: Cluster, name: string, firstVersion: Version) {
   const store = `${cluster.name} ${name}`;
-  const [version, install] = useSetting(`${store} ${firstVersion} version`, firstVersion);
+  const [version, install] = useSetting(
+    `${store} ${firstVersion} version`,
+    firstVersion,
+    localStorage,
+  );
   const [online, setOnline] = useSetting(`${store} online`, true);
   const [unsent, setUnsent] = useState(0);
   const [opened, setOpened] = useState<Database<any>>();

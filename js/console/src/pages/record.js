@@ -251,7 +251,7 @@ function events(catalog, { space, id }, collection, version) {
     const why =
       lost.position < won.position
         ? `#${won.position} ${did} what #${lost.position} wrote, which its author had not seen`
-        : `#${lost.position} came after the delete at #${won.position}`;
+        : `#${lost.position} ${kind === "delete" ? "came after the delete at" : "gave way to"} #${won.position}`;
     const cells = [
       "",
       [badge("warn", kind === "overwrite" ? "overwritten" : "lost to a delete"), h("small", why)],

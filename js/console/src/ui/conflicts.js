@@ -1,6 +1,6 @@
 // Two edits that collided, and the ways to settle it: keep either value, or bring back a deleted record.
 
-import { at, get, inSpace, post } from "../lib/api.js";
+import { at, call, get, inSpace, post } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { action, badge, notice, when } from "./parts.js";
 import { rejectedOps } from "./rejected.js";
@@ -22,9 +22,11 @@ export function sides(place, conflict) {
    * @returns {HTMLElement}
    */
   function keeping(side, label) {
-    async function result() {
+    /** @param {string} before */
+    async function result(before) {
       offers[side === "lost" ? "won" : "lost"].remove();
-      return isDelete && side === "lost" ? restored(place, conflict) : badge("good", "Kept");
+      if (side === "won") return badge("good", "Kept");
+      return isDelete ? restored(place, conflict) : kept(place, conflict, before);
     }
     return editing(place, label, result, { keep: { conflict: conflict.conflict, side } });
   }
@@ -71,19 +73,43 @@ async function restored({ space, version }, { collection, id }) {
 }
 
 /**
+ * Says whether a lost side has come back. It gives way to anything that was written after its conflict.
+ * @param {Place} place
+ * @param {Api.Conflict} conflict
+ * @param {string} after the cursor from before the keep
+ */
+async function kept({ space, version }, { collection, id }, after) {
+  /** @type {{ conflicts: Api.Conflict[] }} */
+  const { conflicts } = await get(inSpace(space, "conflicts"), { ...at(version), after });
+  return conflicts.some((other) => other.collection === collection && other.id === id)
+    ? notice("warn", "Somebody has written it since. That stays, and there is a new conflict.")
+    : badge("good", "Kept");
+}
+
+/**
  * Returns a button that makes one edit. It has a writer of its own, so it is safe to press again.
  * @param {Place} place
  * @param {string} label
- * @param {() => Promise<HTMLElement>} done says what came of it
+ * @param {(before: string) => Promise<HTMLElement>} done says what came of it, given the cursor from before it
  * @param {object} edit in the page's version
  */
 function editing({ space, catalog, version }, label, done, edit) {
   const name = () => `console-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
-  const request = { version: catalog.head, writer: name(), edits: [{ seq: 1, version, ...edit }] };
+  let author = name();
+  let seen = "";
   return action(label, async () => {
-    const [{ status, reason }] = (await post(inSpace(space, "edits"), request)).verdicts;
-    if (status === "applied") return done();
-    request.writer = name(); // a verdict never changes, so another try must be another edit
+    const head = () => call(inSpace(space, "conflicts"), { ...at(version), limit: 1 });
+    seen ||= (await head()).headers.get("Shapeshift-Cursor") ?? "0";
+    // A restore answers the deletes so far, and would otherwise be in conflict with them.
+    const edits = [{ seq: 1, version, ...edit, ...("ops" in edit && { seen }) }];
+    const answer = await post(inSpace(space, "edits"), {
+      version: catalog.head,
+      writer: author,
+      edits,
+    });
+    const [{ status, reason }] = answer.verdicts;
+    if (status === "applied") return done(seen);
+    author = name(); // a verdict never changes, so another try must be another edit
     throw new Error(reason);
   });
 }

@@ -1,6 +1,6 @@
 // Inputs that show a record's value, and save one edit when the user has finished with them.
 
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import { rounded } from "../words";
 
 interface Props<T> {
@@ -30,6 +30,16 @@ export function Text(props: TextProps) {
     setError(refusal);
     setTyping(undefined);
   };
+  // A reload gives no blur. The browser asks before it leaves, since the save takes a moment.
+  useEffect(() => {
+    if (!typing) return undefined;
+    const leave = (event: Event) => {
+      event.preventDefault();
+      finish();
+    };
+    addEventListener("beforeunload", leave);
+    return () => removeEventListener("beforeunload", leave);
+  });
   return (
     <label className="field" style={{ gridColumn: `span ${span}` }}>
       <span>{label}</span>

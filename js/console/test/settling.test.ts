@@ -1,0 +1,63 @@
+// What the console's Restore and Keep do, and what they say of it.
+
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { launchBrowser } from "@shapeshift-sync/browser";
+import { expect, onTestFinished, test } from "vitest";
+import { startCluster } from "../../client/test/support/cluster.js";
+import { SPACE } from "./stage.js";
+
+async function start() {
+  const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
+  writeFileSync(
+    join(dir, "001.yaml"),
+    "{version: 1, steps: [{create: jobs, fields: {depth: int}}]}",
+  );
+  const [cluster, browser] = await Promise.all([
+    startCluster("--migrations", dir),
+    launchBrowser(),
+  ]);
+  onTestFinished(async () => {
+    await browser.close().then(cluster.stop);
+    rmSync(dir, { recursive: true });
+  });
+  const space = `${cluster.url}/v1/spaces/${SPACE}`;
+  const post = (writer: string, seen: string, op: object) => {
+    const edits = [{ seq: 1, seen, ops: [{ collection: "jobs", id: "j", ...op }] }];
+    return fetch(`${space}/edits`, {
+      method: "POST",
+      body: JSON.stringify({ version: 1, writer, edits }),
+    });
+  };
+  await post("office", "0", { op: "create", set: { depth: 1 } });
+  const page = await browser.newPage();
+  return {
+    page,
+    post,
+    open: (path: string) =>
+      page.goto(`${cluster.url}/console/#/spaces/${path}&space=${SPACE}&version=1&collection=jobs`),
+    conflicts: async () => (await (await fetch(`${space}/conflicts?version=1`)).json()).conflicts,
+  };
+}
+
+test("a restore leaves nothing to settle", async () => {
+  const { page, post, open, conflicts } = await start();
+  await post("ben", "1", { op: "delete" });
+  await open("space?tab=Deleted");
+  await page.getByRole("button", { name: "Restore" }).click();
+  await page.getByText("Restored", { exact: true }).waitFor();
+  expect(await conflicts()).toEqual([]);
+});
+
+test("a side that gives way to later work is not called kept", async () => {
+  const { page, post, open } = await start();
+  await post("cleo", "1", { op: "update", set: { depth: 200 } });
+  await post("ana", "1", { op: "update", set: { depth: 100 } });
+  await post("ben", "3", { op: "update", set: { depth: 300 } });
+  await open("record?id=j");
+  await page.getByRole("button", { name: "Keep" }).first().click();
+  expect(await page.getByText(/^Kept$|has written it since/).textContent()).toMatch(/new conflict/);
+  await page.reload();
+  expect(await page.getByText(/#5 (came after|gave way)/).textContent()).not.toMatch(/delete/);
+});
