@@ -950,6 +950,113 @@ These were open in release 0.1. Each is gone, or its user is now told: see [thei
 - [Saving a job's title over HTTP undid the work on its list's items](whole-record-save-undoes-work-on-list-items.md)
 - [One round with a wrong clock deleted the earlier restore points](wrong-clock-deletes-restore-points.md)
 - [The loss of one zone's disks loses acknowledged edits, if another zone has been down for 30 s](zone-loss-takes-a-quorum-after-an-outage.md)
+- [A sum kept the figure of a wrong formula after the amendment](amended-formula-stays-wrong-under-an-increment.md)
+- [An amendment changed values that release 0.2 had decided, although its lens had no part in them](amendment-after-the-upgrade-changes-a-sum-of-0.2.md)
+- [An amendment undid the keeping of a field that no lens touched](amendment-undoes-a-keep-of-another-field.md)
+- [The check of ordinary use took a kept value for a silent loss](checker-misses-a-kept-value-of-a-third-person.md)
+- [Clearing an unwrapped field deleted its item's other fields](clearing-an-unwrapped-field-deletes-the-item.md)
+- [A node runs on a copy of another's disk, and never starts its own replicas](cloned-disk-runs-as-another-node.md)
+- [A connected device is not told that its held edit was refused](connected-device-is-not-told-that-a-held-edit-was-refused.md)
+- [Every Restore in the console opened a conflict that could delete the record again](console-restore-opens-a-false-conflict.md)
+- [The console said "Kept" for a value that had given way](console-says-kept-for-a-value-that-was-not.md)
+- [A copy of a job took an item that a colleague had removed from the original](copy-of-a-job-takes-the-originals-removed-item.md)
+- [The delete of a row was dropped after an offline upgrade](delete-after-offline-upgrade-is-dropped.md)
+- [A device kept the photo of a rejected edit to an erased record](device-keeps-the-photo-of-a-rejected-edit.md)
+- [A device on brief connections never finishes downloading a large record that keeps being folded](download-of-a-large-busy-record-never-ends.md)
+- [An item that an old app dragged to another section lost its photo in silence](dragged-item-loses-hidden-fields.md)
+- [Nothing told of a record that an `embed` cannot show](embed-hides-a-record-with-no-parent.md)
+- [An erased field came back in a rejected HTTP edit](erased-field-returns-in-a-rejected-http-edit.md)
+- [Erased values of a list stayed in a rejected edit's base](erased-list-values-stay-in-a-rejected-edits-base.md)
+- [An erased photo was back after a restore](erased-photo-is-back-after-a-restore.md)
+- [An erased photo stayed after its job had come back](erased-photo-stays-after-a-job-came-back.md)
+- [An erased photo stayed in an adopted store](erased-photo-stays-in-an-adopted-store.md)
+- [An erasure deleted the unsent photo of a job in another space](erasure-deletes-the-unsent-photo-of-another-job.md)
+- [An erasure destroyed the photo of another job that had moved](erasure-destroys-the-photo-of-another-moved-job.md)
+- [The example app lost typed text on a reload, and its upgrade with its tab](example-loses-typed-text-on-a-reload.md)
+- [A row's update that failed was half applied](failed-row-update-is-half-applied.md)
+- [A forbidden edit is not retried after an upgrade](forbidden-edit-is-not-retried-after-an-upgrade.md)
+- [A forbidden increment is never retried](forbidden-increment-is-never-retried.md)
+- [A form that moved an item undid a colleague's work on it](form-that-moves-an-item-undoes-a-colleagues-change.md)
+- [A Go form of a union wrote to another record](go-form-of-a-union-writes-another-record.md)
+- [A Go app's open form overwrote a newer status in silence](go-open-form-overwrites-a-newer-enum-value.md)
+- [A held edit loses its change inside a map or an array](held-edit-loses-its-change-inside-a-map-or-array.md)
+- [An item of a held save outlived its writer's later save](held-list-item-outlives-a-later-save.md)
+- [Two runs of a revert that a rule held took 500 off twice](held-revert-is-applied-twice.md)
+- [An increment of an empty sum kept a rejected amount](increment-on-an-empty-sum-keeps-a-rejected-amount.md)
+- [A keep doubled an item that had moved out of an array which was saved over HTTP](keep-misses-an-item-that-left-a-whole-array.md)
+- [To keep a side of a map undid a colleague's change to another key](keep-on-a-map-undoes-another-key.md)
+- [A child that is kept when its job is deleted cannot be edited](kept-child-of-a-deleted-job-cannot-be-edited.md)
+- [A kept delete told colleagues whose work it had seen](kept-delete-tells-those-whom-it-had-seen.md)
+- [A late edit to an expired record lands on a new one](late-edit-to-an-expired-record-lands-on-a-new-one.md)
+- [A program's correction of a rejected figure had no conflict if its record had moved](late-http-sum-after-a-rejection-has-no-conflict.md)
+- [A late writer who overwrites work on a moved job is not told](late-overwriter-of-a-moved-job-is-not-told.md)
+- [A late photo never reaches a job that has moved twice](late-photo-never-reaches-a-job-that-moved-twice.md)
+- [One unreadable sector makes a node exit at every start](lost-sector-in-the-log-stops-every-start.md)
+- [A move did not use the app's own `fetch`](move-ignores-the-apps-own-fetch.md)
+- [A move reported success when a captive portal answered it](move-succeeds-at-a-captive-portal.md)
+- [A moved job shows without its list](moved-job-shows-without-its-list.md)
+- [A moved record finds its entity blank](moved-record-finds-its-entity-blank.md)
+- [A new item took the hidden values of the one that it replaced, although its app keeps ids](new-item-among-named-ones-takes-hidden-values.md)
+- [A member refuses to restart once it has fewer seeds than replicas](node-refuses-to-restart-with-fewer-seeds.md)
+- [An edit to a record that release 0.1 had moved could not return after a restore](old-edit-to-a-moved-record-cannot-return.md)
+- [One killed node stops a busy cluster, for minutes after it is back](one-killed-node-stops-the-cluster.md)
+- [One call of move() moves a record twice](one-move-call-moves-the-record-twice.md)
+- [A sync behind an open form let it overwrite a newer status in silence](open-form-overwrites-a-newer-enum-value.md)
+- [A sync behind an open form let it remove a colleague's photo in silence](open-form-removes-an-unseen-photo.md)
+- [Heavy overload stops all verdicts, with no fault](overload-stops-all-verdicts.md)
+- [A user's own order blocked her delete of its customer](own-offline-reading-blocks-an-entitys-delete.md)
+- [Deleting a bill cleared the cost of a job that had none](part-delete-clears-the-other-side.md)
+- [A parted edit took effect through the next one, and its retry counted twice](parted-edit-leaks-and-its-retry-counts-twice.md)
+- [The photo of an erased field was uploaded and kept](photo-of-an-erased-field-is-uploaded-and-kept.md)
+- [A full record refused the delete of one of its rows](quota-rejects-the-delete-of-an-item.md)
+- [Reads stop after an election, if two disks of three are nearly full](reads-stop-on-nearly-full-disks.md)
+- [Two rejected saves of a list lost a removal when they were applied in order](rejections-applied-in-order-lose-a-removal.md)
+- [An entry of a map lost its hidden fields in silence when an old app renamed its key](renamed-map-key-loses-hidden-fields.md)
+- [An admin's repeated apply counts twice after a move](repeated-apply-counts-twice-after-a-move.md)
+- [A restored cluster served an erased field for some seconds](restore-at-serves-an-erased-field.md)
+- [A restore counted the first figure of an empty sum twice](restore-counts-the-first-figure-of-a-sum-twice.md)
+- [A restore erased a photo that another record named](restore-erases-a-photo-that-another-record-names.md)
+- [A restore garbles a merged text](restore-garbles-a-merged-text.md)
+- [A restore loses a change inside a map or an array](restore-loses-a-change-inside-a-map-or-array.md)
+- [A restore of release 0.1 brought back an erased record that had moved](restore-of-0.1-brings-back-an-erased-record-that-moved.md)
+- [A restore of release 0.1 erased another record](restore-of-0.1-erases-another-record.md)
+- [A restore undoes the reordering of a list](restore-undoes-the-reordering-of-a-list.md)
+- [A form deleted a photo from another job in silence after a relaunch](restored-form-deletes-a-photo-from-another-job.md)
+- [A form that only appended undid a reordering after a relaunch](restored-form-undoes-a-colleagues-reordering.md)
+- [A row's form wiped a colleague's nested items after a relaunch](restored-row-form-wipes-a-colleagues-nested-items.md)
+- [A disk from before an unsafe recovery keeps the last write that was given up](returned-disk-keeps-its-last-write.md)
+- [A revert after a restore deleted a colleague's work, or turned her 12 into -478](revert-after-a-restore.md)
+- [A revert succeeded with the script's title still on show](revert-calls-damage-harmless-that-still-shows.md)
+- [A revert deleted a site that a job went on naming](revert-deletes-a-site-that-stays-named.md)
+- [A revert emptied a map that a later version shows as an array](revert-empties-a-map-that-a-convert-makes-an-array.md)
+- [A revert skipped records that showed, and left a new one on show](revert-takes-a-parent-in-one-version-for-all.md)
+- [A review left out misled edits to records that had moved](review-omits-edits-to-moved-records.md)
+- [An unsafe recovery undid revocations and erasures](revoked-token-works-after-abandon.md)
+- [A revoked token worked after a restore with a lagging node's directory](revoked-token-works-after-since-a-lagging-node.md)
+- [Two replacements of one word were joined, and nobody was told](rival-words-are-joined-with-no-conflict.md)
+- [A row's form overrode a colleague's move in silence](row-form-overrides-a-colleagues-move-untold.md)
+- [A form's new items were dropped from the save that followed a failed one](save-after-a-failed-save-drops-the-new-items.md)
+- [A form's new items were dropped from the save that followed a rejected one](save-after-a-rejected-save-drops-the-new-items.md)
+- [A form's new items were dropped from the save that followed `checkRules`](save-after-check-rules-drops-the-new-items.md)
+- [A form's second save could not take a value back, and said that it had](second-save-cannot-take-a-value-back.md)
+- [A form's second save doubled the item that it had added](second-save-doubles-a-list-item.md)
+- [A form's second save brought back a member that a colleague had removed](second-save-undoes-a-colleagues-removal.md)
+- [An edit that was to be set aside was applied when its author's access returned](set-aside-edit-is-applied-when-access-returns.md)
+- [Edits that were set aside came back after an unsafe recovery](set-aside-edits-return-after-abandon.md)
+- [A second restore of one backup forgot that edits had been set aside](set-aside-is-forgotten-by-a-second-restore.md)
+- [A restore forgot the edits that release 0.2 had set aside](set-aside-of-0.2-is-forgotten-after-the-upgrade.md)
+- [A figure that was typed over the default of a sum lost that default](sum-loses-its-default.md)
+- [A tablet kept a photo that was erased as its upload ended](tablet-keeps-a-photo-erased-during-its-upload.md)
+- [A field that a TanStack draft deleted stayed as it was](tanstack-drops-a-cleared-field.md)
+- [Two items with one id in a list quietly became one](two-items-with-one-id-become-one.md)
+- [Two recounts of 12 made a stock of 500 read -476, and nobody was told](two-recounts-make-a-sum-negative.md)
+- [An item that an old app removed and put back lost its photo](undone-removal-loses-hidden-fields.md)
+- [The upgrade forbade an edit that was adding a child to a moved record](upgrade-forbids-a-late-edit-that-adds-a-child.md)
+- [An edit from release 0.1 landed on another item](upgraded-edit-lands-on-another-item.md)
+- [An edit from release 0.1 missed its author's own new record](upgraded-edit-misses-its-own-new-item-in-a-moved-job.md)
+- [A move from release 0.1 took another item](upgraded-move-takes-another-item.md)
+- [After a whole copy, a new leader could have other claims than the old one](whole-copy-gives-a-follower-other-claims.md)
+- [A whole form that was saved by id deleted a colleague's photo in silence](whole-form-by-id-deletes-a-colleagues-photo.md)
 
 ## Limits
 
