@@ -32,8 +32,12 @@ func (c *Client) keepFormerCatalog() map[uint32]string {
 		c.bundles[key] = former
 		c.saveJSON(key, former)
 	}
+	return c.fingerprints()
+}
+
+func (c *Client) fingerprints() map[uint32]string {
 	fingerprints := map[uint32]string{}
-	for _, v := range former.Versions {
+	for _, v := range c.catalog.Versions() {
 		fingerprints[v.Number] = v.Fingerprint
 	}
 	return fingerprints

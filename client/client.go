@@ -44,6 +44,7 @@ type Config struct {
 	Spaces []string
 	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
 	// user's tokens must have the same subject. A user sees a space only once the server has sent it to them.
+	// Edits that were made with no user belong to the next one, unless the device has connected with none. They then go to a user with the same subject.
 	User string
 	// Offline puts off connecting until [Client.Connect].
 	Offline bool
@@ -62,6 +63,8 @@ type Client struct {
 
 	control sync.Mutex // orders Connect and Disconnect, which wait and so cannot hold mu
 	stop    func()     // ends the session's run; nil while offline
+
+	following sync.Mutex // orders Follow and Leave, which call the session and so cannot hold mu
 
 	// wantsSync asks for a Sync that the client itself needs.
 	wantsSync chan struct{}
@@ -92,7 +95,10 @@ type Client struct {
 	metFullList   bool   // the feeds wait for the backlog: see full_list.go
 	pushed        bool   // this launch has given the session edits, which it may send again
 
-	unsaved map[string][]byte // writes that no commit has taken yet
+	unsaved         map[string][]byte // writes that no commit has taken yet
+	isSealed        bool              // the storage's values have checksums: see damage.go
+	damage          error
+	distrustsCopies bool // damage has been found since the spaces were loaded
 	// repairs are those of them that undo the commit of a new edit, which may have been made although it failed.
 	repairs map[string][]byte
 	// takesNothing says that the storage has refused even to drop the history, and has taken no commit since. To try that for each
@@ -124,9 +130,10 @@ func Open(config Config) (*Client, error) {
 	c.closed, c.close = context.WithCancelCause(context.Background())
 	stored, err := c.loadConverted()
 	if err == nil {
-		err = c.load(stored, nil)
+		err = c.loadSound(stored, nil)
 	}
 	if err == nil {
+		c.adoptEdits()
 		err = c.commit()
 	}
 	if err != nil {
@@ -136,11 +143,7 @@ func Open(config Config) (*Client, error) {
 		return nil, fmt.Errorf("the bundle lacks its own version, %d", config.Bundle.Version)
 	}
 	c.session = session.New(c.network(), (*device)(c))
-	for name, s := range c.spaces {
-		if s.followed {
-			c.session.Follow(name)
-		}
-	}
+	c.alignFeeds()
 	for _, name := range config.Spaces {
 		if err := c.Follow(name); err != nil {
 			return nil, err
@@ -198,7 +201,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	for {
 		requeues := locked(c, &c.requeues)
 		for _, edit := range c.Pending() {
-			if _, err := edit.Wait(ctx); err != nil {
+			if err := c.awaitWhilePending(ctx, edit); err != nil {
 				return err
 			}
 		}
@@ -208,6 +211,25 @@ func (c *Client) Sync(ctx context.Context) error {
 			return err
 		} else if locked(c, &c.requeues) == requeues {
 			return cmp.Or(c.askAboutErasures(ctx), c.finishErasing())
+		}
+	}
+}
+
+// awaitWhilePending waits until the app has been told of an edit's verdict, or the edit is set aside.
+func (c *Client) awaitWhilePending(ctx context.Context, e *Edit) error {
+	for {
+		c.mu.Lock()
+		promise, changed, isInLine := e.promise, c.changed, e.verdict() != nil || c.has(e) && c.isSendable(e)
+		c.mu.Unlock()
+		if !isInLine {
+			return nil
+		}
+		select {
+		case <-promise.done:
+			return nil
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 }

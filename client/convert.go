@@ -3,17 +3,34 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/client/internal/upgrade"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// loadConverted returns all that the storage holds. If that is of release 0.1, it first converts it, in one commit.
+// loadConverted returns all that the storage holds. If that is of an earlier release, it first converts it.
 func (c *Client) loadConverted() (map[string][]byte, error) {
-	stored, err := c.config.Storage.Load()
-	if err != nil || json.Unmarshal(stored[kindIdentity], &c.identity) != nil || c.identity.Format >= format {
+	stored, err := c.readStorage()
+	if err != nil || c.isSealed || json.Unmarshal(stored[kindIdentity], &c.identity) != nil {
 		return stored, err
 	}
+	if c.identity.Format < unsealedFormat {
+		if stored, err = c.convertRelease01(stored); err != nil {
+			return nil, err
+		}
+	}
+	maps.DeleteFunc(stored, func(key string, _ []byte) bool { return strings.HasPrefix(key, kindReserve) })
+	c.unsaved, c.identity.Format = stored, format
+	c.saveIdentity()
+	_ = c.config.Storage.Commit(sealed(c.unsaved)) // with no room it must still send its edits, so it goes on as it is until the next launch
+	c.unsaved = map[string][]byte{}
+	return c.readStorage()
+}
+
+// convertRelease01 takes one commit.
+func (c *Client) convertRelease01(stored map[string][]byte) (map[string][]byte, error) {
 	old, err := upgrade.Read(stored, c.config.Bundle)
 	if err == nil {
 		c.saveConverted(old)
@@ -31,7 +48,7 @@ func (c *Client) saveConverted(old *upgrade.Store) {
 	for _, key := range old.Replaced {
 		c.unsaved[key] = nil
 	}
-	c.identity.Format = format
+	c.identity.Format = unsealedFormat
 	c.saveIdentity()
 	for name, s := range old.Spaces {
 		at := place{Converted: s.Cursor}

@@ -113,6 +113,7 @@ func (d *device) Welcome(welcome *wire.Welcome) error {
 		c.identity.Subjects[c.config.User], c.shown.Subject = welcome.Subject, welcome.Subject
 		c.shown.SetEpoch(welcome.Epoch)
 		c.saveIdentity()
+		c.adoptEdits()
 		return nil
 	})
 }

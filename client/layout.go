@@ -12,8 +12,12 @@ import (
 )
 
 // format is the number of the layout below. A change that another release would misread needs a new one.
-// Release 0.1 wrote formats 1 to 3.
-const format = 4
+const format = 5
+
+// unsealedFormat is the same without checksums, as release 0.2 wrote it. Release 0.1 wrote formats 1 to 3.
+const unsealedFormat = 4
+
+const identityCopy = kindIdentity + "/copy"
 
 // The first part of each key in storage, and what follows it.
 const (
@@ -30,6 +34,7 @@ const (
 	kindDismissed = "dismissed" // /name: a conflict that has been dismissed
 	kindStaged    = "staged"    // /space/number: a step of an unfinished download, as on the wire
 	kindErasing   = "erasing"   // it is there until the storage has been rid of old copies of erased values
+	kindLost      = "lost"      // a storage makes it up, to say that some keys are missing
 	kindReserve   = "~reserve"  // /number: a part of the reserve. It sorts after all else
 )
 
@@ -196,7 +201,11 @@ func (c *Client) commitBesideReserve() error {
 	if _, ok := c.config.Storage.(Compactor); ok && c.erasing {
 		c.unsaved[kindErasing] = []byte{1}
 	}
-	if err := c.config.Storage.Commit(c.unsaved); err != nil {
+	writes := c.unsaved
+	if c.isSealed {
+		writes = sealed(writes)
+	}
+	if err := c.config.Storage.Commit(writes); err != nil {
 		return fmt.Errorf("save to the device's storage: %w", err)
 	}
 	c.unsaved, c.repairs, c.takesNothing = map[string][]byte{}, nil, false

@@ -29,12 +29,10 @@ type loader struct {
 // load replaces all that the client holds in memory with what is stored. It gives a new device its id.
 func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 	c.identity = identity{Format: format, Author: rand.Text()[:20], Subjects: map[string]string{}}
-	if data, ok := stored[kindIdentity]; !ok {
+	if data := stored[kindIdentity]; data == nil {
 		c.saveIdentity()
 	} else if err := json.Unmarshal(data, &c.identity); err != nil {
 		return err
-	} else if c.identity.Format > format {
-		return fmt.Errorf("it has format %d, from a later release, and this client reads format %d", c.identity.Format, format)
 	}
 	c.catalog, c.bundles, c.dismissed = schema.NewCatalog(), map[string]schema.Bundle{}, map[string]bool{}
 	c.edits, c.queue, c.notices = map[stamp]*Edit{}, nil, map[string]*notice{}
@@ -69,8 +67,11 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 // rewind takes the client back to what storage holds, after an event could not be saved. The app must not be shown that
 // event: if it were killed now, its view would go back. Applied verdicts stand, since they change no view.
 func (c *Client) rewind() error {
-	stored, err := c.config.Storage.Load()
+	unsaved := c.unsaved
+	c.unsaved = map[string][]byte{}
+	stored, err := c.readStorage()
 	if err != nil {
+		c.unsaved = unsaved
 		return err
 	}
 	known := map[uint64]*Edit{}
@@ -83,9 +84,8 @@ func (c *Client) rewind() error {
 		}
 	}
 	maps.Copy(stored, c.unsavedEntries)
-	c.unsaved = map[string][]byte{}
 	maps.Copy(c.unsaved, c.repairs)
-	if err := c.load(stored, known); err != nil {
+	if err := c.loadSound(stored, known); err != nil {
 		c.close(fmt.Errorf("%w, since its storage cannot be read: %w", ErrClosed, err))
 		return err
 	}
@@ -98,7 +98,7 @@ func (l loader) each(keys []string, kinds ...string) error {
 	for _, key := range keys {
 		if kind, rest, _ := strings.Cut(key, "/"); slices.Contains(kinds, kind) {
 			if err := l.loadKey(kind, rest, l.stored[key]); err != nil {
-				return fmt.Errorf("%q: %w", key, err)
+				return unreadable{key, err}
 			}
 		}
 	}
@@ -149,6 +149,8 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 		return l.loadNotice(rest, data)
 	case kindDismissed:
 		l.dismissed[rest] = true
+	case kindLost:
+		return ErrDamaged
 	case kindErasing:
 		l.erasing = true
 	case kindReserve:

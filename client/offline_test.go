@@ -238,7 +238,8 @@ func TestAPendingEditFollowsItsRecordUntilTheNewCopyHasIt(t *testing.T) {
 	for key, data := range must.Get(storage.Load()) {
 		var edit storedEdit
 		if strings.HasPrefix(key, kindEdit) {
-			must.Do(t, json.Unmarshal(data, &edit))
+			value, _ := unseal(key, data)
+			must.Do(t, json.Unmarshal(value, &edit))
 		}
 		if slices.ContainsFunc([]string{"Valve", "Leaks", "Secret"}, func(v string) bool { return bytes.Contains(append(edit.Body, data...), []byte(v)) }) {
 			t.Errorf("%s still has an erased value", key)

@@ -56,3 +56,20 @@ func (d *device) Denied(denied *wire.Denied) error {
 func (c *Client) firstUsers() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.identity.Subjects)), func(user string) bool { return slices.Contains(c.identity.Later, user) })
 }
+
+// adoptEdits gives the user the edits that were made with none. Under another subject the server would apply one a second time.
+func (c *Client) adoptEdits() {
+	theirs, hasConnected := c.identity.Subjects[""]
+	if own := c.identity.Subjects[c.config.User]; c.config.User == "" || hasConnected && (own == "" || own != theirs) {
+		return
+	}
+	edits := c.editsWhere(func(e *Edit) bool { return e.notes.User == "" })
+	for _, e := range edits {
+		e.notes.User = c.config.User
+		c.saveEdit(e)
+	}
+	if len(edits) > 0 {
+		c.requeues++
+		c.showEdits()
+	}
+}

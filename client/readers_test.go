@@ -51,3 +51,22 @@ func TestASpaceShowsOnlyToItsReadersAndGoesWithTheLast(t *testing.T) {
 	shows(t, s, "title", "Secret")
 	shows(t, s, "notes", "Unsent")
 }
+
+func TestEditsThatWereMadeWithNoUserGoToOneWhoCanSendThemOnce(t *testing.T) {
+	for earlier, want := range map[string]int{"": 1, "ana": 1, "bo": 0} {
+		c := offline(t, NewMemory(), bundle(t, 1), here)
+		if earlier != "" {
+			must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: earlier}))
+		} else {
+			clear(c.identity.Subjects)
+			c.saveIdentity()
+		}
+		create(t, c.Space(here), fields{"title": "Valve"})
+		must.Do(t, c.Close())
+		c.config.User = "ana"
+		c = must.Get(Open(c.config))
+		if must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: "ana"})); len(c.Pending()) != want {
+			t.Errorf("after a connection as %q, Ana has %d pending edits, want %d", earlier, len(c.Pending()), want)
+		}
+	}
+}

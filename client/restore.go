@@ -15,12 +15,21 @@ import (
 // historyBytes is how much of its applied edits a device keeps for each space that it follows.
 const historyBytes = 4 << 20
 
-// former describes a replica from before a restore, which stays on show until a download replaces it.
+// former describes a replica from before a restore or some damage, which stays on show until a download replaces it.
 type former struct {
 	// Cursor is zero if the cluster may use its position again.
 	Cursor lens.Cursor `json:"cursor"`
 	// Fingerprints are those of the versions that wrote the replica.
 	Fingerprints map[uint32]string `json:"fingerprints"`
+}
+
+// downloadAgain has the next feed replace the replica, which the versions with these fingerprints wrote.
+func (s *Space) downloadAgain(fingerprints map[uint32]string) {
+	if s.former == nil && s.cursor().Position > 0 {
+		s.former = &former{s.cursor(), fingerprints}
+	}
+	s.replica.Cursor, s.replica.Time = 0, 0
+	s.client.dropStaged(s)
 }
 
 // trimHistory forgets the oldest applied edits, until the rest take at most so many bytes.
@@ -68,15 +77,11 @@ func (c *Client) startOver(epoch uint64) error {
 		c.unsaved[entryKey(revision+1)] = nil
 	}
 	for _, s := range c.spaces {
-		if s.former == nil && s.cursor().Position > 0 {
-			s.former = &former{s.cursor(), fingerprints}
-		}
-		if s.former != nil && epoch == 0 {
+		if s.downloadAgain(fingerprints); s.former != nil && epoch == 0 {
 			s.former.Cursor = lens.Cursor{}
 			c.shown.ForgetViews()
 		}
-		s.replica.Cursor, s.replica.Time, s.left, s.history, s.historyBytes = 0, 0, nil, nil, 0
-		c.dropStaged(s)
+		s.left, s.history, s.historyBytes = nil, nil, 0
 		c.dropNotices(s.name)
 		c.saveSpace(s)
 	}

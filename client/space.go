@@ -17,8 +17,11 @@ type Space struct {
 	name   string
 
 	// The rest is guarded by client.mu.
-	writer, seq uint64 // of this launch, and its last edit
-	denied      string // why the feed was refused
+	writer, seq  uint64 // of this launch, and its last edit
+	denied       string // why the feed was refused
+	isAsked      bool   // this launch has asked to follow it
+	isCrowdedOut bool   // it is followed, and too many others come first
+	hasFeed      bool   // the session has been told to follow it
 	// download is that of the replica, without its last step. It outlasts an event that cannot be saved: see staging.go.
 	download replica.Download
 	held
@@ -141,45 +144,6 @@ func (s *Space) Cursor() uint64 {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
 	return s.replica.Cursor
-}
-
-// Denied returns why the server refuses to send the space, or "" if it does not. The user is then shown none of its records.
-func (s *Space) Denied() string { return locked(s.client, &s.denied) }
-
-// Follow keeps a copy of a space on the device, in this launch and later ones.
-func (c *Client) Follow(name string) error {
-	if err := wire.CheckSpace(name); err != nil {
-		return err
-	}
-	defer c.session.Follow(name)
-	return c.update(func() error {
-		if s := c.space(name); !s.followed { // so that a device with no room can be opened
-			s.followed, s.left = true, nil
-			c.saveSpace(s)
-			s.showCopy()
-		}
-		return nil
-	})
-}
-
-// Leave drops the device's copy of a space. Edits to it are still sent.
-func (c *Client) Leave(name string) error {
-	c.session.Leave(name)
-	return c.update(func() error {
-		s := c.space(name)
-		if !s.followed {
-			return nil
-		}
-		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}
-		s.dropCopy()
-		s.trimHistory(0)
-		if s.followed = false; left.Position > 0 && c.hasEditsTo(name) {
-			s.left = left
-		}
-		c.saveSpace(s)
-		s.showCopy()
-		return nil
-	})
 }
 
 // dropCopy empties the replica.

@@ -166,6 +166,8 @@ func (c *connection) planFeeds() {
 			c.queue(&wire.Leave{Space: f.space})
 			f.leaving, f.barrier, left = false, c.syncSent+1, true
 		}
+	}
+	for _, f := range c.feeds {
 		switch {
 		case !f.wanted || f.open || f.denied:
 		case f.barrier > c.syncAnswered || c.defers(f.space):
