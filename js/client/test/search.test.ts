@@ -59,6 +59,13 @@ test.each([
   ["PV-104a", ["pv104", "PV-10", "pv 104", "104A", "ＰＶ"], ["04", "pv-105"]],
   ["(PV104)", ["pv-104", "104"], []],
   ["PV 104 at 1.5bar", ["PV-104", "pv104", "1.5 bar"], ["pv-105", "15 bar"]],
+  ["Set to 1.5bar.", ["1.5 bar"], ["15 bar"]],
+  ["230V/50Hz, 20m³, 5µm", ["230 v", "50 hz", "20 m3", "5 µm"], ["30 v"]],
+  ["10mm2 DN50PN16 ТП104", ["mm2", "pn16", "104"], ["n16"]],
+  ["VALVE 104", ["valve-104"], ["valve-105"]],
+  ["1½ inch", ["1 1/2", "1½"], ["11"]],
+  ["𠮷野家", ["𠮷", "𠮷野", "野家"], ["𠀋"]],
+  ["ရေပိုက် ཆུ་སྦུག", ["ပိုက်", "སྦུག"], []],
   ["LS1 4AB", ["ls1 4a"], ["ls4 1ab"]],
   ["1.5 bar, ½ inch", ["1.5", "1,5", "1/2"], ["15", "12"]],
   ["inlet/outlet;seal\nnut🔧bolt", ["outlet seal nut bolt"], []],
@@ -333,4 +340,15 @@ describe("with a real node", () => {
 test("contains takes curly and straight apostrophes for the same", async () => {
   const { jobs } = await stocked(memory(), [{ id: "a", title: "O’Brien" }]);
   expect(jobs.count({ where: { title: { contains: "O'Brien" } } })).toBe(1);
+});
+
+test("a live search drops its records as soon as the user changes", async () => {
+  const { db, jobs } = await launch(1, { schema: inline(JOBS), token: tokenFor("ana") });
+  await jobs.create({ title: "Valve" });
+  let shown: readonly unknown[] = [];
+  await new Promise((resolve) =>
+    watchSearch(jobs, "valve", {}, (records) => resolve((shown = records))),
+  );
+  db.setToken(tokenFor("bo"));
+  expect(shown).toEqual([]);
 });

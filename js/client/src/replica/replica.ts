@@ -66,7 +66,7 @@ export class Replica {
   constructor(
     readonly rows: Rows,
     private readonly bundle: Bundle,
-    private user: string,
+    public user: string,
     private readonly watcher: Watcher,
   ) {
     this.lenses = new Lenses(rows, bundle);

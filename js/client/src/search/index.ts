@@ -45,7 +45,11 @@ export function watchSearch<T extends CollectionTypes>(
     isQueued = false;
     return work.find(answer).catch(report);
   };
+  let { user } = view.replica;
   const enqueue = () => {
+    // Another user's records must leave the screen at once.
+    if (user !== view.replica.user) answer(Object.freeze([]));
+    ({ user } = view.replica);
     if (!isQueued) turn = turn.then(run, run);
     isQueued = true;
   };
