@@ -3,6 +3,9 @@
 
 interface TextInput {
   value: string;
+  readOnly: boolean;
+  disabled: boolean;
+  isConnected: boolean;
   selectionStart: number | null;
   selectionEnd: number;
   selectionDirection: string;
@@ -11,6 +14,7 @@ interface TextInput {
 
 /** How much of the text before the caret is looked for, when the text around it has changed. */
 const CONTEXT = 32;
+const COMPOSING_CHECK_MS = 100;
 
 /** React Native has no document. */
 const focused = (): TextInput | undefined =>
@@ -37,13 +41,33 @@ export function keepingCaret(onChange: () => void): void {
 export function whileComposing(begin: () => () => void): () => void {
   const document = Reflect.get(globalThis, "document");
   const open = new Set<() => void>();
-  const start = () => open.add(begin());
+  let input: TextInput | undefined;
+  let typed: string | undefined;
+  let watch: ReturnType<typeof setInterval> | undefined;
+  const type = () => (typed = input?.value);
+  // A browser drops the word, with no event, if a script changes the input.
+  const check = () => {
+    if (input!.value !== typed || input!.readOnly || input!.disabled || !input!.isConnected) end();
+  };
+  const start = ({ target }: { target: unknown }) => {
+    input = target as TextInput;
+    type();
+    watch ??= setInterval(check, COMPOSING_CHECK_MS);
+    open.add(begin());
+  };
   // In some browsers the last letters come just after this event.
   const end = () => {
     for (const done of open) setTimeout(done);
     open.clear();
+    clearInterval(watch);
+    watch = undefined;
   };
-  const listeners = Object.entries({ compositionstart: start, compositionend: end, focusout: end });
+  const listeners = Object.entries({
+    compositionstart: start,
+    input: type,
+    compositionend: end,
+    focusout: end,
+  });
   for (const [type, listener] of listeners) document?.addEventListener(type, listener, true);
   return () => {
     for (const [type, listener] of listeners) document?.removeEventListener(type, listener, true);

@@ -105,6 +105,20 @@ test("a word that is being composed is not disturbed, and the other's change com
   expect([...ana.db.conflicts, ...bo.db.conflicts]).toEqual([]);
 });
 
+test.each([{ value: "Another job's notes" }, { readOnly: true }])(
+  "a word that the browser drops for %j holds back no change",
+  async (change) => {
+    const [rules, spaces] = [await publish(), [`north:${Object.keys(change)[0]}`]];
+    const [ana, bo] = [await typist(rules, spaces), await typist(rules, spaces)];
+    ana.input.dispatchEvent(new Event("compositionstart", { bubbles: true }));
+    await ana.press("w", 0);
+    Object.assign(ana.input, change);
+    await bo.db.space(spaces[0]).inspections.update("i", { title: "Cancelled" });
+    const { inspections } = ana.db.space(spaces[0]);
+    await expect.poll(() => inspections.get("i").title, PATIENTLY).toBe("Cancelled");
+  },
+);
+
 test.each([
   ["one two|", "one two| three"],
   ["one| two", "zero one| two"],
