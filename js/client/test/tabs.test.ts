@@ -192,10 +192,12 @@ test("a tab that misses more dismissals than are remembered does not guess", asy
 
 test("a leader that answers messages but whose timers have stopped is replaced", async () => {
   const [server, storage] = [scripted(), memory()];
-  const throttled = vi.spyOn(globalThis, "setInterval").mockReturnValue(0 as never);
+  // A spy would be restored once more after the test, and so leave the fake timer to later files.
+  const running = setInterval;
+  globalThis.setInterval = (() => 0) as never;
   await launch(1, { storage, ...server.options });
   const line = await server.accept();
-  throttled.mockRestore();
+  globalThis.setInterval = running;
   await line.welcome();
   await line.level(0);
   await launch(5, { storage, ...server.options });
