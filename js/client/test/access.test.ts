@@ -164,3 +164,34 @@ test.each([
   route.next({ cause: "moved", reason: "", url }, true);
   expect([route.url(0), route.home]).toEqual([next, ""]);
 });
+
+test("signOut counts the edits that wait for access", async () => {
+  const { db } = await refusedTablet({ spaces: { read: ["north:*"] } });
+  expect(await db.signOut()).toEqual({ unsent: 3 });
+});
+
+test("a sync waits for the edits that its token has let the device retry", async () => {
+  const { db, inspections } = await anasTablet();
+  // They take several pushes, so that the barrier is passed first.
+  const notes = () => randomBytes(10_000).toString("hex");
+  await Promise.all(
+    Array.from({ length: 300 }, () => inspections.create({ title: "Pump", notes: notes() })),
+  );
+  db.setToken(signed({ spaces: { read: ["north:*"] } }));
+  expect(await db.syncOnce({ timeoutMs: Infinity })).toMatchObject({ done: false, edits: 0 });
+  db.setToken(signed(NORTH));
+  expect(await db.syncOnce({ timeoutMs: Infinity })).toMatchObject({ done: true, edits: 0 });
+});
+
+test("after a setToken that fails, the only user gets back in offline, and takes no edit that waits for a token", async () => {
+  const { db, inspections, options } = await anasTablet();
+  const offline = () => Promise.reject(new Error("no network"));
+  db.setToken(offline);
+  await inspections.create({ id: "b", title: "Perhaps Bo's" });
+  await db.close();
+  const next = await launch(1, { ...options, token: offline });
+  expect([next.db.user, next.inspections.count(), next.db.unsent]).toEqual(["ana", 1, { "": 1 }]);
+  await next.db.close();
+  const bos = await launch(1, { ...options, token: () => signed({ sub: "bo" }), connect: false });
+  expect(bos.db.unsent).toEqual({ bo: 1 });
+});

@@ -18,12 +18,13 @@ import { randomNumber } from "../base/random.js";
 import { awaitsFeed, detailsOf, isCaughtUp, isSound, statusOf, type Situation } from "./status.js";
 import type { Layer } from "../replica/pending.js";
 import type { RowWrite } from "../storage/storage.js";
-import { changeEpoch, forget, keep, markDamaged } from "../store/copies.js";
-import { DEVICE, device, numbered, QUEUE, updateDevice } from "../store/layout.js";
+import { changeEpoch, forget, keep, markDamaged, unmarkedDamage } from "../store/copies.js";
+import { DEVICE, device, QUEUE, updateDevice } from "../store/layout.js";
 import { READERS, SENT, SIGN_OUTS } from "../store/layout.js";
-import { undecided } from "../store/queue.js";
+import { lastOfEditsSoFar, undecided } from "../store/queue.js";
 import { removeReader, signIn } from "../store/readers.js";
 import type { Store } from "../store/store.js";
+import { awaitingAccess } from "../sync/access.js";
 import { Credentials, type TokenSource } from "../sync/credentials.js";
 import { socketsFor } from "../sync/fallback.js";
 import { Link } from "../sync/link.js";
@@ -37,6 +38,8 @@ import { Indexer } from "../view/indexer.js";
 import type { SpaceView } from "../view/space-view.js";
 import { Views } from "../view/views.js";
 import { isSpaceName } from "../wire/frames.js";
+
+const DAMAGE_RETRY_MS = 2000;
 
 /** One device's data, seen through one version. `open` makes one. */
 export class Database<C extends SchemaTypes<C> = Untyped> {
@@ -62,6 +65,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     () => this.queries.notify(),
     () => this.notify(),
   );
+  private damageRetry?: ReturnType<typeof setTimeout>;
   private lastDetails?: Details;
   private closing?: Promise<void>;
 
@@ -69,7 +73,6 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     private readonly store: Store,
     private readonly credentials: Credentials,
     options: Options<C>,
-    private readonly repaired: boolean,
     keepFiles?: KeepFiles,
   ) {
     this.urls = [options.url ?? []].flat().map(String);
@@ -119,8 +122,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       holdsUploads: () => this.once.beforeUploads > 0,
     });
     this.indexer = new Indexer(store, this.views, () => this.notify(), options.onError);
-    store.rows.onDamage = (space) => this.downloadAgain(space);
-    for (const space of store.rows.damaged) this.downloadAgain(space);
+    store.rows.onDamage = () => this.noteDamage();
+    this.noteDamage();
     store.onFailure = () => this.notify();
     void store.lost?.then(() => {
       this.link.stop(); // or it would speak for the tabs that open the next storage of that name
@@ -196,7 +199,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     return this.ledger.setAside.read();
   }
 
-  /** How many edits each user of the device has that are pending or set aside, this one included. */
+  /** How many edits each user of the device has that are pending, set aside or waiting for access, this one included. */
   get unsent(): Readonly<Record<string, number>> {
     return this.ledger.unsent;
   }
@@ -334,7 +337,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   /**
    * Resolves once every edit made before the call has its verdict, and the device holds all that
    * was acknowledged, to anyone, in its spaces before then. It waits through any time offline, and
-   * rejects only if the database is closed, the app needs an upgrade, or erased values cannot be overwritten.
+   * rejects only if the database is closed, the app needs an upgrade, or the storage cannot be read or be rid of erased values.
    */
   synced(): Promise<void> {
     const done = this.milestones()
@@ -357,6 +360,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       until: (holds) => this.until(holds),
       status: () => statusOf(this.situation),
       pending: () => this.pending.length,
+      awaitsAccess: () => awaitingAccess(this.store.rows, this.user).length > 0,
     });
   }
 
@@ -367,6 +371,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       this.queries.clear();
       this.indexer.stop();
       this.pacer.stop();
+      clearTimeout(this.damageRetry);
       globalThis.removeEventListener?.("online", this.link.hurry);
       this.link.stop();
       await this.editor.close();
@@ -385,19 +390,20 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private async milestones(): Promise<Milestones> {
     let { user } = this; // if they sign out, it waits until they are back and their edits have gone
     await this.editor.saved();
-    const last = numbered(device(this.store.rows).edits);
     const passed = this.link.sync(); // beside the edits, and not a round trip after them
+    await this.store.refresh();
+    const last = lastOfEditsSoFar(this.store.rows);
     return {
       hasVerdicts: () => {
         const [front] = undecided(this.store.rows, (user ||= this.user));
-        return !front || front[0] > last;
+        return !front || front[0] > last();
       },
       // The feed brings an applied edit by itself, with its conflicts.
       hasReceived: () => {
         const { situation } = this;
         const holdsAll =
           (passed("passed") && isCaughtUp(situation)) || (passed("reached") && isSound(situation));
-        return holdsAll && situation.lenses.published && !awaitsFeed(situation, last);
+        return holdsAll && situation.lenses.published && !awaitsFeed(situation, last());
       },
     };
   }
@@ -421,8 +427,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   }
 
   private get situation(): Situation {
-    const { store, views, link, editor, indexer, user, spaces, repaired } = this;
-    const { rows } = store;
+    const { store, views, link, editor, indexer, user, spaces } = this;
+    const { rows, repaired } = store;
     const { lenses } = views;
     const { report } = link;
     const failure = store.loss ?? store.failure;
@@ -459,9 +465,16 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     this.notify();
   }
 
-  /** If this fails, the next launch finds the damage again. */
-  private downloadAgain(space: string): void {
-    this.store.transact((tx) => markDamaged(tx, space)).catch(() => {});
+  /** Has the spaces in which reading has found damage downloaded again. */
+  private noteDamage(): void {
+    const spaces = unmarkedDamage(this.store.rows);
+    if (spaces.length === 0) return;
+    this.store
+      .transact((tx) => spaces.forEach((space) => markDamaged(tx, space)))
+      .catch(() => {
+        clearTimeout(this.damageRetry); // `details` reports the failure meanwhile
+        if (!this.closing) this.damageRetry = setTimeout(() => this.noteDamage(), DAMAGE_RETRY_MS);
+      });
   }
 
   private update(writes: readonly RowWrite[]): void {

@@ -86,13 +86,15 @@ export class Ledger {
     this.conflicts = new Conflicts(store, views, editor, user);
   }
 
-  /** Returns how many edits each user has that are pending or set aside. */
+  /** Returns how many edits each user has that are pending, set aside or waiting for access. */
   get unsent(): Readonly<Record<string, number>> {
     if (this.counted?.revision === this.revision) return this.counted.unsent;
     const counts = new Map<string, number>();
-    for (const { user, applied, quiet } of this.store.rows.all(QUEUE).values()) {
-      if (!applied && !quiet) counts.set(user, (counts.get(user) ?? 0) + 1);
-    }
+    const { rows } = this.store;
+    const count = (user: string) => counts.set(user, (counts.get(user) ?? 0) + 1);
+    for (const { user, applied, quiet } of rows.all(QUEUE).values())
+      if (!applied && !quiet) count(user);
+    for (const { user, awaitsAccess } of rows.all(REJECTED).values()) if (awaitsAccess) count(user);
     const unsent = freeze(Object.fromEntries(counts));
     const before = this.counted?.unsent;
     this.counted = { revision: this.revision, unsent: equal(unsent, before) ? before! : unsent };

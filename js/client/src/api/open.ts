@@ -15,7 +15,8 @@ import {
   isOfRelease01,
   SPACES,
 } from "../store/layout.js";
-import { repair, withRoom } from "../store/repair.js";
+import { repair } from "../store/repair.js";
+import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
 import { Store } from "../store/store.js";
 import { Credentials } from "../sync/credentials.js";
@@ -47,7 +48,7 @@ export async function openWith<C extends SchemaTypes<C>>(
     checkFormat(store.rows);
     if (keepFiles) store.emptyCache = () => keepFiles.emptyCache(store);
     const write = <T>(step: (tx: Transaction) => T) => withRoom(store, () => store.transact(step));
-    const repaired = await write((tx) => repair(tx, randomName()));
+    if (await write((tx) => repair(tx, randomName()))) store.repaired = true;
     const credentials = new Credentials(store, token, user);
     const identified = typeof token === "function" ? identify(credentials) : undefined;
     if (user === undefined) await identified?.soon;
@@ -66,7 +67,7 @@ export async function openWith<C extends SchemaTypes<C>>(
     // A token that comes late may be newer than that of the tab which has the connection.
     const signIn = () => credentials.signIn();
     identified?.ever.then(signIn, signIn).catch(() => {});
-    const db = new Database(store, credentials, options, repaired, keepFiles);
+    const db = new Database(store, credentials, options, keepFiles);
     if (urls.length > 0 && options.connect !== false) db.connect();
     await Database.prepare(db);
     return db;

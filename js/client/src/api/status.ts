@@ -1,6 +1,7 @@
 // How the connection stands for this tab, which may not be the one that holds it.
 
 import { isFull } from "../base/errors.js";
+import { unmarkedDamage } from "../store/copies.js";
 import { DAMAGED, device, QUEUE, SPACES, WHOLE } from "../store/layout.js";
 import type { Lenses } from "../replica/lenses.js";
 import { isOwn, undecided } from "../store/queue.js";
@@ -56,6 +57,7 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
 export function isSound({ rows, spaces, indexing }: Situation): boolean {
   return (
     !indexing &&
+    !unmarkedDamage(rows).some((space) => spaces.includes(space)) &&
     !spaces.some((space) => {
       const damage = rows.get(DAMAGED, space);
       return damage && !damage.behind;

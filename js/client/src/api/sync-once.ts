@@ -25,6 +25,8 @@ export interface SyncOnceHost {
   until(holds: () => boolean): Promise<void>;
   status(): Pick<SyncResult, "status" | "reason">;
   pending(): number;
+  /** Reports whether some of the user's edits wait for a token that may write them. */
+  awaitsAccess(): boolean;
 }
 
 export class SyncOnce {
@@ -78,7 +80,8 @@ export class SyncOnce {
       const edits = host.pending();
       const state = host.status();
       const uploads = keeper ? (await keeper.files.uploads()).length : 0;
-      const done = received && edits + uploads === 0 && !REFUSALS.includes(state.status);
+      const isRefused = REFUSALS.includes(state.status) || host.awaitsAccess();
+      const done = received && edits + uploads === 0 && !isRefused;
       return { done, edits, received, uploads, ...state };
     } finally {
       end();

@@ -19,7 +19,7 @@ import type { Layer } from "../replica/pending.js";
 import { disowned } from "../store/copies.js";
 import { heldUpTo, QUEUE, UNKNOWN_EPOCH, type OwnOp, type WrittenEdit } from "../store/layout.js";
 import { asWritten, dismiss, enqueue, noteWriter } from "../store/queue.js";
-import { withAllRoom } from "../store/repair.js";
+import { withAllRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { tied } from "../store/ties.js";
@@ -78,7 +78,11 @@ export class Editor {
     if (this.closed) throw closedError();
     const shown = this.build(space, build);
     const { writer, seq, version, made, ops } = shown.layer;
-    if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
+    if (ops.length === 0) {
+      // What it would have written may be on show only because of an edit that is still being saved.
+      if (this.busy) await this.lastSave;
+      return { verdict: Promise.resolve({ status: "applied" }) };
+    }
 
     const user = this.options.user();
     const { fingerprint } = views.lenses;
@@ -105,7 +109,7 @@ export class Editor {
       this.unsaved.push({ edit, shown, resolve, reject }),
     );
     if (this.steadying > 0) views.replica.pin(shown.layer);
-    this.lastSave = saved.catch(() => {});
+    this.lastSave = saved;
     if (!this.saving) void this.saveAll();
     onChange();
     return saved;
@@ -187,7 +191,7 @@ export class Editor {
 
   /** Resolves once each edit made so far is in the queue, or has failed. */
   async saved(): Promise<void> {
-    await this.lastSave;
+    await this.lastSave.catch(() => {});
   }
 
   close(): Promise<void> {

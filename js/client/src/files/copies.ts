@@ -13,7 +13,7 @@ import type { FileParts } from "../storage/storage.js";
 import { device, FILES, REJECTED, SPACES, UPLOADS, type StoredFile } from "../store/layout.js";
 import { filesIn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
-import { withAllRoom, withRoom } from "../store/repair.js";
+import { withAllRoom, withRoom } from "../store/room.js";
 import type { Bucket } from "../store/buckets.js";
 import type { Transaction } from "../store/rows.js";
 import { guard, type Store } from "../store/store.js";

@@ -108,6 +108,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         });
       return {
         read,
+        revision: inner.revision?.bind(inner),
         sweep: async () => inner.sweep?.(),
         async load(asked) {
           const { rows: stored, ...loaded } = await inner.load(asked && !!read);

@@ -48,6 +48,7 @@ export function indexeddb(name = "shapeshift"): Storage {
       void lost.then(() => channel?.close());
       return {
         lost,
+        revision: () => readRevision(run),
         load: () => load(run, () => (usesPieces = true)),
         commit: (expected, writes) => withRoom(() => commit(expected, requestsFor(writes), run)),
         discard: (rows, expected) =>
@@ -76,6 +77,9 @@ export function indexeddb(name = "shapeshift"): Storage {
     },
   };
 }
+
+const readRevision = async (run: Run): Promise<number> =>
+  (await run([["revision", "get", 0]]))[0] ?? 0;
 
 /**
  * It reads a few rows at a time, which leaves time for the screen. Each read is a transaction of its own, so that a page
@@ -156,7 +160,7 @@ async function commit(expected: number, writes: Request[], run: Run) {
     return expected;
   } catch (error) {
     if ((error as Error)?.name !== "ConstraintError") throw error;
-    return (await run([["revision", "get", 0]]))[0] as number;
+    return readRevision(run);
   }
 }
 
@@ -166,9 +170,9 @@ async function discard(deletes: Request[], expected: number, run: Run) {
     await run([["revision", "expect", 0, expected], ...deletes]);
     return expected;
   } catch (error) {
-    const [found = 0] = await run([["revision", "get", 0]]);
+    const found = await readRevision(run);
     if (found === expected) throw error;
-    return found as number;
+    return found;
   }
 }
 

@@ -27,6 +27,7 @@ export function memory(): Storage {
           revision,
           rows: [...rows.values()].sort((a, b) => (a[1] < b[1] ? -1 : 1)),
         }),
+        revision: async () => revision,
         async commit(expected, writes) {
           if (expected !== revision) return revision;
           for (const [bucket, key, value] of writes) {

@@ -2,46 +2,86 @@
 
 import { messageOf, ShapeshiftError } from "../base/errors.js";
 import type { OpenStorage, Storage } from "./storage.js";
+import { turns } from "./turns.js";
 
 /** Some drivers give SQLite's code, and others only its words. */
 const isCorrupt = (error: unknown) =>
   /^SQLITE_(CORRUPT|NOTADB)/.test((error as { code: string })?.code) ||
   /disk image is malformed|malformed database schema|file is not a database/.test(messageOf(error));
 
-/** `replace` is called with the file closed. The new file must go on from the revision that both are given. */
-export function recovering(
-  connect: (revision: number) => Promise<OpenStorage>,
-  replace: (revision: number) => Promise<void>,
-): Storage {
+/** A database's file. One that replaces it must begin at the revision that is given. */
+export interface RecoverableFile {
+  connect(revision: number): Promise<OpenStorage>;
+  /** It is called with the file closed. */
+  replace(revision: number): Promise<void>;
+  /** Without it, only this process's connections learn that the file has been replaced. */
+  sharing?: {
+    /** Changes when the file is replaced, and is undefined while there is none. */
+    identity(): unknown;
+    /** Holds a lock among processes while `work` runs. */
+    withLock<T>(exclusive: boolean, work: () => Promise<T>): Promise<T>;
+  };
+}
+
+/** A process's calls take turns, so that none uses a file that another is replacing. */
+const inTurn = turns();
+
+/** The storages that cannot tell which file they have. All of them let go of theirs while any is replaced. */
+const unaware = new Set<{ disconnect(): Promise<void>; connect(): Promise<unknown> }>();
+
+export function recovering(file: RecoverableFile): Storage {
+  const { identity, withLock } = file.sharing ?? {
+    identity: () => 0,
+    withLock: <T>(_: boolean, work: () => Promise<T>) => work(),
+  };
   return {
     async open() {
       let storage: OpenStorage | undefined;
-      let revision = 1;
+      let connectedTo: unknown;
+      let revision = 0;
+      /** The revision at which the last connection was closed, until there is another. */
+      let left: number | undefined;
       /** What a read has found. It cannot wait for a new file, so the next call makes one. */
       let damage: unknown;
       let onRebuilt = () => {};
-      const attempt = async <T>(use: (storage: OpenStorage) => Promise<T>) => {
-        try {
-          if (damage) throw damage;
-          return await use((storage ??= await connect(revision)));
-        } catch (error) {
-          if (!isCorrupt(error)) throw error;
-          const old = storage;
-          storage = damage = undefined;
-          await old?.close();
-          await replace(revision);
-          onRebuilt();
-          return use((storage = await connect(revision)));
-        }
+
+      // The damaged file's own revision may be unreadable. No connection has counted as far as the clock has.
+      const fresh = () => Math.max(revision + 1, (left ?? 0) + 1, Date.now());
+      const disconnect = async () => {
+        const old = storage;
+        storage = damage = undefined;
+        left ??= await old?.revision!().catch(() => -1);
+        await old?.close();
       };
-      // Calls take turns, so that none uses a file that another is replacing.
-      let last: Promise<unknown> = Promise.resolve();
-      const inTurn = <T>(task: () => Promise<T>) => {
-        const result = last.then(task);
-        last = result.catch(() => {});
-        return result;
+      const connect = async () => {
+        if (connectedTo !== undefined && identity() === undefined)
+          throw new ShapeshiftError("storage", "the storage has been deleted: open it again");
+        if (identity() !== connectedTo) await disconnect();
+        storage ??= await file.connect(fresh()).finally(() => (connectedTo = identity()));
+        if (left !== undefined && left !== (await storage.revision!())) onRebuilt();
+        left = undefined;
+        return storage;
       };
-      const call = <T>(use: (storage: OpenStorage) => Promise<T>) => inTurn(() => attempt(use));
+      const self = { disconnect, connect };
+      const replace = async () => {
+        if (identity() !== connectedTo) return; // another process has got there first
+        const all = new Set([self, ...(file.sharing ? [] : unaware)]);
+        for (const each of all) await each.disconnect();
+        await file.replace(fresh());
+        for (const each of all) await each.connect().catch(() => {}); // its next call tries again
+      };
+      const call = <T>(use: (storage: OpenStorage) => Promise<T>) =>
+        inTurn(async () => {
+          const attempt = () => withLock(false, async () => use(await connect()));
+          try {
+            if (damage) throw damage;
+            return await attempt();
+          } catch (error) {
+            if (!isCorrupt(error)) throw error;
+            await withLock(true, replace);
+            return attempt();
+          }
+        });
       const read = (bucket: string, key: string) => {
         if (!storage) throw new ShapeshiftError("storage", "the storage is being repaired");
         try {
@@ -51,24 +91,23 @@ export function recovering(
           throw error;
         }
       };
+      const canRead = await call(async (opened) => !!opened.read);
+      if (!file.sharing) unaware.add(self);
       return {
-        read: (await call(async (opened) => opened.read)) && read,
-        sweep: () => inTurn(async () => storage?.sweep!()),
-        load: (onDemand) =>
-          call(async (storage) => {
-            const loaded = await storage.load(onDemand);
-            revision = loaded.revision;
-            return loaded;
-          }),
-        commit: (expected, writes, erases) =>
-          inTurn(async () => {
-            revision = expected;
-            const found = await attempt((storage) => storage.commit(expected, writes, erases));
-            revision = found === expected ? found + 1 : found;
-            return found;
-          }),
+        read: canRead ? read : undefined,
+        revision: () => call((storage) => storage.revision!()),
+        sweep: () => call((storage) => storage.sweep!()),
+        load: (onDemand) => call((storage) => storage.load(onDemand)),
+        commit(expected, writes, erases) {
+          revision = expected + 1;
+          return call((storage) => storage.commit(expected, writes, erases));
+        },
         onRebuilt: (listener) => void (onRebuilt = listener),
-        close: () => inTurn(async () => storage?.close()),
+        close: () =>
+          inTurn(async () => {
+            unaware.delete(self);
+            await storage?.close();
+          }),
         files: {
           get: (key) => call((storage) => storage.files!.get(key)),
           put: (key, part) => call((storage) => storage.files!.put(key, part)),

@@ -5,44 +5,28 @@ import { Pace } from "../base/pace.js";
 import { hashText } from "../base/hash.js";
 import { Pages, type SqlRow } from "./pages.js";
 import { recovering } from "./recovery.js";
-import { isBulky, isUnreadable, ON_DISK, UNREADABLE } from "./storage.js";
+import { Room } from "./sql-room.js";
+import { setUp, type Connect, type SqlDriver, type SqlValue } from "./sql-setup.js";
+import { isBulky, isUnreadable, ON_DISK, RESERVE_PART, UNREADABLE } from "./storage.js";
 import type { FileParts, OpenStorage, Row, RowWrite, Storage } from "./storage.js";
+import { turns } from "./turns.js";
 
-export type SqlValue = string | number | Uint8Array;
+export type { SqlDriver, SqlValue };
 
-/** One connection, used by nothing else. Each method may answer at once or with a promise. */
-export interface SqlDriver {
-  /** Runs a statement, and returns its rows by column name. */
-  query(sql: string, parameters: SqlValue[]): unknown[] | Promise<unknown[]>;
-  /** The same, but always at once. With it, records stay on disk until they are read. */
-  querySync?(sql: string, parameters: SqlValue[]): unknown[];
-  close(): unknown;
-}
-
-/** How long to wait for another process that is writing to the file. */
-const BUSY_TIMEOUT_MS = 5000;
 /** Three parameters a row stay within the 999 that old builds of SQLite allow. */
 const ROWS_PER_INSERT = 256;
 
 /** A synchronous driver holds the thread for a few milliseconds to read this many chunks. */
 const ROWS_PER_READ = 64;
 
-const SETUP = [
-  `PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`,
-  "PRAGMA journal_mode = WAL",
-  // The usual NORMAL can lose the last commits when the battery dies, and those are edits.
-  "PRAGMA synchronous = FULL",
-  "PRAGMA fullfsync = ON",
-  // Otherwise the records of a space that has been removed would stay in the file's free pages.
-  "PRAGMA secure_delete = ON",
-  `CREATE TABLE IF NOT EXISTS shapeshift_rows (
-    bucket TEXT NOT NULL, key TEXT NOT NULL, value BLOB NOT NULL, PRIMARY KEY (bucket, key))`,
-  "CREATE TABLE IF NOT EXISTS shapeshift_revision (id INTEGER PRIMARY KEY, revision INTEGER)",
-  "CREATE TABLE IF NOT EXISTS shapeshift_files (key TEXT PRIMARY KEY, part BLOB NOT NULL)",
-];
+/**
+ * SQLite takes a damaged page of the journal for its end, and silently drops every commit from there on. So each commit is copied
+ * to the file at once, and the next one starts the journal again.
+ */
+const COPY_JOURNAL = "PRAGMA main.wal_checkpoint(PASSIVE)";
 
 /** The journal keeps old copies of pages, which `secure_delete` does not reach. */
-const EMPTY_JOURNAL = "PRAGMA wal_checkpoint(TRUNCATE)";
+const EMPTY_JOURNAL = "PRAGMA main.wal_checkpoint(TRUNCATE)";
 
 /**
  * When SQLite rearranges a page it leaves old bytes in the gap, which `secure_delete` does not reach either.
@@ -77,7 +61,7 @@ export interface DamagedFile {
 }
 
 /** Keeps data in three tables of the database that `connect` opens. Without `damaged`, a corrupt file fails. */
-export function sql(connect: () => SqlDriver | Promise<SqlDriver>, damaged?: DamagedFile): Storage {
+export function sql(connect: Connect, damaged?: DamagedFile): Storage {
   const storage = sealedSql(connect, () => "");
   if (!damaged) return storage;
   // A database stays at revision 0 until it has all that can be saved, so a kill on the way loses nothing more.
@@ -92,34 +76,17 @@ export function sql(connect: () => SqlDriver | Promise<SqlDriver>, damaged?: Dam
       throw error;
     }
   };
-  return recovering(open, async () => void (await damaged.setAside()));
+  return recovering({ connect: open, replace: async () => void (await damaged.setAside()) });
 }
 
 /** The same, but it begins the line of each object with a seal: see sqlite.ts. */
-export function sealedSql(connect: () => SqlDriver | Promise<SqlDriver>, seal: () => string) {
-  return {
-    async open() {
-      const driver = await connect();
-      try {
-        for (const statement of SETUP) await driver.query(statement, []);
-      } catch (error) {
-        await driver.close();
-        throw error;
-      }
-      return new SqlStorage(driver, seal);
-    },
-  };
+export function sealedSql(connect: Connect, seal: () => string) {
+  return { open: async () => new SqlStorage(await setUp(connect), seal) };
 }
 
 // A synchronous driver that waits for a lock stops the very thread that would release it, so the
 // transactions of one process take turns.
-let lastTransaction: Promise<unknown> = Promise.resolve();
-
-function inTurn<T>(work: () => Promise<T>): Promise<T> {
-  const result = lastTransaction.then(work);
-  lastTransaction = result.catch(() => {});
-  return result;
-}
+const inTurn = turns();
 
 export class SqlStorage implements OpenStorage {
   readonly files: FileParts = {
@@ -133,9 +100,9 @@ export class SqlStorage implements OpenStorage {
         "BEGIN IMMEDIATE",
         async () => {
           if (part) await this.query("REPLACE INTO shapeshift_files VALUES (?, ?)", [key, part]);
-          else await this.query("DELETE FROM shapeshift_files WHERE key=?", [key]);
+          else await this.deletePart(key);
         },
-        !part,
+        !part && !key.startsWith(RESERVE_PART),
       ),
   };
 
@@ -143,6 +110,7 @@ export class SqlStorage implements OpenStorage {
   readonly read?: OpenStorage["read"];
   /** The last load gave every row, so nothing will be read from the disk. */
   private isLoaded = false;
+  private readonly room = new Room(this.query.bind(this));
 
   constructor(
     private readonly driver: SqlDriver,
@@ -211,6 +179,16 @@ export class SqlStorage implements OpenStorage {
     return found;
   }
 
+  /** To overwrite the reserve would take as much room in the journal as it frees in the file. */
+  private async deletePart(key: string): Promise<void> {
+    if (key === RESERVE_PART) await this.query("PRAGMA secure_delete = FAST");
+    try {
+      await this.query("DELETE FROM shapeshift_files WHERE key=?", [key]);
+    } finally {
+      await this.query("PRAGMA secure_delete = ON");
+    }
+  }
+
   /** Reports whether a write deletes a row that has to stay readable. */
   private isMarked([bucket, , value]: RowWrite): boolean {
     return !!this.read && !this.isLoaded && !value && isBulky(bucket);
@@ -262,8 +240,7 @@ export class SqlStorage implements OpenStorage {
     await this.transaction("BEGIN IMMEDIATE", () => this.purge());
     await inTurn(async () => {
       await this.query(EMPTY_JOURNAL);
-      await this.query("VACUUM");
-      await this.emptyJournal();
+      await this.query("VACUUM").finally(() => this.emptyJournal());
       // Another process may have erased more since the purge, and then one is still owed.
       await this.query(`DELETE ${OWED_VACUUM} AND NOT EXISTS (${OLDER_MARKS})`, [1, 0]);
     });
@@ -289,15 +266,20 @@ export class SqlStorage implements OpenStorage {
 
   private transaction<T>(begin: string, work: () => Promise<T>, erases = false): Promise<T> {
     return inTurn(async () => {
+      const writes = begin !== "BEGIN";
+      if (writes) await this.room.attach();
       await this.query(begin);
       try {
-        const value = await work();
+        const value = await (writes ? this.room.within(work) : work());
         await this.query("COMMIT");
         if (erases) await this.emptyJournal().catch(() => this.query(OWE_VACUUM));
+        // After a read too, which may have kept another process from this. If it fails, the commit stands.
+        await this.query(COPY_JOURNAL).catch(() => {});
         return value;
       } catch (error) {
         // After some errors, a full disk among them, SQLite has already rolled back.
         await this.query("ROLLBACK").catch(() => {});
+        if (isFull({ cause: error })) await this.query(EMPTY_JOURNAL).catch(() => {}); // it may have taken all the room
         throw error;
       }
     });

@@ -1,6 +1,7 @@
 import type Database from "better-sqlite3";
 import { closeSync, openSync, readSync, statSync } from "node:fs";
 import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { resolve } from "node:path";
 import { entry } from "../base/data.js";
 import { randomName } from "../base/random.js";
 import { Pages, type Bytes } from "./pages.js";
@@ -13,26 +14,46 @@ import type { Row, Storage } from "./storage.js";
  * finds it corrupt, what can be read goes into a new file, and the old one is kept as FILE.damaged.
  */
 export function sqlite(file: string): Storage {
-  return recovering(
-    () => connect(file),
-    (revision) => rebuild(file, revision),
-  );
+  const identity = () => statSync(file, { throwIfNoEntry: false, bigint: true })?.ino;
+  const isInMemory = file === "" || file === ":memory:";
+  if (!isInMemory) file = resolve(file); // the process may change its directory
+  return recovering({
+    connect: () => connect(file),
+    replace: (revision) => rebuild(file, revision),
+    sharing: isInMemory
+      ? undefined
+      : { identity, withLock: (exclusive, work) => withLock(file, exclusive, work) },
+  });
+}
+
+/** FILE.lock is an empty database. SQLite's locks on it end with their process, and work wherever its others do. */
+async function withLock<T>(file: string, exclusive: boolean, work: () => Promise<T>): Promise<T> {
+  const lock = new (await driver())(`${file}.lock`);
+  try {
+    if (exclusive) lock.exec("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
+    else lock.exec("BEGIN; PRAGMA schema_version");
+    return await work();
+  } finally {
+    lock.close();
+  }
 }
 
 async function connect(file: string): Promise<SqlStorage> {
-  const db = new (await driver())(file);
-  const statements = new Map<string, Database.Statement>();
+  const Driver = await driver();
+  let db!: Database.Database;
   let seal = "";
-  const query = (text: string, parameters: SqlValue[]) => {
-    const statement = entry(statements, text, () => db.prepare(text));
-    if (statement.reader) return statement.all(parameters);
-    statement.run(parameters);
-    return [];
+  const open = () => {
+    db = new Driver(file);
+    const statements = new Map<string, Database.Statement>();
+    const query = (text: string, parameters: SqlValue[]) => {
+      const statement = entry(statements, text, () => db.prepare(text));
+      if (statement.reader) return statement.all(parameters);
+      statement.run(parameters);
+      return [];
+    };
+    return { query, querySync: query, close: () => db.close() };
   };
-  const storage = await sealedSql(
-    () => ({ query, querySync: query, close: () => db.close() }),
-    () => seal,
-  ).open();
+  const storage = await sealedSql(open, () => seal).open();
   try {
     seal = sealOf(db);
   } catch (error) {

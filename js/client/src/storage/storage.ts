@@ -27,6 +27,9 @@ export const isBulky = (bucket: string) => /^(bodies|indexes) /.test(bucket);
 /** Stands for the value of such a row. */
 export const ON_DISK = new Uint8Array();
 
+/** The key of a file's part that only keeps room, and holds nothing that must be overwritten. */
+export const RESERVE_PART = "reserve";
+
 /** A place that holds one device's data. */
 export interface Storage {
   open(): Promise<OpenStorage>;
@@ -41,6 +44,8 @@ export interface OpenStorage {
    * each bulky row.
    */
   load(onDemand?: boolean): Promise<{ revision: number; rows: Row[]; onDemand?: boolean }>;
+  /** Returns the revision alone. Without it, the SDK learns of other processes' writes only when it writes or is asked to sync. */
+  revision?(): Promise<number>;
   /**
    * Returns a bulky row at once. If the row is missing it returns the storage's revision, and if it is damaged, 0.
    * The SDK goes on reading while it commits, so a row must stay readable until the commit after the one that deletes it.
@@ -63,7 +68,7 @@ export interface OpenStorage {
   close(): Promise<void>;
   /** Resolves if something else deletes the storage while it is open. It then tells other tabs nothing. */
   readonly lost?: Promise<void>;
-  /** Takes a listener for when a damaged file is replaced by what could be saved of it. */
+  /** Takes a listener for when a damaged file is replaced by what could be saved of it. The revision then leaps ahead. */
   onRebuilt?(listener: () => void): void;
   /** Lets all who have this storage open share a connection, and see each other's edits at once. */
   readonly tabs?: Tabs;

@@ -28,7 +28,7 @@ import {
 import type { QueuedEdit, WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
-import type { Transaction } from "./rows.js";
+import type { Rows, Transaction } from "./rows.js";
 import { tied } from "./ties.js";
 
 export function keep(tx: Transaction, space: string): void {
@@ -56,6 +56,14 @@ export function markDamaged(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) return;
   tx.put(DAMAGED, space, {});
   rewind(tx, space);
+}
+
+/** Returns the spaces in which this launch has found damage that the storage does not yet record. */
+export function unmarkedDamage(rows: Rows): string[] {
+  return [...rows.damaged].filter((space) => {
+    const mark = rows.get(DAMAGED, space);
+    return rows.get(SPACES, space) && (!mark || mark.behind);
+  });
 }
 
 export function discardPages(tx: Transaction, space: string): void {

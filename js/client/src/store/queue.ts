@@ -101,6 +101,17 @@ export function* undecided(rows: Readable, user: string): Iterable<[string, Queu
   }
 }
 
+/** Returns a way to ask how far the edits that have been made so far reach in the queue. A retry takes one to its back. */
+export function lastOfEditsSoFar(rows: Readable): () => string {
+  let last = device(rows).edits;
+  let examined = last;
+  return () => {
+    while (examined < device(rows).edits)
+      if (rows.get(QUEUE, numbered(++examined))?.ops[0]?.again) last = examined;
+    return numbered(last);
+  };
+}
+
 /** Returns an edit without what the queue or a verdict has added to it. */
 export function asWritten(edit: WrittenEdit): WrittenEdit {
   const { space, user, version, fingerprint, writer, seq, ops, time, made } = edit;

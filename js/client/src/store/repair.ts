@@ -1,17 +1,19 @@
-// What a device does with a storage that has lost some rows, or has run out of room.
+// What a device does with a storage that has lost some rows.
 //
 // Only the user's edits cannot be had again. So each one that can still be read is kept, and all that
 // came from the server is fetched again, while whatever is left of it stays on show.
 
-import { isPlain } from "../base/data.js";
-import { isFull } from "../base/errors.js";
-import { isUnreadable, type Row } from "../storage/storage.js";
-import { discardPages, keep, markDamaged } from "./copies.js";
-import { dropHistory } from "./history.js";
+import { equal, isPlain } from "../base/data.js";
+import { randomName } from "../base/random.js";
+import { isUnreadable, UNREADABLE, type Row, type RowWrite } from "../storage/storage.js";
+import { keep, markDamaged } from "./copies.js";
 import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, dropIndexes, initialize } from "./layout.js";
 import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
-import type { Transaction } from "./rows.js";
-import type { Store } from "./store.js";
+import { BUNDLES, checkFormat, FILES, UPLOADS } from "./layout.js";
+import { Rows, Transaction } from "./rows.js";
+
+/** What the server cannot send again. */
+const PRECIOUS: string[] = [DEVICE, BUNDLES, QUEUE, REJECTED, UPLOADS, FILES];
 
 export function isDamaged([bucket, , value]: Row): boolean {
   if (isUnreadable(value)) return true;
@@ -49,36 +51,21 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   return true;
 }
 
-/** Gives up the cache of files, the indexes and, unless it is syncing that needs the room, unfinished downloads. */
-export async function makeRoom(store: Store, keepDownloads = false): Promise<void> {
-  await store.emptyCache().catch(() => {});
-  const dropCaches = (tx: Transaction) => {
-    for (const [space] of tx.all(SPACES)) {
-      if (!keepDownloads) discardPages(tx, space);
-      dropIndexes(tx, space);
-    }
-  };
-  await store.transact(dropCaches).catch(() => {});
-}
-
-/** Makes a write. If the storage is full, it makes room and tries once more. */
-export async function withRoom<T>(store: Store, write: () => Promise<T>): Promise<T> {
-  try {
-    return await write();
-  } catch (error) {
-    if (!isFull(error)) throw error;
-    await makeRoom(store);
-    return write();
-  }
-}
-
-/** The same for a user's work, which in the end also takes the room of the edits that are kept for a restore. */
-export async function withAllRoom<T>(store: Store, write: () => Promise<T>): Promise<T> {
-  try {
-    return await withRoom(store, write);
-  } catch (error) {
-    if (!isFull(error)) throw error;
-    await store.shed(dropHistory);
-    return write();
-  }
+/** Returns the writes that repair a storage which is damaged while it is open. What it lacks of the user's work is taken from the mirror. */
+export function repairFrom(mirror: Rows, stored: readonly Row[]): RowWrite[] {
+  const rows = new Rows();
+  rows.readDisk = mirror.readDisk;
+  rows.apply([...stored, ["lost", "", UNREADABLE]]);
+  const lacking = [...mirror].filter(
+    ([bucket, key]) =>
+      PRECIOUS.includes(bucket) && isUnreadable(rows.get(bucket, key) ?? UNREADABLE),
+  );
+  rows.apply(lacking);
+  checkFormat(rows);
+  const tx = new Transaction(rows);
+  repair(tx, randomName());
+  return [
+    ...lacking.filter(([bucket, key, value]) => equal(tx.get(bucket, key), value)),
+    ...tx.writes(),
+  ];
 }

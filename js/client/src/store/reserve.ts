@@ -4,9 +4,9 @@
 // transactions that write nothing, and to delete a row is also to write the revision.
 
 import { randomBytes } from "../base/platform.js";
-import type { FileParts, Tabs } from "../storage/storage.js";
+import { RESERVE_PART as PART, type FileParts, type Tabs } from "../storage/storage.js";
 
-const [PART, MARK] = ["reserve", "reserve is held"];
+const MARK = "reserve is held";
 const RESERVE_BYTES = 1 << 20;
 const LEAST_RESERVE_BYTES = 128 << 10;
 const RELEASED = "reserve released";

@@ -13,17 +13,8 @@ import { closedError, isFull, messageOf, ShapeshiftError } from "../base/errors.
 import { Pace } from "../base/pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
-import {
-  BUNDLES,
-  DEVICE,
-  FENCE,
-  FILES,
-  QUEUE,
-  REJECTED,
-  spaceOfChunks,
-  UPLOADS,
-  WHOLE,
-} from "./layout.js";
+import { FENCE, QUEUE, spaceOfChunks, WHOLE } from "./layout.js";
+import { repairFrom } from "./repair.js";
 import { Reserve } from "./reserve.js";
 import { Rows, Transaction } from "./rows.js";
 
@@ -34,8 +25,8 @@ const LOCK_TIMEOUT_MS = 1000;
 /** How often one transaction may lose a race to a writer that takes no locks. */
 const MAX_ATTEMPTS = 50;
 const SWEEP_RETRY_MS = 60_000;
-/** What the server cannot send again. */
-const PRECIOUS: string[] = [DEVICE, BUNDLES, QUEUE, REJECTED, UPLOADS, FILES];
+/** How often to look for the commits of another process, of which no word comes. */
+const REFRESH_MS = 2000;
 
 interface Commit {
   type: "commit";
@@ -58,6 +49,8 @@ export class Store {
   /** Set for good if the storage has been deleted while it was open, and `lost` then resolves. */
   loss?: ShapeshiftError;
   readonly lost?: Promise<void>;
+  /** This launch has found rows missing from the storage. */
+  repaired = false;
   /** Deletes the files that the server has. */
   emptyCache = async () => {};
 
@@ -74,6 +67,9 @@ export class Store {
   private lastTask: Promise<unknown> = Promise.resolve();
   /** The revision that a read from the disk has found, if that was ahead of the mirror. */
   private newest = 0;
+  /** The storage has been made anew from a damaged one, and may lack rows that the mirror has. */
+  private isRebuilt = false;
+  private nextRefresh?: ReturnType<typeof setTimeout>;
   private alone = true;
   private lockIsStuck = false;
   private closed = false;
@@ -84,7 +80,10 @@ export class Store {
       this.loss = new ShapeshiftError("storage", "the storage has been deleted: open it again");
     });
     this.reserve = new Reserve(storage.files, this.tabs);
-    storage.onRebuilt?.(() => void this.writeAgain());
+    storage.onRebuilt?.(() => {
+      this.isRebuilt = this.revision >= 0;
+      this.refresh().catch(() => {}); // the next refresh tries again
+    });
     this.tabs.listen((message) => {
       this.alone = false;
       if ((message as Commit).type === "commit") this.hear(message as Commit);
@@ -99,7 +98,29 @@ export class Store {
       await store.close();
       throw error;
     }
+    if (store.tabs === ALONE && store.storage.revision) store.refreshLater();
     return store;
+  }
+
+  /** Brings the mirror up to all that anybody has committed. */
+  refresh(): Promise<void> {
+    const { storage } = this;
+    const read = async () => storage.revision?.() ?? (await storage.load(!!storage.read)).revision;
+    return this.inTurn(async () => {
+      const known = this.revision;
+      const found = await guard(read);
+      if (found < known) throw replacedError();
+      await this.catchUp(found);
+    });
+  }
+
+  private refreshLater(): void {
+    if (this.closed) return;
+    this.nextRefresh = setTimeout(async () => {
+      await this.refresh().catch(() => {}); // a write or a sync reports it
+      this.refreshLater();
+    }, REFRESH_MS);
+    (this.nextRefresh as { unref?(): void }).unref?.();
   }
 
   /**
@@ -173,18 +194,6 @@ export class Store {
     return this.noteFailure(guard(() => this.besideReserve(() => files!.put(key, part))));
   }
 
-  /** A storage that has been rebuilt may lack rows that the mirror still has. */
-  private async writeAgain(): Promise<void> {
-    if (this.revision < 0) return;
-    const write = async () => {
-      const expected = this.revision;
-      const writes = [...this.rows].filter(([bucket]) => PRECIOUS.includes(bucket));
-      if ((await this.storage.commit(expected, writes)) === expected)
-        this.publish(expected + 1, writes);
-    };
-    await this.inTurn(write).catch(() => {}); // they are still sent from memory
-  }
-
   private besideReserve<T>(write: () => Promise<T>): Promise<T> {
     const { reserve, rows } = this;
     return reserve.missing ? reserve.hold(rows.all(QUEUE).size === 0).then(write) : write();
@@ -225,7 +234,7 @@ export class Store {
             this.pause = this.pace.spend(start);
             return result;
           }
-          if (found < expected) throw new ShapeshiftError("storage", "the storage was replaced");
+          if (found < expected) throw replacedError();
           await this.catchUp(found);
         }
         throw new ShapeshiftError("storage", "another process keeps writing to the storage");
@@ -273,6 +282,7 @@ export class Store {
     return this.inTurn(() => {
       if (this.rows.readDisk) this.rows.deferred.finish();
       this.closed = true;
+      clearTimeout(this.nextRefresh);
       return this.storage.close();
     });
   }
@@ -376,17 +386,22 @@ export class Store {
     }
   }
 
-  private async reload(): Promise<void> {
+  private async reload(mayRepair = true): Promise<void> {
     const { revision, rows, onDemand } = await guard(() => this.storage.load(!!this.storage.read));
     if (onDemand) this.rows.readDisk = (bucket, key) => this.readDisk(bucket, key);
     if (revision <= this.revision) return;
-    if (this.revision >= 0 && rows.some(([, , value]) => isUnreadable(value))) {
-      throw new ShapeshiftError("storage", "the storage is damaged: open it again to repair it");
+    if (this.revision >= 0 && (this.isRebuilt || rows.some(([, , value]) => isUnreadable(value)))) {
+      if (!mayRepair) throw new ShapeshiftError("storage", "the storage is damaged: try again");
+      const found = await guard(() => this.storage.commit(revision, repairFrom(this.rows, rows)));
+      if (found === revision) [this.isRebuilt, this.repaired] = [false, true];
+      return this.reload(found !== revision);
     }
     this.discarded.clear(); // the mirror will have only what is stored
     this.advance(revision, this.revision < 0 ? rows : this.rows.diff(rows));
   }
 }
+
+const replacedError = () => new ShapeshiftError("storage", "the storage was replaced");
 
 export async function guard<T>(call: () => Promise<T>): Promise<T> {
   try {

@@ -4,7 +4,7 @@ import { isFull, messageOf } from "../base/errors.js";
 import { dropHistory } from "../store/history.js";
 import { device, QUEUE } from "../store/layout.js";
 import { askAboutHeld } from "../store/queue.js";
-import { makeRoom } from "../store/repair.js";
+import { makeRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";

@@ -106,6 +106,8 @@ export class Peers {
     this.announce();
     this.withTabLock(tab, async () => {
       this.others.delete(tab);
+      // It may have had no time to tell of its last commit. If this fails, the next write or sync finds that.
+      this.store.refresh().catch(() => {});
       this.events.onWants();
     });
   }

@@ -141,6 +141,36 @@ describe.each([
     await db.close();
     expect((await launch(1, { storage: make(file) })).db.pending).toHaveLength(PENDING + 1);
   });
+
+  test("that one connection repairs keeps the edits of another, which is told", async () => {
+    const file = join(scratchDir(), "tablet.db");
+    const screen = await launch(1, { storage: make(file) });
+    await screen.inspections.create({ title: "Before" });
+    new Database(file)
+      .unsafeMode()
+      .exec("PRAGMA writable_schema = ON; UPDATE sqlite_master SET sql = 'CREATE noise'")
+      .close();
+    const task = await launch(1, { storage: make(file) });
+    await task.inspections.create({ title: "Meanwhile" });
+    await screen.inspections.create({ title: "After" });
+    const told = screen.db.details.storage?.kind;
+    await Promise.all([screen.db.close(), task.db.close()]);
+    expect([(await launch(1, { storage: make(file) })).db.pending.length, told]).toEqual([
+      3,
+      "damaged",
+    ]);
+  });
+});
+
+test("a flipped bit in the journal that a killed app has left loses no edit", async () => {
+  const [file, left] = ["tablet.db", "left.db"].map((name) => join(scratchDir(), name));
+  const { inspections } = await launch(1, { storage: throughExpo(file) });
+  for (let i = 0; i < PENDING; i++) await inspections.create({ title: `${i}` });
+  const journal = readFileSync(`${file}-wal`);
+  journal[2000] ^= 1;
+  writeFileSync(left, readFileSync(file));
+  writeFileSync(`${left}-wal`, journal);
+  expect((await launch(1, { storage: sqlite(left) })).db.pending).toHaveLength(PENDING);
 });
 
 test("the repair of a SQLite file finds long edits in its journal", async () => {
@@ -271,6 +301,22 @@ test("a chunk whose header is damaged does not spoil the download that replaces 
   const { db, inspections } = await launch(1, options);
   await db.synced();
   expect([inspections.count(), db.details.storage]).toEqual([RECORDS, undefined]);
+});
+
+test("damage whose note cannot be saved at first is still repaired before the device is synced", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  const { options } = await fill(sqlite(file));
+  writeFileSync(file, replace("Valve 77.", "Valve 76.")(readFileSync(file)));
+  let failures = 0;
+  const storage = intercept(sqlite(file), async (commit, writes) => {
+    if (writes.some(([bucket]) => bucket === "damaged") && failures++ === 0)
+      throw new Error("busy");
+    return commit();
+  });
+  const { db, inspections } = await launch(1, { ...options, storage });
+  expect(inspections.get("77")).toBeUndefined();
+  await db.synced();
+  expect(inspections.get("77")?.title).toBe("Valve 77.");
 });
 
 /** Returns a device that has filled its storage with edits, more than its first pushes can hold. */

@@ -1,0 +1,65 @@
+// Keeps a SQLite file from growing into room that the disk does not have.
+//
+// A commit needs room only in the journal, and the file itself grows afterwards. If it then cannot, the journal can
+// never start again, and so nothing more can be written, not even a deletion. A transaction that adds pages therefore
+// first shows that they will fit. It writes as much to a second database, FILE-room, and takes that back. SQL is the
+// only way in which every driver can reach the disk.
+
+import { isFull } from "../base/errors.js";
+import type { SqlValue } from "./sql-setup.js";
+
+type Query = <T>(statement: string, parameters?: SqlValue[]) => Promise<T[]>;
+
+/** So many pages of the disk stay free, for the journal of a transaction that deletes one part of a file. */
+const SPARE_PAGES = 320;
+const PAGES_PER_ROW = 16;
+
+const FILL = `WITH RECURSIVE each(n) AS (SELECT ? UNION ALL SELECT n - ${PAGES_PER_ROW} FROM each WHERE n > 0)
+  INSERT INTO shapeshift_room.filler SELECT randomblob(${PAGES_PER_ROW} * 4096) FROM each`;
+
+export class Room {
+  private isAttached = false;
+  /** Why there is no second database. Unless that is for lack of room, the driver must do without. */
+  private failure: unknown;
+
+  constructor(private readonly query: Query) {}
+
+  /** Comes before each transaction that writes. */
+  async attach(): Promise<void> {
+    if (this.isAttached) return;
+    const { query } = this;
+    try {
+      const [{ file }] = await query<{ file: string }>("PRAGMA database_list");
+      if (!file) return;
+      await query("ATTACH ? AS shapeshift_room", [`${file}-room`]);
+      await query("PRAGMA shapeshift_room.journal_mode = TRUNCATE");
+      await query("CREATE TABLE IF NOT EXISTS shapeshift_room.filler (bytes BLOB)");
+      await query("PRAGMA shapeshift_room.synchronous = OFF");
+      await query("PRAGMA shapeshift_room.cache_size = 1"); // so that its pages reach the disk before a commit
+      this.isAttached = true;
+    } catch (error) {
+      this.failure = error;
+      await query("DETACH shapeshift_room").catch(() => {}); // it may not have been attached
+    }
+  }
+
+  /** Does the work of an open transaction, and fails as a full disk does if the pages that it adds would not fit. */
+  async within<T>(work: () => Promise<T>): Promise<T> {
+    const { query } = this;
+    const before = await this.pages();
+    const value = await work();
+    const added = (await this.pages()) - before;
+    if (added > 0 && this.isAttached) {
+      await query("SAVEPOINT room");
+      await query(FILL, [added + SPARE_PAGES]);
+      await query("ROLLBACK TO room");
+    } else if (added > 0 && isFull({ cause: this.failure })) {
+      throw this.failure;
+    }
+    return value;
+  }
+
+  private async pages(): Promise<number> {
+    return (await this.query<{ page_count: number }>("PRAGMA main.page_count"))[0].page_count;
+  }
+}
