@@ -84,3 +84,15 @@ story("an amendment lists a sum that an increment started from other records", a
     ({ stdout, stderr }) => /\badded\b/.test(stdout + stderr) && !/untouched/.test(stdout + stderr),
   );
 });
+
+story("an old app goes on incrementing a sum that a later version shows as a decimal", async () => {
+  const w = await World.start([
+    "{create: jobs, fields: {pence: {type: int, merge: sum}}}",
+    "{convert: jobs.pence, to: {cost: decimal}, up: 'toDecimal(pence, 2)', down: 'fromDecimal(cost, 2)'}",
+  ]);
+  await w.post(1, create("j", { pence: 100 }));
+  for (const device of [await w.device(1), await w.device(1)])
+    await device.off().s.jobs.increment("j", "pence", 25);
+  await w.settle();
+  assert.deepEqual([(await w.get(2, "jobs", "j")).cost, await w.conflicts(1)], ["1.50", []]);
+});

@@ -15,7 +15,7 @@ const PendingPosition = 1 << 40
 // Lay shows an op that has no verdict on top of the records. Its stamp has the op's index in its edit.
 //
 // An array shows item by item. A change to a sum or a set shows as a difference, so the records must not contain the op
-// already. Anything else shows as it was written.
+// already. Anything else shows as it was written, beside any changes that it plainly leaves alone.
 func (o Overlay) Lay(op *Op, stamp Stamp) {
 	t, r := o.Top.translator, o.Record(op.Table, op.ID).withOwnCells()
 	writes := op.Writes
@@ -31,6 +31,8 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill && !writes[i].Retyped}, &writes[i]
 		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
 			c.Set, c.Wide = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
+		} else if s != nil {
+			c.Value = t.besideOthers(s, w, &stamp, r.Cells)
 		}
 		r.Cells = append(r.Cells, c)
 	}
@@ -94,7 +96,7 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 		return false
 	}
 	rule := t.MergeRule(s, version)
-	return rule != "" && rule != schema.MergeText
+	return w.Increment || rule != "" && rule != schema.MergeText
 }
 
 // NoteStarts gives a new op's writes their [Write.Start]. Its author saw its record as it is in one source, and it is now as in another.
@@ -151,7 +153,7 @@ func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value
 	case t.ShowsByItem(w):
 		v = items.Lay(s.Def.Type, base, v, present.Value)
 	case same(base, present.Value):
-	case rule != schema.MergeSum:
+	case rule != schema.MergeSum && !w.Increment:
 		v = withMembers(base, v, present.Value, rule == schema.MergeList)
 	case present.Value != nil || w.Increment || !t.IsWritten(s, cells): // a figure that is typed replaces a sum that has been cleared
 		figure := func(v any) float64 { n, _ := v.(float64); return n }

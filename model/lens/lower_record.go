@@ -79,7 +79,9 @@ func (b *builder) build() error {
 			return err
 		}
 	}
-	if b.kind == Create {
+	if b.kind == Update && b.repeats && !b.Program && !b.isForm() {
+		b.restate()
+	} else if b.kind == Create {
 		sh.fill(&b.op)
 	}
 	if b.op.Create && len(sh.siblings) > 1 {
@@ -95,6 +97,29 @@ func (b *builder) build() error {
 		}
 	}
 	return nil
+}
+
+// restate writes the given values that are on show, but whose formulas the op's other writes would change. It leaves them to their
+// formulas if any other field is given as it is, since the values are then a copy of the record.
+func (b *builder) restate() {
+	if !b.read() {
+		return
+	}
+	before := b.seen().Record(b.op.Table, b.op.ID)
+	after, restated := before.withOwnCells(), []Write(nil)
+	for _, w := range b.op.Writes {
+		after.Cells = append(after.Cells, Cell{Set: w.Set})
+	}
+	for _, g := range b.given {
+		if b.op.Find(g.ID) != nil {
+			continue
+		} else if !g.IsStarted() || b.IsWritten(g.Slot, before.Cells) || g.hasItems {
+			return
+		} else if shown := encoded(b.shown[g.Index].Value); encoded(b.Values(b.op.ID, after, b.seen(), []schema.Slot{g.ID})[0]) != shown {
+			restated = append(restated, Write{Set: Set{g.ID, encoded(g.value)}, Base: value.MakeDiff(shown, encoded(g.value))})
+		}
+	}
+	b.op.Writes = append(b.op.Writes, restated...)
 }
 
 func (b *builder) isForm() bool { return b.saw != nil || b.name.Base != nil }
@@ -266,7 +291,7 @@ func (b *builder) increment(path string, by float64) error {
 	switch {
 	case f == nil:
 		return b.shape.lacks(path)
-	case b.MergeRule(f.Slot, b.Version) != schema.MergeSum:
+	case f.merge != schema.MergeSum && b.MergeRule(f.Slot, b.Version) != schema.MergeSum:
 		return fmt.Errorf("%s cannot be incremented, since it does not have `merge: sum`", path)
 	case slices.ContainsFunc(b.given, func(g given) bool { return g.field == f }):
 		return fmt.Errorf("%s is both set and incremented", path)

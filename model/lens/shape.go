@@ -37,8 +37,9 @@ type shape struct {
 type field struct {
 	*Slot
 	path   string
-	keys   []string // path, split at its dots
-	hidden bool     // the table does not show it
+	keys   []string         // path, split at its dots
+	merge  schema.MergeRule // the setting that its own version gives it
+	hidden bool             // the table does not show it
 }
 
 // What a list's link and order are called in a [NamedOp] and in messages.
@@ -95,6 +96,7 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 		sh.fields, shown = append(sh.fields, sh.allow(s, f.Path)), append(shown, s)
 		s.origin.ruled = s.origin.ruled || f.Merge != ""
 		settings := t.versions[v.Number].settings
+		sh.bySlot[s.ID].merge = f.Merge
 		settings[s.origin] = append(settings[s.origin], setting{s, f.Merge})
 	}
 	if table.List != nil {

@@ -19,6 +19,7 @@ import type {
   View,
 } from "../lens/index.js";
 import { derive, same } from "../lens/items/index.js";
+import { restated } from "./restated.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
@@ -98,6 +99,8 @@ export class OpBuilder {
     checkNames(shape, shown.id || (valueAt(wanted, ["id"]) as string), wanted);
     const writes = shape.fields.flatMap((field) => this.change(shape, field, shown, wanted) ?? []);
     const record = this.view.record(shape.slot, shown.id);
+    if (!this.manner.form && writes.length > 0)
+      writes.push(...restated(this.view, shape, shown, wanted, writes));
     for (const { slot, value } of links)
       writes.push({ slot, value, base: [text(record, slot) || null] });
     if (writes.length > 0 && shown.id) this.push({ shape, id: shown.id, writes }, shown);
@@ -109,7 +112,7 @@ export class OpBuilder {
     const field = shape.fields.find((each) => each.path === path);
     if (!field) throw invalid(`${shape.name} has no field "${path}"`);
     const { reader, version } = this.view.lenses;
-    if (reader.rules.of(field.slot, version) !== "sum")
+    if (field.merge !== "sum" && reader.rules.of(field.slot, version) !== "sum")
       throw invalid(`${path} cannot be incremented, since it does not have \`merge: sum\``);
     if (typeof by !== "number") throw invalid(`${path} can only be incremented by a number`);
     const base = baseIn(shown, field);

@@ -2,7 +2,7 @@
 
 import { encodeUtf8 } from "../base/platform.js";
 import { entry } from "../base/data.js";
-import { MAX_SLOTS } from "./catalog.js";
+import { type MergeRule, MAX_SLOTS } from "./catalog.js";
 import type { Condition, Slot, SlotDef, Table, Type, Version } from "./catalog.js";
 import { Reading, type Formulas } from "./formula.js";
 import { kindOf, MAX_ID_BYTES, type Op, type SlotWrite } from "./op.js";
@@ -20,6 +20,8 @@ export interface ShapeField {
   readonly node: SlotNode;
   /** The table does not show it, but a create may write it to meet a condition. */
   readonly hidden: boolean;
+  /** The setting that its own version gives it. */
+  readonly merge?: MergeRule;
 }
 
 export interface Shape extends Omit<Table, "fields"> {
@@ -101,15 +103,15 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
   const { link, list, where = [] } = table;
   const bySlot = new Map<Slot, ShapeField>();
   const fills = new Map<Slot, SlotWrite>();
-  const allow = (slot: Slot, path: string, hidden = false) => {
+  const allow = (slot: Slot, path: string, hidden = false, merge?: MergeRule) => {
     const node = nodes.get(slot)!;
-    const field = { path, keys: path.split("."), slot, def: node.def, node, hidden };
+    const field = { path, keys: path.split("."), slot, def: node.def, node, hidden, merge };
     const value = hidden || table.part ? undefined : fillOf(node);
     if (value !== undefined) fills.set(slot, { slot, value, fill: true });
     bySlot.set(slot, field);
     return field;
   };
-  const fields = table.fields.map((field) => allow(field.slot, field.path));
+  const fields = table.fields.map((field) => allow(field.slot, field.path, false, field.merge));
   if (list) {
     allow(link!.slot, "parent");
     allow(list.order, "position");

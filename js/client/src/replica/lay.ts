@@ -30,6 +30,7 @@ import type {
 import type { Type, Value } from "../lens/index.js";
 import { at, idOf, idsOf, insert, isCut, isList, lay, listOf } from "../lens/items/index.js";
 import { typeAt, withMember, type Item } from "../lens/items/index.js";
+import { besideOthers } from "./lay-merged.js";
 import type { PendingOp } from "./pending.js";
 
 const bases = new WeakMap<SlotWrite, Value>();
@@ -41,16 +42,16 @@ export const baseOf = (write: SlotWrite): Value =>
 /** Reports whether a write can show as a difference from a sum, or from a set or a list of plain values. */
 export function isDifference(
   reader: Translator,
-  { slot, base, value }: SlotWrite,
+  { slot, base, value, increment }: SlotWrite,
   version: number,
 ): boolean {
   const rule = base && value !== null ? reader.rules.of(slot, version) : undefined;
-  return !!rule && rule !== "text" && !isCut(reader.nodes.get(slot)!.def.type);
+  return !!increment || (!!rule && rule !== "text" && !isCut(reader.nodes.get(slot)!.def.type));
 }
 
 /**
  * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference.
- * Anything else shows as it was written.
+ * Anything else shows as it was written, beside any changes that it plainly leaves alone.
  */
 export function layOp(reader: Translator, record: StoredRecord, part: PendingOp): void {
   const { op, stamp } = part;
@@ -70,15 +71,14 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
       cells.push(finer);
       continue;
     }
-    const isLaid = node && write.base && (differs || isCut(node.def.type));
-    cells.push(
-      makeCell(
-        stamp,
-        write.slot,
-        isLaid ? laid(reader, node, write, stamp, cells) : write.value,
-        write.fill,
-      ),
-    );
+    let { value } = write;
+    if (node && write.base) {
+      value =
+        differs || isCut(node.def.type)
+          ? laid(reader, node, write, stamp, cells)
+          : besideOthers(reader, node, baseOf(write), value, stamp, cells);
+    }
+    cells.push(makeCell(stamp, write.slot, value, write.fill));
   }
   if (op.shows)
     cells.push(...sideCells(reader, cells, op.shows, !!op.settle!.conflict.item, stamp));
@@ -163,7 +163,7 @@ function laid(
   if (isCut(def.type)) return layItems(def.type, write, present);
   if (equal(base, present)) return value;
   const rule = reader.rules.of(node.slot, version);
-  if (rule !== "sum") return withMembers(base, value, present, rule === "list");
+  if (rule !== "sum" && !write.increment) return withMembers(base, value, present, rule === "list");
   if (present === null && isWritten && !write.increment) return value; // a typed figure replaces a sum that has been cleared
   const total = Number(present) + (Number(value) - Number(base));
   return holds(def.type, total) ? total : value;

@@ -1,0 +1,60 @@
+// Showing a pending write beside the changes that its slot has had since its base, if those are plainly to other parts, words
+// or keys. Wherever the server must decide, the write shows as it was written.
+
+import { equal } from "../base/data.js";
+import { makeCell } from "../lens/index.js";
+import type { Cell, SlotNode, Stamp, Translator, Value } from "../lens/index.js";
+import { at, type Item } from "../lens/items/index.js";
+
+export function besideOthers(
+  reader: Translator,
+  { slot, route, def, hasIds }: SlotNode,
+  base: Value,
+  value: Value,
+  stamp: Stamp,
+  cells: Cell[],
+): Value {
+  const cut = route.find(({ from, to }) => to.length > 1 && from.length === 1);
+  const isText = reader.rules.of(slot, stamp.version) === "text";
+  const isMap = def.type.kind === "map";
+  if (base === null || value === null || !(cut || isText || isMap) || hasIds) return value;
+  const present = reader.slotValue(slot, cells);
+  if (present === null || equal(base, present)) return value;
+  if (isText) return withWords([base, value, present] as string[]);
+  if (isMap) {
+    // A colleague's map is replaced.
+    const isOwn = cells.findLast((cell) => cell.slot === slot)?.stamp.op.writer === stamp.op.writer;
+    return isOwn ? withKeys(base, value, present) : value;
+  }
+  const merged = [makeCell(stamp, slot, value)];
+  for (const part of cut!.to) {
+    const [was, is, theirs] = [base, value, present].map((whole) =>
+      reader.slotValue(part.slot, [makeCell(stamp, slot, whole)]),
+    );
+    if (equal(was, theirs)) continue;
+    if (!equal(was, is)) return value;
+    merged.push(makeCell(stamp, part.slot, theirs));
+  }
+  const whole = reader.slotValue(slot, merged);
+  return whole === null || equal(whole, present) ? value : whole;
+}
+
+/** Makes both changes to a text, if a word that neither has touched lies between them. */
+function withWords(texts: string[]): string {
+  const [old, ...sides] = texts.map((text) => text.split(" "));
+  for (const [i, front] of sides.entries()) {
+    const back = sides[1 - i];
+    let [start, end] = [0, 0];
+    while (start < old.length && old[start] === back[start]) start++;
+    while (end < old.length && old.at(-1 - end) === front.at(-1 - end)) end++;
+    if (start + end > old.length)
+      return [...front.slice(0, -end), ...back.slice(old.length - end)].join(" ");
+  }
+  return texts[1];
+}
+
+function withKeys(base: Value, value: Value, present: Value): Value {
+  const isChanged = ([key]: [string, Value]) => !equal(at(base, key), at(value, key));
+  const kept = Object.entries(present as Item).filter((each) => !isChanged(each));
+  return Object.fromEntries([...kept, ...Object.entries(value as Item).filter(isChanged)]);
+}

@@ -1,0 +1,52 @@
+// What a pending write shows, and sends, beside changes that it does not touch. Nothing here has a verdict.
+
+import { expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
+import { launch } from "./support/device.js";
+import { connected, job, logged } from "./support/jobs.js";
+import { inline } from "./support/schemas.js";
+import { CREATE, scripted, UPDATE } from "./support/script.js";
+
+const JOBS =
+  "{create: jobs, fields: {street: string, city: string, notes: {type: string, merge: text}, stock: {type: map, of: int}}}";
+const joined = () =>
+  inline(JOBS, '{merge: jobs, from: [street, city], into: address, separator: ", "}');
+
+test.each([
+  ["address", "1 Elm, York", "2 Elm, York", "1 Elm, Hull", "2 Elm, Hull"],
+  ["address", "1 Elm, York", "2 Elm, York", "3 Elm, Hull", "2 Elm, York"],
+  ["notes", "Valve is worn", "Valve is worn out", "Old Valve is worn", "Old Valve is worn out"],
+  ["notes", "Valve is worn", "Pump is worn", "Valve is new", "Pump is new"],
+  ["notes", "Set to 12.5 bar", "Set to 13.5 bar", "Set to 12.7 bar", "Set to 13.5 bar"],
+])(
+  "the %s %j, changed to %j here and to %j elsewhere, shows as %j",
+  async (field, base, mine, theirs, shown) => {
+    const schema = joined();
+    const { jobs, line } = await connected(scripted(), schema, memory());
+    await line.say(logged(schema, 1, [job(schema, CREATE, "a", field, base)]));
+    await jobs.update("a", { [field]: mine });
+    await line.say(logged(schema, 2, [job(schema, UPDATE, "a", field, theirs)]));
+    expect(jobs.get("a")[field]).toBe(shown);
+  },
+);
+
+test("a form does not hide what its user changed while it was open", async () => {
+  const { jobs } = await launch(1, { schema: joined() });
+  await jobs.create({ id: "a", address: "1 Elm, York", stock: { bolts: 1, seals: 1, pins: 1 } });
+  const form = jobs.get("a");
+  await jobs.update("a", { address: "2 Elm, York", stock: { bolts: 9, seals: 1, pins: 1 } });
+  await jobs.update(form, { address: "1 Elm, Hull", stock: { bolts: 1, seals: 2 } });
+  expect([jobs.get("a").address, jobs.get("a").stock]).toEqual([
+    "2 Elm, Hull",
+    { bolts: 9, seals: 2 },
+  ]);
+});
+
+test("a value that is saved beside a change to its formula's source stays as saved", async () => {
+  const schema = inline(JOBS, "{add: jobs.billing, type: string, from: street}");
+  const { jobs } = await launch(1, { schema });
+  for (const id of ["given", "copied"]) await jobs.create({ id, street: "1 Elm" });
+  await jobs.update("given", { street: "9 Oak", billing: "1 Elm" });
+  await jobs.update("copied", { ...jobs.get("copied"), street: "9 Oak" });
+  expect([jobs.get("given").billing, jobs.get("copied").billing]).toEqual(["1 Elm", "9 Oak"]);
+});

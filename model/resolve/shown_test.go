@@ -1,0 +1,27 @@
+package resolve_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+)
+
+func TestASavedFormShowsWhatItsVerdictWillGive(t *testing.T) {
+	s := story.NewSpace(translator(`{create: c, fields: {address: string, notes: {type: string, merge: text}, stock: {type: map, of: int}}}`,
+		`{split: c.address, into: [street, city], separator: ", "}`))
+	ana := s.NewDevice("ana")
+	first := values{"address": "1 Elm, York", "notes": "Valve is worn", "stock": values{"bolts": 1, "seals": 1, "pins": 1}}
+	must.Get(ana.Edit(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: first}}, false))
+	_, _, form := ana.Get(1, "c", "r")
+	must.Get(ana.Edit(1, update("c", "r", values{"address": "2 Elm, York", "notes": "Old Valve is worn", "stock": values{"bolts": 9, "seals": 1, "pins": 1}}), false))
+	ana.Sync()
+	must.Get(ana.Edit(1, update("c", "r", values{"address": "1 Elm, Hull", "notes": "Valve is worn out", "stock": values{"bolts": 1, "seals": 2}}), false, form))
+	pending, _, _ := ana.Get(1, "c", "r")
+	ana.Sync()
+	if decided, _, _ := ana.Get(1, "c", "r"); !reflect.DeepEqual(pending, decided) || decided["address"] != "2 Elm, Hull" {
+		t.Errorf("it showed %v, and is now %v", pending, decided)
+	}
+}
