@@ -10,6 +10,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An edit that was rejected only because the token could not write to its space is sent again once the user has a token that can.
@@ -41,11 +43,13 @@ func (c *Client) retryAllowed() {
 	}
 	hasRetried := false
 	_ = c.update(func() error { // with no room, the edits stay rejected until the next Welcome
-		for _, e := range c.editsWhere(isAllowed) {
+		allowed := c.editsWhere(isAllowed)
+		replaced := retyped(c.translator, allowed)
+		for _, e := range allowed {
 			undoes := func(later *Edit) bool {
 				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && mayUndo(c.translator, e, later)
 			}
-			if e.notes.Overtaken = slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
+			if e.notes.Overtaken = replaced[e] || slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
 				c.saveEdit(e)
 			} else if _, err := c.retry(e); err != nil {
 				return err
@@ -58,6 +62,33 @@ func (c *Client) retryAllowed() {
 	if hasRetried {
 		c.session.Wake()
 	}
+}
+
+// retyped returns the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice.
+func retyped(t *lens.Translator, edits []*Edit) map[*Edit]bool {
+	type sum struct {
+		space string
+		key   lens.Key
+		slot  schema.Slot
+	}
+	replaced, shown, figures := map[*Edit]bool{}, map[sum][]*Edit{}, map[sum]value.Raw{}
+	for _, e := range edits {
+		for _, op := range e.edit.Ops {
+			for _, w := range op.Writes {
+				at, slot := sum{e.Space, op.Key, w.Slot}, t.Slot(w.Slot)
+				if w.Base == "" || slot == nil || t.MergeRule(slot, e.Version) != schema.MergeSum {
+					continue
+				} else if !w.Increment && w.Base.Apply(w.Value) != figures[at] {
+					for _, earlier := range shown[at] {
+						replaced[earlier] = true
+					}
+					shown[at] = nil
+				}
+				shown[at], figures[at] = append(shown[at], e), w.Value
+			}
+		}
+	}
+	return replaced
 }
 
 // mayUndo reports whether an edit may undo a later one. Two versions may keep one field in different slots.

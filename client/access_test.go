@@ -36,3 +36,15 @@ func TestAnEditThatLackedAccessIsSentAgainWithATokenThatHasIt(t *testing.T) {
 		counts(t, c, story.want)
 	}
 }
+
+func TestOnlyTheLastFigureThatWasTypedIntoASumIsSentAgain(t *testing.T) {
+	c := offline(t, NewMemory(), bundleOf(t, 1, "{create: inspections, fields: {used: {type: int, merge: sum}}}"), here)
+	must.Do(t, (*device)(c).Change(logged(c, here, create(t, c.Space(here), fields{"used": 0}))))
+	for _, used := range []int{5, 5, 6} {
+		e := must.Get(c.Space(here).Update("inspections", "i1", fields{"used": used}))
+		must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
+	}
+	c.writable = []string{"*"}
+	must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: c.Epoch()}))
+	counts(t, c, "1 pending, 2 rejected, 0 aside, 0 conflicts")
+}

@@ -96,3 +96,21 @@ story("an old app goes on incrementing a sum that a later version shows as a dec
   await w.settle();
   assert.deepEqual([(await w.get(2, "jobs", "j")).cost, await w.conflicts(1)], ["1.50", []]);
 });
+
+story(
+  "a figure that was typed again after each rejection counts once when access returns",
+  async () => {
+    const w = await World.start(["{create: jobs, fields: {used: {type: int, merge: sum}}}"], {
+      auth: true,
+    });
+    await w.post(1, create("j", { used: 0 }));
+    const ana = await w.device(1, [SPACE], w.token("ana", "--read", SPACE));
+    for (const used of [5, 6]) await (await ana.s.jobs.update("j", { used })).verdict;
+    for (const used of [7, 8]) await ana.off().s.jobs.update("j", { used });
+    await ana.sync();
+    ana.db.setToken(w.token("ana", "--write", SPACE));
+    await w.until(() => ana.db.rejected.length <= 2);
+    await ana.sync();
+    assert.deepEqual([(await w.get(1, "jobs", "j")).used, ana.db.rejected.length], [8, 2]);
+  },
+);

@@ -60,10 +60,10 @@ func TestAnUpdateThatRepeatsWhatIsOnShowIsAWholeCopy(t *testing.T) {
 
 func TestAPendingWriteKeepsItsCursorForTheSlotsThatItHides(t *testing.T) {
 	w := newWorld(t)
-	first := w.save(update(`{"address": "14 Elm, Dover"}`))
+	first := w.save(update(`{"address": "14 Elm, Deal"}`))
 	w.colleague(2, update(`{"city": "Hull", "note": "leak"}`))
 	w.writer, w.version = 2, 2
-	w.expect(w.job()["city"], "Dover")
+	w.expect(w.job()["city"], "Deal")
 	mine := []lens.Numbered{{Writer: 1, Seq: 1}}
 	w.expect(w.save(update(`{"note": "dry"}`)).Ops[0].Seen, lens.Sight{Cursor: at(2), Mine: mine})
 	hidden := lens.Sight{Cursor: at(2), Mine: mine}

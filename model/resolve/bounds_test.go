@@ -11,17 +11,19 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-func TestOnlyTheLast64WhoAddedAMemberAreToldOfItsLoss(t *testing.T) {
-	h := newHotRecord("tags", []any{})
-	write := func(writer uint64, base, v []any) {
-		h.apply(h.edit(writer, lens.Write{Set: lens.Set{Slot: h.table.Field("tags").Slot, Value: raw(v)}, Base: value.MakeDiff(raw(base), raw(v))}))
-	}
-	for writer := range uint64(100) {
-		write(2+writer, []any{}, []any{"gas"})
-	}
-	write(101, []any{"gas"}, []any{})
-	if got := len(h.record.Conflicts); got != 63 {
-		t.Errorf("the last adder has %d conflicts with the others", got)
+func TestAllWhoAddedAMemberAreToldOfItsLossUpToABound(t *testing.T) {
+	for adders, told := range map[uint64]int{100: 99, 1100: 1023} {
+		h := newHotRecord("tags", []any{})
+		write := func(writer uint64, base, v []any) {
+			h.apply(h.edit(writer, lens.Write{Set: lens.Set{Slot: h.table.Field("tags").Slot, Value: raw(v)}, Base: value.MakeDiff(raw(base), raw(v))}))
+		}
+		for writer := range adders {
+			write(2+writer, []any{}, []any{"gas"})
+		}
+		write(adders+1, []any{"gas"}, []any{})
+		if got := len(h.record.Conflicts); got != told {
+			t.Errorf("the last adder has %d conflicts with the others", got)
+		}
 	}
 }
 

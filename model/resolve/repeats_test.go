@@ -48,7 +48,7 @@ func TestAHeldKeepDoesNotOutrankAWriteThatWasHeldAfterIt(t *testing.T) {
 
 // In each, the addition must give way to a removal that is not the last.
 func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
-	for _, seed := range []int{1477, 6127, 7357} {
+	for _, seed := range []int{1477, 4292, 6127, 7357} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -78,8 +78,8 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 4292, conflictsAreReal}, {playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
-		{playValues, 60993, conflictsAreReal}, {playValues, 702124, valuesAreRight},
+		{playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
+		{playValues, 702124, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
@@ -64,4 +65,15 @@ func TestAFigureThatMeetsNoRaceReadsExactlyInEveryUnit(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFigureThatIsTypedAgainWhileTheFirstIsHeldIsAConflict(t *testing.T) {
+	h := newLostHistory()
+	held := must.Get(h.ana.Edit(1, update("jobs", "j", values{"used": 5}), false))
+	h.ana.Send(held, lens.RuleUndecided)
+	saveKnowingly(h.ana, "j", values{"used": 5})
+	h.server.Release("ana", held)
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); number(job["used"]) != 5 && len(h.conflicts()) == 0 {
+		t.Errorf("the sum is %v, with no conflict", job["used"])
+	}
 }

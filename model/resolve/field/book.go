@@ -24,8 +24,10 @@ type Book struct {
 }
 
 const (
-	// maxClaimants is how many writers keep a claim on one thing. Older ones are not told of its loss.
+	// maxClaimants is how many writers keep a claim on one thing, before each takes the place of an earlier launch of its own device.
 	maxClaimants = 64
+	// maxDevices bounds the claims on one thing in any case. The oldest are then not told of its loss.
+	maxDevices = 1024
 	// maxOddCuts is how many former cuts of a text a field remembers.
 	maxOddCuts = 16
 )

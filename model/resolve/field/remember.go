@@ -49,19 +49,27 @@ func (r *resolution) mayBeOnRejected(c change) bool {
 // addClaim adds a claim of the write. That takes the place of its writer's earlier claim on the same thing, or of the oldest of too many.
 func (r *resolution) addClaim(c claim) {
 	c.by = r.w.By
-	displaced, count := -1, 0
+	displaced, oldest, own, count := -1, -1, -1, 0
 	for i := range r.book.claims {
 		other := &r.book.claims[i]
 		if other.kind != c.kind || other.slot != c.slot || other.from != c.from || other.to != c.to || other.value != c.value {
 			continue
 		} else if r.supersedes(other) {
-			displaced, count, c.onRejected = i, maxClaimants, c.onRejected || other.onRejected
+			displaced, c.onRejected = i, c.onRejected || other.onRejected
 			break
 		} else if count++; count == 1 {
-			displaced = i
+			oldest = i
+		}
+		if own < 0 && !other.by.IsColleague(c.by) && other.by.Subject == c.by.Subject {
+			own = i
 		}
 	}
-	if count >= maxClaimants {
+	if displaced < 0 && count >= maxClaimants && own >= 0 {
+		displaced = own
+	} else if displaced < 0 && count >= maxDevices {
+		displaced = oldest
+	}
+	if displaced >= 0 {
 		r.book.claims = slices.Delete(r.book.claims, displaced, displaced+1)
 	}
 	r.book.claims = append(r.book.claims, c)

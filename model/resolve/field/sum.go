@@ -144,6 +144,8 @@ func (r *resolution) isDoubtful(c change) bool {
 		return false
 	} else if isRecount := r.mayBeRecount(); isRecount || w.Increment {
 		return isRecount
+	} else if r.repeatsHeldFigure() {
+		return true
 	}
 	i := r.tallyOf(w.Slot)
 	if w.By.Create || w.View.NoCursor || i < 0 {
@@ -170,6 +172,17 @@ func (r *resolution) mayBeRecount() bool {
 	}
 	_, wasShown := r.book.replaced.last(hashOf(r.slots[w.Slot].ID, encode(w.Base)))
 	return !w.Increment || w.By.Program && wasShown
+}
+
+// repeatsHeldFigure reports whether its author has typed the present figure twice, because the first was held and so left her screen.
+func (r *resolution) repeatsHeldFigure() bool {
+	by := r.w.By
+	hadLeft := func(held, next *Actor) bool {
+		return held.IsLate() && !held.First.IsLost && held.Kept.Position == 0 && held.First.Position <= next.Seen.Cursor.Position
+	}
+	return isNear(r.now[r.w.Slot].Value, r.w.Value) && slices.ContainsFunc(r.book.claims, func(c claim) bool {
+		return c.kind == share && !c.by.IsColleague(by) && (hadLeft(c.by, by) || hadLeft(by, c.by))
+	})
 }
 
 // maxUnshown bounds the search for the edits that an author's figure left out.

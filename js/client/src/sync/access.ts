@@ -1,7 +1,10 @@
 // Edits that were rejected only because the token could not write to their space. They are sent
 // again once the user has a token that can.
 
+import { entry } from "../base/data.js";
 import { connectedSlots, kindOf, type SlotWrite, type Translator } from "../lens/index.js";
+import type { Value } from "../lens/index.js";
+import { baseOf } from "../replica/lay.js";
 import type { Readable } from "../store/buckets.js";
 import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
 import { isOwn } from "../store/queue.js";
@@ -32,14 +35,36 @@ export function takeAllowed(
 ): string[] {
   const allowed = allowedBy(token, tx, user);
   const queue = [...tx.all(QUEUE)].filter(([, edit]) => isOwn(edit, user));
+  const replaced = retyped(allowed, lenses);
   return allowed.flatMap(([key, edit]) => {
     if (
+      !replaced.has(key) &&
       !queue.some(([at, later]) => at > key && !later.ops[0].again && undoes(edit, later, lenses))
     )
       return key;
     tx.put(REJECTED, key, { ...edit, awaitsAccess: false });
     return [];
   });
+}
+
+/** Returns the keys of the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice. */
+function retyped(edits: [string, WrittenEdit][], lenses: Translator): Set<string> {
+  const replaced = new Set<string>();
+  const sums = new Map<string, { keys: string[]; figure?: Value }>();
+  for (const [key, { space, version, ops }] of edits.toSorted(([a], [b]) => (a < b ? -1 : 1))) {
+    for (const { table, id, writes } of ops) {
+      for (const write of writes.filter(
+        (w) => w.base && lenses.rules.of(w.slot, version) === "sum",
+      )) {
+        const sum = entry(sums, [space, table, write.slot, id].join(" "), () => ({ keys: [] }));
+        if (!write.increment && baseOf(write) !== sum.figure)
+          for (const earlier of sum.keys.splice(0)) replaced.add(earlier);
+        sum.keys.push(key);
+        sum.figure = write.value;
+      }
+    }
+  }
+  return replaced;
 }
 
 /** Reports whether an edit may undo a later one. Two versions may keep one field in different slots. */
