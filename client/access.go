@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -34,15 +35,25 @@ func (c *Client) network() session.Network {
 	return network
 }
 
-// retryAllowed follows a Welcome. A retry goes to the back of the queue, so one that would there undo a later edit is left to the app.
-func (c *Client) retryAllowed() {
+// requeueForToken queues the edits that a new token lets the user send. If that cannot be saved, Sync tries again, and reports a failure.
+func (c *Client) requeueForToken() error {
+	defer c.session.Wake()
+	err := cmp.Or(c.update(c.adoptEdits), c.retryAllowed())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.owesRequeue = err != nil
+	return err
+}
+
+// retryAllowed retries the edits that lacked access. A retry goes to the back of the queue, so one that would there undo a later edit is left to the app.
+func (c *Client) retryAllowed() error {
 	isAllowed := func(e *Edit) bool {
 		v := e.edit.Verdict
 		return c.own(e) && v != nil && v.Code == lens.Forbidden && strings.HasPrefix(v.Reason, noAccess) && !e.notes.Overtaken &&
 			slices.ContainsFunc(c.writable, func(pattern string) bool { ok, _ := path.Match(pattern, e.Space); return ok })
 	}
 	hasRetried := false
-	_ = c.update(func() error { // with no room, the edits stay rejected until the next Welcome
+	err := c.update(func() error {
 		allowed := c.editsWhere(isAllowed)
 		replaced := retyped(c.translator, allowed)
 		for _, e := range allowed {
@@ -62,6 +73,7 @@ func (c *Client) retryAllowed() {
 	if hasRetried {
 		c.session.Wake()
 	}
+	return err
 }
 
 // retyped returns the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice.

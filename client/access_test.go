@@ -5,8 +5,12 @@ import (
 	"encoding/base64"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -47,4 +51,30 @@ func TestOnlyTheLastFigureThatWasTypedIntoASumIsSentAgain(t *testing.T) {
 	c.writable = []string{"*"}
 	must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: c.Epoch()}))
 	counts(t, c, "1 pending, 2 rejected, 0 aside, 0 conflicts")
+}
+
+func TestSyncReportsARetryThatCouldNotBeSavedAndMakesItLater(t *testing.T) {
+	storage := &refusingStorage{Memory: NewMemory()}
+	network := session.Network{
+		URLs: []string{nodetest.Start(t, 1, func(config *node.Config) {
+			config.Migrations = must.Get(migration.Load("../examples/fernhollow/migrations"))
+		})[0].URL},
+		Token: func(context.Context) (string, error) {
+			return "e30." + base64.RawURLEncoding.EncodeToString([]byte(`{"spaces_write": "*"}`)) + ".x", nil
+		},
+	}
+	c := must.Get(Open(Config{Network: network, Bundle: bundle(t, 1), Storage: storage}))
+	defer c.Close()
+	must.Do(t, c.Sync(t.Context()))
+	c.Disconnect()
+	must.Do(t, answer(c, create(t, c.Space(here), fields{"title": "Valve"}), wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
+	storage.full = true
+	if c.Connect(); c.Sync(t.Context()) == nil {
+		t.Error("Sync succeeded with an edit unsent")
+	}
+	c.mu.Lock()
+	storage.full = false
+	c.mu.Unlock()
+	must.Do(t, c.Sync(t.Context()))
+	counts(t, c, "0 pending, 0 rejected, 0 aside, 0 conflicts")
 }

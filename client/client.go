@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -83,6 +84,7 @@ type Client struct {
 	queue       []*Edit         // those that have no verdict, in the order made
 	held        []*Edit         // those that a rule has held, and about which this connection has yet to ask
 	lastID      uint64
+	owesRequeue bool // requeueForToken has failed
 	hasUnplaced bool
 	requeues    uint64 // how often this launch has queued decided edits again, for a restore or a new token
 
@@ -92,6 +94,7 @@ type Client struct {
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
 	backlog       uint64 // the id of the last edit from before this connection
+	welcomes      int    // how many connections of this launch the server has accepted
 	metFullList   bool   // the feeds wait for the backlog: see full_list.go
 	pushed        bool   // this launch has given the session edits, which it may send again
 
@@ -106,10 +109,11 @@ type Client struct {
 	takesNothing bool
 	// unsavedEntries are the entries of the catalog that have found no room.
 	unsavedEntries map[string][]byte
-	reserved       bool    // the storage is known to hold the reserve
-	erasing        bool    // the storage has yet to be rid of old copies of erased values
-	decided        []*Edit // verdicts that the app has not been told
-	forgotten      []*Edit // edits that the present event has forgotten, which come back if it cannot be saved
+	reserved       bool      // the storage is known to hold the reserve
+	erasing        bool      // the storage has yet to be rid of old copies of erased values
+	nextScrub      time.Time // before which no commit tries that again
+	decided        []*Edit   // verdicts that the app has not been told
+	forgotten      []*Edit   // edits that the present event has forgotten, which come back if it cannot be saved
 	changed        chan struct{}
 }
 
@@ -133,7 +137,6 @@ func Open(config Config) (*Client, error) {
 		err = c.loadSound(stored, nil)
 	}
 	if err == nil {
-		c.adoptEdits()
 		err = c.commit()
 	}
 	if err != nil {
@@ -144,6 +147,7 @@ func Open(config Config) (*Client, error) {
 	}
 	c.session = session.New(c.network(), (*device)(c))
 	c.alignFeeds()
+	_ = c.update(c.adoptEdits) // each connection tries again
 	for _, name := range config.Spaces {
 		if err := c.Follow(name); err != nil {
 			return nil, err
@@ -193,7 +197,7 @@ func (c *Client) Close() error {
 
 // Sync waits until every edit made so far has its verdict, and the device holds everything that
 // was acknowledged in its spaces by then. It does not connect a client that is offline.
-// It fails while the storage cannot be rid of erased values.
+// It fails while the storage cannot be rid of erased values, or cannot queue the edits that a new token allows.
 func (c *Client) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -207,7 +211,10 @@ func (c *Client) Sync(ctx context.Context) error {
 		}
 		unplaced := c.unplaced()
 		err := c.session.Sync(ctx)
-		if err = cmp.Or(c.place(unplaced, err == nil), err); err != nil {
+		if err = cmp.Or(c.place(unplaced, err == nil), err); err == nil && locked(c, &c.owesRequeue) {
+			err = c.requeueForToken()
+		}
+		if err != nil {
 			return err
 		} else if locked(c, &c.requeues) == requeues {
 			return cmp.Or(c.askAboutErasures(ctx), c.finishErasing())

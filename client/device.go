@@ -41,7 +41,10 @@ func (d *device) Defers(space string) bool {
 	c := (*Client)(d)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.space(space)
+	return c.defers(c.space(space))
+}
+
+func (c *Client) defers(s *Space) bool {
 	isOld := s.former != nil || s.converted.Position != 0 && s.replica.Cursor == 0
 	c.metFullList = c.metFullList && c.awaitsBacklog()
 	return c.metFullList || isOld && c.awaitsBacklog()
@@ -82,7 +85,7 @@ func (d *device) Fill(batch *session.Batch) {
 	for _, edits := range [...][]*Edit{c.held, c.queue} {
 		for _, e := range edits {
 			if head := e.run(); c.isSendable(e) && c.has(e) {
-				if c.pushed = true; !batch.Add(&head, wire.Freeze(e.body)) {
+				if c.pushed = true; c.awaitsFeed(e) || !batch.Add(&head, wire.Freeze(e.body)) {
 					return
 				}
 			}
@@ -99,9 +102,12 @@ func (d *device) Status(status session.Status) {
 
 func (d *device) Welcome(welcome *wire.Welcome) error {
 	c := (*Client)(d)
-	defer c.retryAllowed()
+	defer c.requeueForToken()
 	return c.update(func() error {
 		c.subjectIsSure = true
+		if c.welcomes++; welcome.Refusal != "" { // no feed will come
+			c.welcomes += maxInheritedWaits
+		}
 		subject, known := c.identity.Subjects[c.config.User]
 		if known && subject == welcome.Subject && c.identity.Cluster == welcome.Cluster && c.identity.Epoch == welcome.Epoch {
 			return nil // so that it needs no room
@@ -113,7 +119,6 @@ func (d *device) Welcome(welcome *wire.Welcome) error {
 		c.identity.Subjects[c.config.User], c.shown.Subject = welcome.Subject, welcome.Subject
 		c.shown.SetEpoch(welcome.Epoch)
 		c.saveIdentity()
-		c.adoptEdits()
 		return nil
 	})
 }

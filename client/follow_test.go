@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -71,4 +73,30 @@ func TestTheSpacesOfEarlierLaunchesGiveWayWhenThereAreTooMany(t *testing.T) {
 	if stale := slices.DeleteFunc(c.Spaces(), func(name string) bool { return c.Space(name).Denied() == "" }); len(stale) != 1 {
 		t.Errorf("the spaces that are said not to sync are %v", stale)
 	}
+}
+
+// An uncompactable storage counts the attempts.
+type uncompactable struct {
+	*client.Memory
+	attempts int
+}
+
+func (s *uncompactable) Compact() error {
+	s.attempts++
+	return syscall.ENOSPC
+}
+
+func TestAStorageWithNoRoomForItsCopyIsNotCopiedAtEveryCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, storage := &world{t, t.Context(), "http://unused", "north:crew"}, &uncompactable{Memory: client.NewMemory()}
+		c, s := w.open(w.config(1, storage))
+		must.Do(t, c.Leave(w.space))
+		for i := range 10 {
+			time.Sleep(10 * time.Second)
+			must.Get(s.Create(inspections, fmt.Sprint(i), fields{"title": "Valve"}))
+		}
+		if storage.attempts != 2 {
+			t.Errorf("it was tried %d times in 100 s, want 2", storage.attempts)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -209,6 +210,8 @@ func (c *Client) commitBesideReserve() error {
 		return fmt.Errorf("save to the device's storage: %w", err)
 	}
 	c.unsaved, c.repairs, c.takesNothing = map[string][]byte{}, nil, false
-	_ = c.scrub() // the commit stands, the next one tries again, and Sync reports a failure
+	if time.Now().After(c.nextScrub) && c.scrub() != nil { // the commit stands, a later one tries again, and Sync reports a failure
+		c.nextScrub = time.Now().Add(scrubPause)
+	}
 	return nil
 }

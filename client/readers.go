@@ -27,12 +27,13 @@ func (s *Space) admit() {
 func (d *device) CaughtUp(at *wire.CaughtUp) error {
 	c := (*Client)(d)
 	c.mu.Lock()
-	isNews := c.space(at.Space).isHidden()
+	isNews := c.space(at.Space).isHidden() || len(c.inherited(at.Space)) > 0
 	c.mu.Unlock()
 	if !isNews { // so that it needs no room
 		return nil
 	}
-	return d.onFeed(at.Space, func(*Client, *Space) error { return nil })
+	defer c.session.Wake()
+	return d.onFeed(at.Space, (*Client).settleInherited)
 }
 
 // Denied hides a space from the user. If nobody else may read it, its copy leaves the device, which would hear of no erasure there.
@@ -55,21 +56,4 @@ func (d *device) Denied(denied *wire.Denied) error {
 // firstUsers returns the readers of a copy that has none noted: all who had used the device before readers were.
 func (c *Client) firstUsers() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.identity.Subjects)), func(user string) bool { return slices.Contains(c.identity.Later, user) })
-}
-
-// adoptEdits gives the user the edits that were made with none. Under another subject the server would apply one a second time.
-func (c *Client) adoptEdits() {
-	theirs, hasConnected := c.identity.Subjects[""]
-	if own := c.identity.Subjects[c.config.User]; c.config.User == "" || hasConnected && (own == "" || own != theirs) {
-		return
-	}
-	edits := c.editsWhere(func(e *Edit) bool { return e.notes.User == "" })
-	for _, e := range edits {
-		e.notes.User = c.config.User
-		c.saveEdit(e)
-	}
-	if len(edits) > 0 {
-		c.requeues++
-		c.showEdits()
-	}
 }

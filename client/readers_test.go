@@ -70,3 +70,24 @@ func TestEditsThatWereMadeWithNoUserGoToOneWhoCanSendThemOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupDoesNotSendAnEditThatAnotherUserHasTakenSince(t *testing.T) {
+	config := Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true, Bundle: bundle(t, 1), Storage: NewMemory(), Spaces: []string{here}}
+	s := must.Get(Open(config)).Space(here)
+	sent := create(t, s, fields{"title": "Valve"})
+	must.Get(s.Update("inspections", "i1", fields{"notes": "Never sent"}))
+
+	config.User = "bo"
+	c := must.Get(Open(config))
+	must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: "bo"}))
+	if !c.awaitsFeed(c.Pending()[0]) {
+		t.Error("the edit would go before the device has looked for it")
+	}
+	change := logged(c, here, sent)
+	change.Subject = "ana"
+	must.Do(t, (*device)(c).Change(change))
+	must.Do(t, (*device)(c).CaughtUp(&wire.CaughtUp{Space: here, Cursor: 1}))
+	if pending := c.Pending(); len(pending) != 1 || c.awaitsFeed(pending[0]) {
+		t.Errorf("%d edits are pending, want only the second, ready to go", len(pending))
+	}
+}

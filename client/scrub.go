@@ -1,6 +1,12 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
+
+// scrubPause keeps a nearly full disk from being filled with a copy of the storage at every commit.
+const scrubPause = time.Minute
 
 // scrub rids the storage of old copies of erased values, if it has any. The debt is stored with the erasure, so it outlasts a launch.
 func (c *Client) scrub() error {
