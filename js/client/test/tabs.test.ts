@@ -323,3 +323,15 @@ test("an edit in a tab that has signed out is not sent by another user's tab", a
   await pass();
   expect([line.runs, db.unsent]).toEqual([[], { cy: 1 }]);
 });
+
+test("a tab that cannot reach its URL gives way to one that has another", async () => {
+  const [server, storage] = [scripted(), memory()];
+  const WebSocket = function () {
+    throw new Error("no such host");
+  } as never;
+  const old = await launch(1, { storage, url: "http://gone", WebSocket });
+  await launch(5, { storage, ...server.options });
+  await pass(30_000);
+  expect(server.lines).not.toHaveLength(0);
+  await old.db.close();
+});

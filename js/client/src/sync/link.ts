@@ -3,6 +3,7 @@
 // The tab that holds a user's lock connects for all of that user's tabs, whatever their versions,
 // since neither the queue nor the feed depends on a version. Only the handshake does. So a tab that
 // is refused for its version, or its token, gives up the lock while it waits, and another carries on.
+// So does one that cannot reach its URLs, if another tab has different ones.
 //
 // A tab that the browser suspends keeps its locks, and may even answer messages. But its timers stop, or
 // slow to one a minute, and a connection needs them. So the leader's answers carry a count of its timer's
@@ -187,7 +188,11 @@ export class Link {
   private announce(): void {
     this.user = this.options.credentials.user;
     this.takeovers = this.lastTakeover;
-    this.peers.want(this.user, { spaces: this.spaces, barrier: this.barrier });
+    this.peers.want(
+      this.user,
+      { spaces: this.spaces, barrier: this.barrier },
+      this.options.route.urls.join(),
+    );
     this.connection?.flush();
   }
 
@@ -259,7 +264,7 @@ export class Link {
       const waitMs = route.next(ending, session.welcomed);
       const state = REFUSALS[ending.cause] ?? (ending.cause === "moved" ? "connecting" : "offline");
       this.setReport({ state, reason: ending.reason });
-      if (isRefusal(this.report)) {
+      if (isRefusal(this.report) || (!session.welcomed && this.peers.hasOtherRoute)) {
         this.leading = false;
         return state === "upgrade-required" ? 0 : waitMs;
       }

@@ -23,8 +23,15 @@ export interface Report extends Partial<Progress> {
   receiving?: Transfer;
 }
 
+interface Peer {
+  user: string;
+  want: Want;
+  /** Its URLs. A tab of release 0.2 does not say. */
+  urls?: string;
+}
+
 type Message =
-  | { type: "want"; tab: string; user: string; want: Want }
+  | ({ type: "want"; tab: string } & Peer)
   | { type: "report"; user: string; report: Report; revision: number; beat?: string };
 
 export interface PeerEvents {
@@ -36,8 +43,8 @@ export interface PeerEvents {
 export class Peers {
   readonly tab: string;
 
-  private readonly others = new Map<string, { user: string; want: Want }>();
-  private own: { user: string; want: Want } = { user: "", want: { spaces: [], barrier: 0 } };
+  private readonly others = new Map<string, Peer>();
+  private own: Peer = { user: "", want: { spaces: [], barrier: 0 } };
   private readonly closing = new AbortController();
   private joined = false;
 
@@ -70,8 +77,16 @@ export class Peers {
     return [...this.others.values()].some(({ want }) => want.spaces.includes(space));
   }
 
-  want(user: string, want: Want): void {
-    this.own = { user, want };
+  /** Reports whether another of the user's tabs would connect to other URLs. */
+  get hasOtherRoute(): boolean {
+    const { own } = this;
+    return [...this.others.values()].some(
+      ({ user, urls = own.urls }) => user === own.user && urls !== own.urls,
+    );
+  }
+
+  want(user: string, want: Want, urls: string): void {
+    this.own = { user, want, urls };
     this.announce();
   }
 

@@ -30,7 +30,7 @@ export class Route {
   private failedMoveAt = -Infinity;
 
   constructor(
-    private readonly urls: readonly string[],
+    readonly urls: readonly string[],
     private readonly homeSpace = "",
   ) {
     this.index = Math.floor(Math.random() * urls.length);
