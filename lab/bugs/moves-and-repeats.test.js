@@ -160,3 +160,28 @@ story("a connected device hears that mended rules have refused its held edit", a
   allow('auth.sub == "sue"');
   await w.until(() => codes(ana)[0] === "rule_refused");
 });
+
+for (const [when, total] of [
+  ["before", 14],
+  ["after", 12],
+])
+  story(
+    `racing figures return as they counted, if their field became a sum ${when} them`,
+    async () => {
+      const w = await World.start(["{create: jobs, fields: {used: int}}"]);
+      const makeSum = () => w.publish(2, "{alter: jobs.used, merge: sum}");
+      await w.post(1, op("create", "jobs", "j", { used: 10 }));
+      w.backup();
+      if (when === "before") makeSum();
+      const devices = [(await w.device(1)).off(), (await w.device(1)).off()];
+      for (const { s } of devices) await s.jobs.update("j", { used: 12 });
+      await w.settle();
+      makeSum();
+      await w.settle();
+      for (const device of devices) device.off();
+      await w.restore();
+      if (when === "after") makeSum();
+      await w.settle();
+      assert.equal((await w.get(1, "jobs", "j")).used, total);
+    },
+  );

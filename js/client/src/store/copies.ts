@@ -29,6 +29,7 @@ import type { QueuedEdit, WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Rows, Transaction } from "./rows.js";
+import { sumPinner } from "./sums.js";
 import { tied } from "./ties.js";
 
 export function keep(tx: Transaction, space: string): void {
@@ -98,6 +99,7 @@ export function changeEpoch(
   updateDevice(tx, { epoch, restores: restores + 1 });
   if (known.length > 0) tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
   const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
+  const pinSums = sumPinner(tx);
   tx.clear(CATALOG);
   tx.clear(CONFLICTS);
   const former = epoch === 0 ? UNKNOWN_EPOCH : ended;
@@ -111,7 +113,7 @@ export function changeEpoch(
   // Every row changes, so those that a full storage had given up are stored again.
   for (const [key, edit] of tx.all(QUEUE))
     tx.put(QUEUE, key, { ...edit, read: undefined, refused: undefined, restores: restores + 1 });
-  requeue(tx, ended, adopts);
+  requeue(tx, ended, adopts, pinSums);
   for (const [key, edit] of tx.all(QUEUE)) tx.put(QUEUE, key, tied(tx, edit));
   for (const bucket of epoch === 0 ? ([QUEUE, REJECTED] as string[]) : [])
     for (const [key, edit] of tx.all<WrittenEdit>(bucket))
@@ -121,7 +123,12 @@ export function changeEpoch(
 const isToApply = (edit?: QueuedEdit) => !!edit && !edit.quiet;
 
 /** The device cannot tell which edits a restore has lost, so it sends all that it has, rejected ones too. */
-function requeue(tx: Transaction, ended: number, adopts: boolean): void {
+function requeue(
+  tx: Transaction,
+  ended: number,
+  adopts: boolean,
+  pinSums: (edit: DecidedEdit) => DecidedEdit,
+): void {
   const decided = takeHistory(tx);
   if (adopts) decided.clear();
   for (const [key, { reapplied, ...edit }] of tx.all(REJECTED)) {
@@ -141,7 +148,7 @@ function requeue(tx: Transaction, ended: number, adopts: boolean): void {
   for (const [key, edit] of [...decided, ...tx.all(QUEUE)])
     if (key > (lastKeys.get(firstOpOf(edit)) ?? "")) lastKeys.set(firstOpOf(edit), key);
   const queued = (key: string, edit: DecidedEdit) => ({
-    ...afterRestore(edit, ended),
+    ...afterRestore(pinSums(edit), ended),
     author,
     ...((edit.code || lastKeys.get(firstOpOf(edit)) !== key) && { quiet: true }),
   });

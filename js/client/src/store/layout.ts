@@ -75,6 +75,8 @@ export interface Applied {
   strayed?: boolean;
   /** The server has forgotten its position, and has given a later one. */
   inexact?: boolean;
+  /** That of the catalog when the device heard the verdict. */
+  revision?: number;
 }
 
 /** Its version was not published, or a restore lost it and the operator has asked for such edits to be set aside. */

@@ -13,6 +13,7 @@ import type { DecidedEdit } from "./history.js";
 import {
   CONVERTED,
   device,
+  CATALOG,
   DISMISSED,
   noteErasure,
   numbered,
@@ -119,7 +120,8 @@ export function asWritten(edit: WrittenEdit): WrittenEdit {
 }
 
 /** Records where the server has applied an edit. One that a rule had held is no longer rejected, and any other stays listed. */
-export function acknowledge(tx: Transaction, key: string, applied: Applied): void {
+export function acknowledge(tx: Transaction, key: string, verdict: Applied): void {
+  const applied = { ...verdict, revision: tx.before.all(CATALOG).size };
   const edit = tx.get(QUEUE, key)!;
   tx.put(QUEUE, key, extended(edit, edit.quiet ? { applied, quiet: false } : { applied }));
   const rejected = edit.quiet ? tx.get(REJECTED, key) : undefined;
