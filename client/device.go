@@ -26,9 +26,7 @@ func (d *device) Hello(hello *wire.Hello) {
 	if hello.Revision > 0 {
 		hello.Digest = c.catalog.Entries()[hello.Revision-1].Digest
 	}
-	c.held = c.editsWhere(func(e *Edit) bool {
-		return c.own(e) && e.edit.Verdict != nil && e.edit.Verdict.Code == lens.RuleUndecided
-	})
+	c.held = c.heldEdits()
 	// Under another subject the server would take an edit that it has decided for a new one.
 	subject, known := c.identity.Subjects[c.config.User]
 	hello.Subject, hello.Pinned = subject, known && (c.pushed || len(c.held) > 0 || slices.ContainsFunc(c.queue, c.isSendable))
@@ -140,6 +138,7 @@ func (d *device) Catalog(text string) error {
 		if err == nil {
 			c.unsavedEntries[entryKey(entry.Revision)] = []byte(text)
 			_ = c.commitEntries() // only the feeds have to wait for that
+			c.askAboutHeld(entry.Revision, firstHeldWait)
 		}
 		return err
 	})

@@ -36,6 +36,8 @@ type Edit struct {
 	isShown bool // it has been added to client.shown
 	// isAbsorbed says that it is applied, and no longer needs to be shown: see [Space.history].
 	isAbsorbed bool
+	// revision is that of the catalog when the client heard the verdict.
+	revision uint64
 }
 
 // notes are what the client stores of an edit besides what it sends.

@@ -26,7 +26,7 @@ const (
 	kindEntry     = "catalog"   // /revision: a catalog entry, as JSON
 	kindBundle    = "bundle"    // /version.fingerprint: a bundle, as JSON
 	kindEdit      = "edit"      // /id: a storedEdit, as JSON
-	kindVerdict   = "verdict"   // /id: whether that edit is absorbed, and its verdict as on the wire
+	kindVerdict   = "verdict"   // /id: whether that edit is absorbed, its verdict as on the wire, and the catalog's revision then
 	kindSpace     = "space"     // /space: a place, as JSON
 	kindRecord    = "record"    // /space/table/id: a record's body
 	kindWhere     = "where"     // /address, in hexadecimal: the last space and position at which a record that has moved is known to have been
@@ -99,7 +99,7 @@ func (c *Client) saveVerdict(e *Edit) {
 	if c.unsaved[key] = nil; e.edit.Verdict != nil {
 		v := *e.edit.Verdict
 		v.Seq, v.Count = e.edit.Seq, 1
-		c.unsaved[key] = v.Append(wire.AppendBool(nil, e.isAbsorbed))
+		c.unsaved[key] = wire.AppendUint(v.Append(wire.AppendBool(nil, e.isAbsorbed)), e.revision)
 	}
 }
 

@@ -177,7 +177,10 @@ func (l loader) loadEdit(number string, data []byte) error {
 	if data, ok := l.stored[numberedKey(kindVerdict, id)]; ok {
 		r := wire.NewReader(string(data))
 		isAbsorbed, edit.Verdict = r.Bool(), new(wire.Verdict)
-		if edit.Verdict.Read(&r); r.Done() != nil {
+		if edit.Verdict.Read(&r); r.More() { // release 0.2 stored none
+			e.revision = r.Uint()
+		}
+		if r.Done() != nil {
 			return r.Done()
 		}
 	} else if e.isApplied() {

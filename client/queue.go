@@ -262,6 +262,7 @@ func (c *Client) decide(e *Edit, v wire.Verdict) {
 	}
 	c.dequeue(e)
 	c.shown.Decide(&e.edit, v)
+	e.revision = c.catalog.Revision()
 	if e.notes.Rejection != nil && e.notes.Rejection.Code == v.Code {
 		e.edit.Verdict.Reason = e.notes.Rejection.Reason
 	} else if c.decided = append(c.decided, e); e.promise.isKept() {

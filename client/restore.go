@@ -72,6 +72,7 @@ func (c *Client) AdoptCluster() error {
 // on show until downloads replace them, so the old lenses stay too. Epoch 0 says that positions may be used again.
 func (c *Client) startOver(epoch uint64) error {
 	fingerprints, ended := c.keepFormerCatalog(), c.identity.Epoch
+	past := catalogPast{c.catalog.Entries(), map[int]*lens.Translator{}}
 	clear(c.unsavedEntries)
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
@@ -92,7 +93,7 @@ func (c *Client) startOver(epoch uint64) error {
 	c.saveIdentity()
 	for _, e := range c.editsWhere(func(e *Edit) bool { return e.edit.Verdict != nil || epoch == 0 }) {
 		c.untrack(e)
-		if e.isApplied() {
+		if past.pinSums(e); e.isApplied() {
 			e.notes.Rejection = nil
 		} else {
 			e.notes.Rejection, e.notes.Reapplied = e.verdict(), e.notes.Reapplied && !e.isRejected() // the restore may have lost what the admin did

@@ -4,7 +4,7 @@
 import { equal, isPlain, type Plain } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
-import { holds, ITEMS, keysOf, NOBODY, rowsOf } from "../lens/index.js";
+import { connectedSlots, holds, ITEMS, keysOf, NOBODY, rowsOf } from "../lens/index.js";
 import type { Row, Shape, Type, Value, View } from "../lens/index.js";
 import {
   CHOSEN,
@@ -258,11 +258,8 @@ export class RowWriter {
       (other) => other !== rehome(id, from, to),
     );
     order.splice(indexFor(index, order.length), 0, rehome(id, from, to));
-    // Every form of the array is connected with this one, in one direction or the other.
     const { nodes } = view.lenses.reader;
-    const connected = new Set([slot]);
-    for (const each of connected) for (const other of nodes.get(each)!.marks) connected.add(other);
-    const slots = [...connected]
+    const slots = [...connectedSlots(nodes, slot)]
       .filter((each) => isList(nodes.get(each)!.def.type))
       .sort((a, b) => a - b);
     const forms = formsOf(view.lenses.reader, from, view.record(source.slot, from).cells, slots);
