@@ -12,7 +12,7 @@ import (
 )
 
 // A relay calls the members of one group. If the link to one is down, it goes through another, since a leader is in
-// touch with most of its group. So one broken link leaves no shard out of reach.
+// touch with most of its group. So a node that has one link left has no shard out of reach.
 type relay struct {
 	node  *Node
 	group uint64
@@ -23,13 +23,8 @@ func (r relay) Call(ctx context.Context, addr, method string, request []byte) ([
 	if !n.isDown(addr) {
 		return n.peers.Call(ctx, addr, method, request)
 	}
-	var others []string
-	for _, member := range n.layout.Load().Groups[r.group].Members {
-		if member.Address != addr && member.Address != n.config.Advertise && !n.isDown(member.Address) {
-			others = append(others, member.Address)
-		}
-	}
-	if len(others) == 0 {
+	between := r.goBetween(addr)
+	if between == "" {
 		return n.peers.Call(ctx, addr, method, request)
 	}
 	wrapped := wire.AppendString(wire.AppendString(wire.AppendString(nil, addr), method), wire.Freeze(request))
@@ -37,7 +32,25 @@ func (r relay) Call(ctx context.Context, addr, method string, request []byte) ([
 	if method == methodDownload {
 		through = methodRelayDownload
 	}
-	return n.peers.Call(ctx, others[rand.N(len(others))], through, wrapped)
+	return n.peers.Call(ctx, between, through, wrapped)
+}
+
+// goBetween returns a node through which to reach addr: a member of the group if one can be reached, or else any other.
+func (r relay) goBetween(addr string) string {
+	n, m := r.node, r.node.layout.Load()
+	pick := func(count int, address func(int) string) string {
+		for i, first := 0, rand.N(count); i < count; i++ {
+			if other := address((first + i) % count); other != addr && other != n.config.Advertise && !n.isDown(other) {
+				return other
+			}
+		}
+		return ""
+	}
+	members := m.Groups[r.group].Members
+	if member := pick(len(members), func(i int) string { return members[i].Address }); member != "" {
+		return member
+	}
+	return pick(len(m.Nodes), func(i int) string { return m.Nodes[i].Address })
 }
 
 // isDown reports whether the link to a node is down, and if so has it dialled again.

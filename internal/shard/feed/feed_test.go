@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,8 +35,9 @@ func (n *node) Route(uint32) (string, []string)     { return n.route[0], n.route
 // The follower is out of touch at first, so that the first source is known.
 type oneShard struct{}
 
-func (oneShard) Of(string) uint32 { return 0 }
-func (oneShard) Count() int       { return 1 }
+func (oneShard) Of(string) uint32                             { return 0 }
+func (oneShard) Count() int                                   { return 1 }
+func (oneShard) Head(context.Context, string) (uint64, error) { return 0, peer.ErrUnreachable }
 
 func start(t *testing.T) (hub *feed.Hub, leader, follower *node) {
 	var nodes [3]*node

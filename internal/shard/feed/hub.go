@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 // reattachEvery is how often a hub looks for sources for the shards that have none.
 const reattachEvery = 100 * time.Millisecond
+
+// pollEvery is how often it asks for the heads of spaces whose replicas it cannot reach itself. Each question has pollTimeout.
+const pollEvery, pollTimeout = time.Second, 5 * time.Second
 
 // An Update says that a space's log has reached Head. If Frame is set, it is the change that took
 // the log there from Previous, and reading it needs the catalog through Revision.
@@ -51,6 +55,8 @@ type Cluster interface {
 type Shards interface {
 	Of(space string) uint32
 	Count() int
+	// Head returns the last position in a space's log. Unlike a stream, it can go through another node.
+	Head(ctx context.Context, space string) (uint64, error)
 }
 
 // A Hub gathers the changes that this node's subscribers follow.
@@ -67,9 +73,10 @@ type Hub struct {
 
 // watched is the followed spaces of one shard, and where their changes come from.
 type watched struct {
-	spaces map[string]struct{}
-	source *peer.Stream // nil while there is none
-	failed bool         // the last source was lost, so the obvious choice may be a bad one
+	spaces  map[string]struct{}
+	source  *peer.Stream // nil while there is none
+	failed  bool         // the last source was lost, so the obvious choice may be a bad one
+	polling bool
 }
 
 // NewHub returns a hub with no subscribers. It needs [Hub.Run].
@@ -151,10 +158,32 @@ func (h *Hub) Run(ctx context.Context) {
 		for shard, w := range h.shards {
 			if w.source == nil && len(w.spaces) > 0 {
 				h.attach(shard, w)
+				if _, replicas := h.cluster.Route(shard); !w.polling && len(slices.DeleteFunc(slices.Clone(replicas), h.cluster.Peers().Down)) == 0 {
+					w.polling = true
+					go h.poll(ctx, w, slices.Collect(maps.Keys(w.spaces)))
+				}
 			}
 		}
 		h.mu.Unlock()
 	}
+}
+
+// poll tells the subscribers of some spaces where their logs end, so that they fetch what they lack.
+func (h *Hub) poll(ctx context.Context, w *watched, spaces []string) {
+	for _, space := range spaces {
+		limited, cancel := context.WithTimeout(ctx, pollTimeout)
+		head, err := h.layout.Head(limited, space)
+		isLate := limited.Err() != nil
+		if cancel(); err == nil {
+			h.publish(space, Update{Head: head})
+		} else if isLate {
+			break
+		}
+	}
+	pause.For(ctx, pollEvery)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w.polling = false
 }
 
 // attach picks a source for a shard and watches its spaces there. The caller holds h.mu.

@@ -130,6 +130,12 @@ func (c *Client) Pull(ctx context.Context, pull *query.Pull) (page query.Pulled,
 	return page, err
 }
 
+// Head returns the last position in a space's log.
+func (c *Client) Head(ctx context.Context, name string) (uint64, error) {
+	page, err := c.Pull(ctx, &query.Pull{Space: name, Tail: true})
+	return page.Head, err
+}
+
 // AwaitMove returns once this node's map has taken some hashes from a shard that has said [space.ErrMoved].
 func (c *Client) AwaitMove(ctx context.Context, from placement.Range) error {
 	for c.node.Ranges().Of(from.Start) == from {
