@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync"
@@ -289,11 +291,31 @@ func (n *nemesis) status(ctx context.Context) (status cluster.Status, err error)
 
 // keepStatus writes down the state of the cluster, which is the first thing to look at after a failure.
 func (n *nemesis) keepStatus(ctx context.Context) error {
+	n.keepStacks(ctx)
 	status, err := n.status(ctx)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(n.config.Dir, "status.txt"), fmt.Appendf(nil, "%+v\n", status), 0o644)
+}
+
+// keepStacks saves what the devices and each node that answers are doing, which is the only record of why a wait has run out.
+func (n *nemesis) keepStacks(ctx context.Context) {
+	var all bytes.Buffer
+	for _, d := range n.devices {
+		if d.client != nil {
+			fmt.Fprintf(&all, "%s has %d edits pending: %+v\n", d.name, len(d.client.Pending()), d.client.Status())
+		}
+	}
+	_ = pprof.Lookup("goroutine").WriteTo(&all, 1)
+	for _, node := range n.members {
+		response, err := n.nodeAt(node.URL).Do(ctx, http.MethodGet, "/debug/pprof/goroutine?debug=2", nil)
+		if fmt.Fprintf(&all, "\n%s: %v\n", node.Name, err); err == nil {
+			_, _ = all.ReadFrom(response.Body)
+			response.Body.Close()
+		}
+	}
+	_ = os.WriteFile(filepath.Join(n.config.Dir, "stacks.txt"), all.Bytes(), 0o644)
 }
 
 // whole returns nil if every member is ready, and every replica has caught up.
