@@ -138,9 +138,9 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 	err = d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) (err error) {
 		w = work{Decider: d, tx: tx, request: q, now: uint64(max(now.UnixMilli(), 1)), today: d.meter.Add(now, shard, q.Subject, 0)}
 		if w.compiled, err = d.compiled(shard, tx); err == nil {
-			began := time.Now()
+			began, waited := time.Now(), tx.Waited
 			w.decideAll(runs, unpacked)
-			w.reply.Work += time.Since(began) - w.core.Waited
+			w.reply.Work += time.Since(began) - w.core.Waited - (tx.Waited - waited)
 		}
 		return err
 	})

@@ -2,9 +2,12 @@ package decide_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 )
 
@@ -17,5 +20,32 @@ func TestASmallWriteIsChargedForItsMergeWithALargeText(t *testing.T) {
 	ana.push(ana.edit(update("j", fmt.Sprintf(`"notes": "Seized%s"`, strings.Repeat(" again", 10_000)))))
 	if reply := bo.sendRuns(bo.run(bo.edit(update("j", `"notes": "Valve: Seized"`)))); reply.Work <= 0 {
 		t.Errorf("the reply %q charges no work", verdicts(reply))
+	}
+}
+
+// A new leader or a new version has every busy space read its tail again, and each waits for the others.
+func TestAnEditIsNotChargedForTheTimeThatItsSpaceStoodBack(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	for i := range 2000 {
+		ana.sendRuns(ana.run(ana.edit(create(fmt.Sprint("j", i), `"notes": "Seized"`))))
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range 3 {
+		go func() {
+			for t.Context().Err() == nil {
+			}
+		}()
+	}
+	// The system may hold up any one edit in the midst of its own work. So the test looks for one that it has left alone.
+	var charged, stoodBack time.Duration
+	for i := 0; i < 20 && stoodBack <= 2*charged; i++ {
+		r.Do(crew, (*lead.Tx).DropMemos)
+		run, began := ana.run(ana.edit(update("j0", fmt.Sprintf(`"notes": "%d"`, i)))), time.Now()
+		charged = ana.sendRuns(run).Work
+		stoodBack = time.Since(began) - charged
+	}
+	if stoodBack <= 2*charged {
+		t.Errorf("it is charged %v, and only %v is left out", charged, stoodBack)
 	}
 }

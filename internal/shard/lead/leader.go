@@ -60,7 +60,7 @@ type Leader struct {
 	mu        sync.Mutex
 	queues    map[spaceID]*queue // those that have work or memos
 	idle      list.List          // of the queues that have only memos, the last used first
-	memoBytes int                // of those
+	memoBytes int                // of all queues
 }
 
 type spaceID struct {

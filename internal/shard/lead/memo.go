@@ -1,6 +1,8 @@
 package lead
 
 import (
+	"time"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -10,6 +12,8 @@ type Tx struct {
 	*space.Tx
 	memos     *memos
 	isAwaited bool
+	// Waited is how long its work has stood back for that of other spaces, while it built memos. Nobody is to be charged for that.
+	Waited time.Duration
 }
 
 // IsAwaited reports whether the space has had work without a break for so long that more is likely to be waiting.
@@ -54,26 +58,35 @@ func (m *memos) measure() {
 	}
 }
 
-// rest files a queue that has no work, and drops the memos that were used longest ago if there are too many. The caller holds l.mu.
-func (l *Leader) rest(q *queue) {
-	q.place, l.memoBytes = l.idle.PushFront(q), l.memoBytes+q.memos.bytes
-	if q.memos.bytes == 0 {
-		l.forget(q)
-	}
-	// The newest stays, or a space that is over the limit by itself would be read again for every edit.
-	for l.memoBytes > l.config.MemoBytes && l.idle.Len() > 1 {
+// count takes in the size of a queue's memos after a transaction. If there are too many, it drops those that were used longest ago, and
+// then the queue's own. The caller holds l.mu.
+func (l *Leader) count(q *queue) {
+	l.memoBytes, q.counted = l.memoBytes-q.counted+q.memos.bytes, q.memos.bytes
+	for l.memoBytes > l.config.MemoBytes && l.idle.Len() > 0 {
 		l.forget(l.idle.Back().Value.(*queue))
+	}
+	// Its own size is no reason, or a space that is over the limit by itself would be read again for every edit.
+	if others := l.memoBytes - q.counted; others > l.config.MemoBytes {
+		l.memoBytes, q.counted, q.memos = others, 0, memos{}
+	}
+}
+
+// rest files a queue that has no work. The caller holds l.mu.
+func (l *Leader) rest(q *queue) {
+	if q.place = l.idle.PushFront(q); q.counted == 0 {
+		l.forget(q)
 	}
 }
 
 // wake undoes rest.
 func (l *Leader) wake(q *queue) {
 	l.idle.Remove(q.place)
-	q.place, l.memoBytes = nil, l.memoBytes-q.memos.bytes
+	q.place = nil
 }
 
 func (l *Leader) forget(q *queue) {
 	l.wake(q)
+	l.memoBytes -= q.counted
 	delete(l.queues, q.spaceID)
 }
 
@@ -88,7 +101,7 @@ func (l *Leader) Tidy() {
 	}
 }
 
-// MemoBytes returns the size of the memos of the spaces that are not at work.
+// MemoBytes returns the size of the memos as of their last transactions.
 func (l *Leader) MemoBytes() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()

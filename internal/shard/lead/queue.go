@@ -39,6 +39,7 @@ type queue struct {
 	waiting []*job
 	place   *list.Element // in Leader.idle, or nil while it is at work
 	memos   memos
+	counted int // the bytes of those in Leader.memoBytes
 	// worked is the time that its work has taken, without the commits, since it was last idle.
 	worked time.Duration
 }
@@ -132,6 +133,7 @@ func (l *Leader) drain(q *queue, jobs []*job) {
 		_ = computing.Pass(l.ctx, pause.Arrival()) // if the leader has closed, transact fails the jobs
 		jobs = l.transact(q, jobs)
 		l.mu.Lock()
+		l.count(q)
 		jobs, q.waiting = append(jobs, q.waiting...), nil
 		if more = len(jobs) > 0; !more {
 			l.rest(q)

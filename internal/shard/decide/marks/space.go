@@ -161,7 +161,7 @@ func (s *Space) CatchUp() {
 			return nil
 		}))
 	}
-	s.last = s.tx.Head()
+	s.last, s.tx.Waited = s.tx.Head(), s.tx.Waited+yielder.Waited
 }
 
 // Done ends the use of the marks by one piece of work.
