@@ -56,7 +56,7 @@ func newServeCommand(start StartNode) *cobra.Command {
 
 A node must be told whose tokens to trust. Beyond loopback it also needs --tls-cert or --tls-proxy.
 For a cluster, give every node the same
---seeds. Unless it listens only on loopback, a new cluster also needs "shapeshift cluster found", once.
+--seeds. Unless it is a trial on loopback, a new cluster also needs "shapeshift cluster found", once.
 Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
 		Example: `  shapeshift serve --auth-key shapeshift.key.pub --tls-cert public.crt --tls-key public.key
   shapeshift serve --auth-jwks https://id.example.com/jwks.json --auth-issuer https://id.example.com \

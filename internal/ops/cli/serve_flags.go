@@ -56,7 +56,7 @@ func (s *settings) bindCluster(f *pflag.FlagSet) {
 	f.StringVar(&s.seeds, "seeds", "", "the founding nodes' peer `addresses`, with commas between; the same on every node")
 	f.StringVar(&c.Name, "cluster", "", "the cluster's `name`; an empty node joins only nodes that have the same")
 	f.StringVar(&s.found, "found", foundOnLoopback,
-		"let empty data directories begin a new cluster without \"shapeshift cluster found\": true, false, or auto if they listen only on loopback")
+		"let empty data directories begin a new cluster without \"shapeshift cluster found\": true, false, or auto for a trial on loopback")
 	f.Lookup("found").NoOptDefVal = "true"
 	f.StringVar(&c.Listen, "peer-listen", fmt.Sprintf(":%d", defaultPeerPort),
 		"the `address` for other nodes; unused without --seeds")
