@@ -3,6 +3,7 @@
 **Found by** an independent test of merging.
 
 **How it showed.** Cy's version had no photos. Bo added one to an item, and Cy's device synced while her form was open. She removed the item, and nobody was told. Without the sync, it was a conflict.
+The check of ordinary use had met the same with `SEED=80012 SAVES=20000 NODES=5`. In one run of each, release 0.2 still had that loss, and 7 needless conflicts. The fixed code, with other fixes of the same day, had no loss and 9.
 
 **Cause.** The sync changed nothing that her version shows, so the SDK kept the same object, and the save claimed the present cursor.
 

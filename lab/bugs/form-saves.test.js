@@ -115,6 +115,18 @@ story("a restored form that removes an item which has moved has a conflict", asy
   assert.notDeepEqual(all.bo.db.conflicts, []);
 });
 
+story("a restored form that moves an item which has been removed has a conflict", async () => {
+  const all = await crew({ steps: [{ checks: named("a") }, {}] });
+  const shown = await restored(all, "jobs", "j", ({ jobs }) =>
+    jobs.update("j", (job) => void job.steps[0].checks.pop()),
+  );
+  const form = json(shown);
+  form.steps[1].checks.push(form.steps[0].checks.pop());
+  await all.ana.s.jobs.update(shown, form);
+  await all.w.settle();
+  assert.notDeepEqual(all.bo.db.conflicts, []);
+});
+
 story("a form's move of a row that has since moved is a conflict", async () => {
   const { w, ana, bo } = await crew({});
   const shown = ana.s.parts.get("p");

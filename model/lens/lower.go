@@ -49,6 +49,7 @@ func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, er
 		return nil, nil, invalid("version %d is not published", a.Version)
 	}
 	d := draft{Translator: t, Author: a, named: named}
+	created := map[Key]int{} // by which named op, if a create must not update
 	for i := range named {
 		n := &named[i]
 		if t.shapeNamed(a.Version, n.Collection) == nil && t.composite(a.Version, n.Collection) == nil {
@@ -65,6 +66,13 @@ func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, er
 		}
 		if len(d.ops) == 0 && i == len(named)-1 { // an edit that changes nothing still gets a verdict
 			d.ops = append(d.ops, d.idle)
+		}
+		for _, op := range d.ops[len(from):] {
+			if first, isMade := created[op.Key]; op.Create && isMade && first != i {
+				return nil, nil, &Error{IDTaken, fmt.Sprintf("ops %d and %d both create %s", first+1, i+1, quote(op.ID))}
+			} else if op.Create && a.OnlyNew {
+				created[op.Key] = i
+			}
 		}
 		from = append(from, slices.Repeat([]int{i}, len(d.ops)-len(from))...)
 	}

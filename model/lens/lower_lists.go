@@ -52,7 +52,7 @@ func (b *builder) entries() (ops []entryOp, err error) {
 		} else if err := w.checkIDs(); err != nil {
 			return nil, err
 		}
-		w.isRecalled = b.knewOf(b.op.Key)
+		w.isRecalled = b.knewOf(b.op.Key) && !b.wasGone()
 		if b.kind == Create && !(b.Space != nil && (b.seen().Record(b.op.Table, b.op.ID).IsLive() || b.knew().Record(b.op.Table, b.op.ID).IsLive())) {
 			ops = append(ops, b.createEntries(&w)...)
 			continue

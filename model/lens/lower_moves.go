@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"maps"
 )
 
@@ -14,12 +15,17 @@ type lists struct {
 	// listed are the entries in any of those, and deleted the records that it deletes by name.
 	listed, deleted map[Key]bool
 	// bases has each entry as a base gives it.
-	bases map[Key]map[string]any
+	bases map[Key]basedEntry
+}
+
+type basedEntry struct {
+	parent string
+	fields map[string]any
 }
 
 func (d *draft) wholeLists() *lists {
 	if d.lists == nil {
-		d.lists = &lists{map[Key]map[string]bool{}, map[Key]bool{}, map[Key]bool{}, map[Key]map[string]any{}}
+		d.lists = &lists{map[Key]map[string]bool{}, map[Key]bool{}, map[Key]bool{}, map[Key]basedEntry{}}
 		for _, n := range d.named {
 			if sh := d.shapeNamed(d.Version, n.Collection); sh != nil {
 				d.lists.note(sh, &n)
@@ -40,9 +46,9 @@ func (l *lists) note(sh *shape, n *NamedOp) {
 		}
 		l.ids[Key{list.Slot, parent}] = ids
 	})
-	sh.eachList(n.ID, n.Base, func(list *shape, _ string, entries []map[string]any) {
+	sh.eachList(n.ID, n.Base, func(list *shape, parent string, entries []map[string]any) {
 		for _, fields := range entries {
-			l.bases[Key{list.Slot, text(fields["id"])}] = fields
+			l.bases[Key{list.Slot, text(fields["id"])}] = basedEntry{parent, fields}
 		}
 	})
 }
@@ -76,7 +82,7 @@ func (d *draft) movesAway(w *wholeList, id string) bool {
 
 // holding returns the space that says which record has an entry: the one that the author knew, unless that lacks it.
 func (d *draft) holding(list *shape, id string) Space {
-	if d.Past != nil && d.knew().Record(list.Slot, id).Exists() {
+	if d.knew().Record(list.Slot, id).Exists() {
 		return d.knew()
 	}
 	return d.now()
@@ -85,6 +91,7 @@ func (d *draft) holding(list *shape, id string) Space {
 // takesOut reports whether the edit takes an entry from the record that has it: it leaves it out of that list, or removes the record.
 func (d *draft) takesOut(list *shape, id string) bool {
 	all, parent := d.wholeLists(), d.holding(list, id).Record(list.Slot, id).Text(list.Link.Slot)
+	parent = cmp.Or(all.bases[Key{list.Slot, id}].parent, parent)
 	if ids, isWritten := all.ids[Key{list.Slot, parent}]; isWritten {
 		return !ids[id]
 	}
@@ -105,7 +112,8 @@ func (d *draft) copyIfTaken(w *wholeList, id string, fields map[string]any) (str
 	r := src.Record(w.Slot, id)
 	isHidden := func() bool { return r.IsLive() && !d.meets(w.shape, subject{id, r, src}) }
 	isFree := func() bool {
-		return r.Deleted() && d.isOwn(r.Last(DeletedSlot)) || !r.Deleted() && d.takesOut(w.shape, id)
+		wasLive := !r.Deleted() || d.wholeLists().bases[Key{w.Slot, id}].fields != nil
+		return r.Deleted() && d.isOwn(r.Last(DeletedSlot)) || wasLive && d.takesOut(w.shape, id)
 	}
 	if !r.Exists() || !isHidden() && (r.Text(w.Link.Slot) == w.parent || isFree()) {
 		return id, fields
@@ -128,20 +136,22 @@ func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []NamedO
 		return []NamedOp{n}
 	}
 	key, src := Key{w.Slot, n.ID}, d.holding(w.shape, n.ID)
-	r := src.Record(w.Slot, n.ID)
-	if r.Deleted() {
+	r, was := src.Record(w.Slot, n.ID), d.wholeLists().bases[key]
+	if n.Base = was.fields; was.fields == nil && r.Deleted() {
 		return []NamedOp{{Op: Restore.String(), Collection: w.Name, ID: n.ID}, n}
-	} else if r.Exists() && d.Program { // what it only sends back is not written
-		was := d.wholeLists().bases[key]
-		if n.Base = was; was == nil && d.recalls(key) {
-			was, _ = d.document(w.shape, subject{n.ID, r, src})
-		}
-		if was != nil && r.Text(w.Link.Slot) == w.parent { // it was here, and a colleague may have moved it away
-			n.Parent = ""
-		}
-		if was != nil {
-			n.Op, n.Set, n.inCreate = Update.String(), w.changes(was, "", fields), true
-		}
+	} else if was.fields == nil && d.recalls(key) {
+		was.parent = r.Text(w.Link.Slot)
+		was.fields, _ = d.document(w.shape, subject{n.ID, r, src})
+	}
+	if was.fields == nil || !r.Exists() {
+		n.Base = nil
+		return []NamedOp{n}
+	}
+	n.Op, n.Set, n.inCreate = Update.String(), w.changes(was.fields, "", fields), true
+	if was.parent == w.parent { // it was here, and a colleague may have moved it away
+		n.Parent = ""
+	} else if was.parent != r.Text(w.Link.Slot) {
+		n.missed = []Exception{{Slot: w.Link.Slot}}
 	}
 	return []NamedOp{n}
 }

@@ -81,9 +81,17 @@ func (d *draft) isOwn(c *Cell) bool {
 	return c != nil && (c.Position == draftPosition || c.Op.Writer == d.Writer)
 }
 
+// wasGone reports whether a program creates a record that was out of sight at its cursor. It has then seen nothing of what that holds.
+func (b *builder) wasGone() bool {
+	if !b.op.Create || b.Past == nil {
+		return false
+	}
+	return b.isDeleted(b.shape, subject{b.op.ID, b.knew().Record(b.op.Table, b.op.ID), b.knew()})
+}
+
 // recalled returns a field as a program knew it, if its cursor tells that.
 func (b *builder) recalled(f *field) (_ Value, isKnown bool) {
-	if !b.recalls(b.op.Key) {
+	if !b.recalls(b.op.Key) || b.wasGone() {
 		return Value{}, false
 	}
 	src := b.knew()

@@ -43,7 +43,8 @@ type givenList struct {
 }
 
 func (d *draft) newBuilder(sh *shape, kind OpKind, n *NamedOp) *builder {
-	return &builder{draft: d, shape: sh, kind: kind, name: n, op: Op{Address: Address{Key: Key{sh.Slot, n.ID}}, Create: kind == Create && sh.Part == nil, Needs: n.needs}}
+	op := Op{Address: Address{Key: Key{sh.Slot, n.ID}}, Create: kind == Create && sh.Part == nil, Needs: n.needs, Seen: Sight{Except: n.missed}}
+	return &builder{draft: d, shape: sh, kind: kind, name: n, op: op}
 }
 
 func (b *builder) build() error {
@@ -83,6 +84,9 @@ func (b *builder) build() error {
 		b.restate()
 	} else if b.kind == Create {
 		sh.fill(&b.op)
+	}
+	if b.wasGone() {
+		b.op.Seen.Except = append(b.op.Seen.Except, Exception{})
 	}
 	if b.op.Create && len(sh.siblings) > 1 {
 		b.op.Through = sh.Identity()

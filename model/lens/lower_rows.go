@@ -85,6 +85,8 @@ func (d *draft) aimAtUnion(c *composite, kind OpKind, n *NamedOp) error {
 	if kind != Create || slices.ContainsFunc(c.sources, func(sh *shape) bool { return strings.HasSuffix(id, sh.placeMark()) }) {
 		if row, ok := d.row(c, id, d.seen()); ok && (kind != Create || tagged < 0 || c.sources[tagged].Table == row.Table) {
 			i, id = slices.IndexFunc(c.sources, func(sh *shape) bool { return sh.Table == row.Table }), row.Record
+		} else if ok && row.Record != id {
+			return fmt.Errorf("that is the id of a row of %s, whose kind cannot change: choose another", row.Table.Name)
 		}
 	}
 	if said := c.tagged(n.Base); said >= 0 && said != i && kind != Create { // which record has an id can change

@@ -33,6 +33,8 @@ type NamedOp struct {
 	isGuess bool
 	// needs becomes [Op.Needs].
 	needs OpKey
+	// missed is what the author is known not to have seen.
+	missed []Exception
 }
 
 // A NamedWrite is a cell as its writer's version names it.

@@ -388,5 +388,6 @@ func TestACreateOfAUnionsMarkedIDIsAnUpdate(t *testing.T) {
 	s := startWithSteps(t, `{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`)
 	s.write(2, "office", 1, op("create", "contacts", "a", `{"kind": "calls"}`), op("create", "contacts", "a", `{"kind": "emails"}`),
 		op("create", "contacts", "a@emails", `{"kind": "emails", "who": "Al"}`))
+	s.write(2, "office", 4, op("create", "contacts", "a@emails", `{"kind": "calls"}`)).verdicts("invalid")
 	s.get(crew + "/records/contacts?version=2").has(`{"records": [{"id": "a", "who": null}, {"id": "a@emails", "who": "Al"}]}`)
 }

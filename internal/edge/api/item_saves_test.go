@@ -25,6 +25,12 @@ func TestAListItemKeepsItsHiddenValues(t *testing.T) {
 			})
 		}
 	}
+	node.scene("a move with a base meets a removal", func(s scene) {
+		s.ana.send(2, create("k", cracked), create("j", `{}`), out)
+		s.office.send(1, based("create", "inspections", "k", `{"checks": []}`, seal)+","+in)
+		s.job(s.space, "j", 1).has(`{"checks": []}`)
+		s.hasLost(1, "office")
+	})
 	node.scene("a new item does not take those of a dropped one", func(s scene) {
 		s.ana.send(2, create("j", `{"checks": [{"text": "Seal", "finding": "Good"}, {"text": "Paint"}]}`))
 		s.office.look().send(1, create("j", `{"checks": [{"text": "Paint", "done": false}, {"text": "Earthing", "done": false}]}`))

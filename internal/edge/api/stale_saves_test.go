@@ -163,6 +163,18 @@ func TestStaleSavesOfListsAndRecords(t *testing.T) {
 		s.applyRejections(`{}`)
 		s.conflictsIn(s.space).says("Tuesday")
 	})
+	node.scene("a create has not seen a record that was deleted at its cursor", func(s scene) {
+		s.ana.send(1, create("j", `{"title": "Leak", "inspectors": ["Al"]}`), op("delete", "inspections", "j", ""))
+		s.office.look()
+		s.ana.send(1, op("restore", "inspections", "j", ""))
+		s.office.send(1, create("j", `{"title": "New", "inspectors": []}`))
+		s.job(s.space, "j", 1).has(`{"inspectors": ["Al"]}`)
+		s.conflictsIn(s.space).says("Leak")
+	})
+	node.scene("with onlyNew, an edit's second create of an id does not update it", func(s scene) {
+		s.office.onlyNew = true
+		s.office.send(1, create("j", `{"title": "A"}`)+","+create("j", `{"title": "B"}`)).verdicts("id_taken")
+	})
 	node.scene("a zero that equals its base is not written", func(s scene) {
 		s.ana.send(2, create("j", `{"status": "blocked"}`))
 		s.office.look().send(1, save(`{"done": false}`, `{"done": false}`))

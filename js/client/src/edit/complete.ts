@@ -4,6 +4,7 @@ import { ShapeshiftError, invalid } from "../base/errors.js";
 import {
   anyDeleted,
   checkOp,
+  DELETED,
   isDeleted,
   isSameCursor,
   kindOf,
@@ -186,6 +187,7 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
       sight.sawNothingOf(write.slot);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
+  if (kindOf(intent) === "restore" && shown?.stale?.length) sight.sawNothingOf(DELETED);
   for (const { slot } of intent.redo ? writes : []) sight.sawOnlyBase(slot);
   if (move)
     sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });

@@ -35,6 +35,8 @@ export class CompositeWriter {
     // A record of a union may show under an id that is not its own.
     const shown = id.includes("@") ? view.composed(shape).get(id) : undefined;
     const row = shown && (tagged ?? shown.source) === shown.source ? shown : undefined;
+    if (shown && !row && shown.record !== id)
+      throw invalid(`"${id}" is the id of a row of another kind: choose another`);
     const target = row?.source ?? tagged ?? this.holder(id);
     id = row?.record ?? id;
     const mayBeBack = shape.source!.kind === "entity" && isDeleted(view.record(target.slot, id));
