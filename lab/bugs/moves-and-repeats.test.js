@@ -185,3 +185,31 @@ for (const [when, total] of [
       assert.equal((await w.get(1, "jobs", "j")).used, total);
     },
   );
+
+story("a program's save on top of its held one ends as it was sent", async () => {
+  const w = await World.start(
+    [
+      "{create: jobs, fields: {risk: int, inspector: string, notes: {type: string, merge: text}}}",
+      "{wrap: jobs.inspector, into: inspectors}",
+    ],
+    { auth: true },
+  );
+  const saves = [
+    { inspectors: ["Ana"], notes: "Visit." },
+    { inspectors: ["Ana", "Bo"], notes: "Visit. It is safe." },
+    { inspectors: ["Bo"], notes: "Visit. It is not safe." },
+  ];
+  const as = { writer: "form", seen: "1", token: w.token("ana", "--write", SPACE) };
+  await w.post(2, op("create", "jobs", "j", { risk: 1, ...saves[0] }));
+  w.publishRules(1, { name: "risk", collection: "jobs", valid: "100 / risk > 1" });
+  await w.post(
+    2,
+    op("update", "jobs", "j", { risk: 0, ...saves[1] }, { risk: 1, ...saves[0] }),
+    as,
+  );
+  await w.post(2, op("update", "jobs", "j", saves[2], saves[1]), as);
+  w.publishRules(1);
+  await w.until(async () => (await w.get(2, "jobs", "j")).risk === 0);
+  assert.deepEqual(await w.get(2, "jobs", "j"), { id: "j", risk: 0, ...saves[2] });
+  assert.deepEqual(await w.conflicts(2), []);
+});

@@ -28,7 +28,11 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 	r := s.replayInTurn(f, w)
 	// These losses do not come from the order of arrival.
 	standing := slices.DeleteFunc(slices.Clone(result.Losses), func(l field.Loss) bool {
-		return l.IsGuess || s.by.GivesWayTo(l.Lost.By) || l.Lost.By == l.Won.By && (f.Rule(l.Lost.Slot) != schema.MergeSum || len(s.by.Former) > 0)
+		if l.Lost.By == l.Won.By {
+			return f.Rule(l.Lost.Slot) != schema.MergeSum || len(s.by.Former) > 0
+		}
+		isToOwnProgram := l.Won.By != s.by && l.Won.By.Program && l.Won.By.Op.Writer == s.by.Op.Writer // only its base says what that had seen
+		return l.IsGuess || isToOwnProgram || s.by.GivesWayTo(l.Lost.By)
 	})
 	isExact := r.isWhole && r.isSure && (len(s.by.Former) > 0 || len(standing) == 0 && !s.onlyRaces(f, w, &r))
 	isRevised := isExact && (!f.Agree(r.state, result.Next) || len(standing) < len(result.Losses))
@@ -44,7 +48,7 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 			standing[i].Won.Value = encode(result.Next[standing[i].Won.Slot].Value)
 		}
 		result.Losses = standing
-	case !r.isWhole || !f.Agree(r.state, result.Next):
+	case !r.isWhole || !f.Agree(r.state, result.Next) || !isExact && f.Rule(f.index(w.Slot)) == "" && slices.ContainsFunc(r.conflicts, s.hasLost):
 		result.Losses = append(result.Losses, result.OutOfTurn...)
 	}
 	if isExact && len(r.conflicts) == 0 {
@@ -57,7 +61,7 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 func (s *step) onlyRaces(f *compiledField, w *lens.Write, r *turns) bool {
 	isOnTop := func(turn *step) bool {
 		view := turn.by.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
-		return turn.by != s.by && view.Saw(s.by) && !turn.by.HadHeardOfHold(s.by)
+		return turn.by != s.by && (view.Saw(s.by) && !turn.by.HadHeardOfHold(s.by) || view.IsOwnProgram(s.by))
 	}
 	return slices.ContainsFunc(r.conflicts, func(c lens.Conflict) bool { return !s.hasHad(c.ID()) }) ||
 		f.Rule(f.index(w.Slot)) == schema.MergeText && !slices.ContainsFunc(r.steps, isOnTop)
@@ -203,6 +207,8 @@ func (s *step) closeDoubts(f *compiledField, r *turns) {
 		}
 	}
 }
+
+func (s *step) hasLost(c lens.Conflict) bool { return c.Lost.Op == s.by.Op }
 
 // hasHad reports whether the record has a conflict, or has had it.
 func (s *step) hasHad(id lens.ConflictID) bool {

@@ -143,3 +143,14 @@ func TestAReorderingThatReturnsBeforeItsEntryIsNotDropped(t *testing.T) {
 		t.Errorf("the job is %s, and was %s", h.job(), job)
 	}
 }
+
+func TestAHeldKeyIsNotLostInSilenceBehindAColleagueAndItsAuthor(t *testing.T) {
+	h := newTurnsHistory()
+	held := must.Get(h.ana.Edit(1, update("jobs", "j", values{"stock": values{"a": 1.0, "pumps": 2.0}}), false))
+	h.ana.Send(held, lens.RuleUndecided)
+	saveKnowingly(h.bo, "j", values{"stock": values{"a": 1.0, "seals": 3.0}})
+	saveKnowingly(h.ana, "j", values{"stock": values{"a": 1.0, "seals": 3.0, "nuts": 4.0}})
+	if h.server.Release("ana", held); !strings.Contains(h.job(), "pumps") && len(h.conflicts()) == 0 {
+		t.Errorf("the job is %s, with no conflict", h.job())
+	}
+}
