@@ -67,6 +67,9 @@ func (s *Server) forgetDevices(c *call) error {
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
 	devices, err := presence.Forget(ctx, s.Shards, s.Leader, in.Subject)
+	if err == nil {
+		err = s.Files.Note(ctx, model.Lists{Forgotten: map[string]int64{in.Subject: time.Now().Unix()}})
+	}
 	if err != nil {
 		return err
 	}

@@ -1064,7 +1064,7 @@ paths:
                 properties:
                   notes:
                     type: array
-                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, lastSetAside: *lastSetAside, erased: { type: array, items: { type: object } } } }
+                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, forgotten: { type: object }, lastSetAside: *lastSetAside, erased: { type: array, items: { type: object } } } }
         default: *problem
 
   /v1/admin/restore/begin:

@@ -167,3 +167,15 @@ func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error 
 	b.HasAllRevoked, b.HasAllErased = true, err == nil
 	return err
 }
+
+// forgetAgain has a restored cluster forget the devices that were forgotten after the backup.
+func (b *Backup) forgetAgain(ctx context.Context, client *admin.Client) error {
+	for subject, second := range b.Forgotten {
+		if second < b.Began.Unix() {
+			continue
+		} else if _, err := client.ForgetDevices(ctx, subject); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -143,6 +143,8 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	if b.Erase != nil {
 		if err := b.finish(ctx, client, true); err != nil {
 			return err
+		} else if err := b.forgetAgain(ctx, client); err != nil {
+			return err
 		} else if err := b.Erase(); err != nil {
 			return err
 		}

@@ -32,9 +32,11 @@ type SetAside struct {
 
 // Lists are what no recovery may undo.
 type Lists struct {
-	Revoked      Revoked   `json:"revoked,omitempty"`
-	Erased       []Erasure `json:"erased,omitempty"`
-	LastSetAside SetAside  `json:"lastSetAside,omitzero"`
+	Revoked Revoked   `json:"revoked,omitempty"`
+	Erased  []Erasure `json:"erased,omitempty"`
+	// Forgotten has, by subject, the Unix second in which its devices were last forgotten. Only the file store keeps this list.
+	Forgotten    map[string]int64 `json:"forgotten,omitempty"`
+	LastSetAside SetAside         `json:"lastSetAside,omitzero"`
 }
 
 // A Note adds to a cluster's lists, or says that the other notes have all that has been added since some time.

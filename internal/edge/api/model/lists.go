@@ -18,13 +18,18 @@ func (l *Lists) Add(more Lists) {
 	if len(more.Erased) > 0 {
 		l.Erased = append(l.Erased, Lacking(l.Erased, more.Erased)...)
 	}
-	if l.Revoked == nil {
-		l.Revoked = Revoked{}
-	}
-	for subject, cutoff := range more.Revoked {
-		l.Revoked[subject] = max(l.Revoked[subject], cutoff)
-	}
+	l.Revoked, l.Forgotten = latest(l.Revoked, more.Revoked), latest(l.Forgotten, more.Forgotten)
 	l.LastSetAside = l.LastSetAside.OrLater(more.LastSetAside)
+}
+
+func latest(seconds, more map[string]int64) map[string]int64 {
+	if seconds == nil {
+		seconds = map[string]int64{}
+	}
+	for subject, second := range more {
+		seconds[subject] = max(seconds[subject], second)
+	}
+	return seconds
 }
 
 // ListsIn returns the union of some notes.
