@@ -2,7 +2,8 @@
 //
 // A revocation is an item of a list in the directory, and each node reads that list once a second. A node
 // also keeps a copy of what it has read in its data directory. A node that has just started may have missed
-// some, so it serves nobody until it has read the list once. Admins are excepted after a short wait, since it may take an
+// some, so it serves nobody until it has read the list. So it is after an unsafe recovery.
+// Admins are excepted after a short wait, since it may take an
 // admin to bring the directory back. But an admin's token must then have been issued since the node started, so that no
 // revocation which it has missed can apply. A token that may only read metrics is judged by the copy.
 package revocation
@@ -17,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
@@ -33,8 +35,8 @@ const (
 
 	pollEvery   = time.Second
 	pollTimeout = 2 * time.Second
-	// firstPollEvery holds until the list has been read once.
-	firstPollEvery = 50 * time.Millisecond
+	// learnedPoll is how often a request looks whether the list has been read.
+	learnedPoll = 10 * time.Millisecond
 	// adminsWait is for how long after its start a node has admins wait for that.
 	adminsWait = 2 * time.Second
 )
@@ -47,7 +49,8 @@ type List struct {
 	logger *slog.Logger
 
 	opened time.Time
-	read   chan struct{} // closed once the directory's list has been read
+	// learned is the epoch in which [List.Learn] has last succeeded.
+	learned atomic.Uint64
 
 	mu     sync.Mutex
 	epoch  uint64 // in which items were read; the list may be shorter in the next
@@ -55,9 +58,9 @@ type List struct {
 	listed auth.Cutoffs // what those items have
 }
 
-// Open returns the list as the node last knew it. It needs [List.Run].
+// Open returns the list as the node last knew it. It needs [List.Learn] and [List.Run].
 func Open(node *cluster.Node, dir string, logger *slog.Logger) *List {
-	l := &List{node: node, path: filepath.Join(dir, fileName), logger: logger, opened: time.Now(), read: make(chan struct{}), listed: auth.Cutoffs{}}
+	l := &List{node: node, path: filepath.Join(dir, fileName), logger: logger, opened: time.Now(), listed: auth.Cutoffs{}}
 	known, err := Stored(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the revocations cannot be read, and will be fetched again", "error", err)
@@ -75,16 +78,28 @@ func Stored(dir string) (known auth.Cutoffs, _ error) {
 	return known, err
 }
 
+// Learn reads the directory's list, which must be complete for an epoch. The node then judges tokens for as long as that lasts.
+func (l *List) Learn(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	_, err := l.refresh(ctx)
+	if err == nil {
+		l.learned.Store(epoch)
+	}
+	return err
+}
+
+func (l *List) isLearned() bool {
+	epoch := l.learned.Load()
+	return epoch != 0 && epoch == l.node.Identity().Epoch
+}
+
 // Run keeps the list level with the directory's until ctx ends.
 func (l *List) Run(ctx context.Context) {
 	var given uint64
-	for more, every := true, firstPollEvery; more; more = pause.For(ctx, every) {
+	for pause.For(ctx, pollEvery) {
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
 		_, err := l.refresh(poll)
-		if err == nil && every != pollEvery {
-			every = pollEvery
-			close(l.read)
-		}
 		if epoch := l.node.Identity().Epoch; err == nil && epoch != given { // a recovery may have lost some that the copy has
 			if _, err := l.give(poll, l.All()); err == nil {
 				given = epoch
@@ -117,19 +132,14 @@ func (v informed) Verify(ctx context.Context, token string) (*auth.Grant, error)
 	if excepted {
 		wait = adminsWait - time.Since(v.list.opened)
 	}
-	select {
-	case <-v.list.read:
-	default:
-		select {
-		case <-v.list.read:
-		case <-ctx.Done():
+	for began := time.Now(); !v.list.isLearned(); {
+		isLate := time.Since(began) >= wait
+		if isLate && excepted {
+			break
+		} else if isLate && grant.Admin {
+			return nil, auth.ErrNotFresh
+		} else if isLate || !pause.For(ctx, learnedPoll) {
 			return nil, auth.ErrUnavailable
-		case <-time.After(wait):
-			if grant.Admin && !excepted {
-				return nil, auth.ErrNotFresh
-			} else if !excepted {
-				return nil, auth.ErrUnavailable
-			}
 		}
 	}
 	if err := grant.Revoked(); err != nil {

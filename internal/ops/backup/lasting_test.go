@@ -55,6 +55,9 @@ func (s *site) replaceDisks(key issuer, change func(*local.Node)) {
 			_, err = admin.New(url, key.admit(s).Token).Metrics(s.ctx)
 		}
 	}
+	if len(s.URLs) == 1 { // it cannot tell that its disk is old, and serves until the recovery
+		must.Get((&admin.Client{URLs: s.URLs, Token: key.sign(auth.Grant{Subject: "ana"}), Patience: patience}).Catalog(s.ctx))
+	}
 	must.Do(s.t, s.AbandonNodes(s.ctx))
 	must.Do(s.t, s.cluster.WaitReady(s.ctx))
 }
@@ -164,13 +167,7 @@ func TestARestoreThatIsRunAgainObeysItsNewOrder(t *testing.T) {
 func TestAnEditIsSetAsideEvenIfItsAuthorMayNotWrite(t *testing.T) {
 	t.Parallel()
 	key, storage := newIssuer(t), client.NewMemory()
-	launch := func(s *site, write ...string) *client.Client {
-		token := key.sign(auth.Grant{Subject: "ana", Read: []string{crew}, Write: write})
-		return must.Get(client.Open(client.Config{
-			Network: session.Network{URLs: s.URLs, Token: func(context.Context) (string, error) { return token, nil }},
-			Bundle:  must.Get(migration.Catalog(migrations)).Bundle(1), Storage: storage, Spaces: []string{crew}, Offline: true,
-		}))
-	}
+	launch := func(s *site, write ...string) *client.Client { return key.tablet(s, storage, write...) }
 	old := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key)}))
 	old.write(crew, "office", edit(1, "create", "a", fields{"title": "Dover"}))
 	b := old.backUp()
@@ -194,4 +191,30 @@ func TestAnOrderThatTheFileStoreLacksIsNotedThere(t *testing.T) {
 			t.Fatal("the file store has no note")
 		}
 	}
+}
+
+func TestASubjectStaysForgottenAfterARestore(t *testing.T) {
+	t.Parallel()
+	key := newIssuer(t)
+	old := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key)}))
+	old.sync(key.tablet(old, client.NewMemory()))
+	for len(must.Get(old.DevicesOf(old.ctx, "ana")).Devices) == 0 {
+		pause.For(old.ctx, 10*time.Millisecond)
+	}
+	dir := old.backUpTo()
+	must.Get(old.ForgetDevices(old.ctx, "ana"))
+	fresh := key.admit(start(t, local.Config{Shards: 1, AuthKey: string(key)}))
+	fresh.run(true, "Restored backup", "restore", dir, "--token", fresh.Token)
+	if listed := must.Get(fresh.DevicesOf(fresh.ctx, "ana")).Devices; len(listed) > 0 {
+		t.Errorf("her devices are %+v", listed)
+	}
+}
+
+// tablet launches Ana's, with a token that may write to some spaces.
+func (key issuer) tablet(s *site, storage client.Storage, write ...string) *client.Client {
+	token := key.sign(auth.Grant{Subject: "ana", Read: []string{crew}, Write: write})
+	return must.Get(client.Open(client.Config{
+		Network: session.Network{URLs: s.URLs, Token: func(context.Context) (string, error) { return token, nil }},
+		Bundle:  must.Get(migration.Catalog(migrations)).Bundle(1), Storage: storage, Spaces: []string{crew}, Offline: true,
+	}))
 }

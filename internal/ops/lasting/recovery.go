@@ -2,7 +2,6 @@ package lasting
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -21,17 +20,13 @@ const (
 	longestRest = 5 * time.Minute
 )
 
-// Run keeps the node level with the directory in each epoch, until ctx ends. It also runs the list of revocations, but only
-// once any recovery has been made good, since a node serves as soon as it has read that list.
+// Run keeps the node level with the directory in each epoch, until ctx ends. It lets the node judge tokens only once any
+// recovery has been made good.
 func (k *Keeper) Run(ctx context.Context) {
-	var revoking sync.WaitGroup
-	defer revoking.Wait()
-	serve := sync.OnceFunc(func() { revoking.Go(func() { k.Revocations.Run(ctx) }) })
 	for gathered, more := uint64(0), true; more; more = pause.For(ctx, pollEvery) {
 		epoch := k.Cluster.Identity().Epoch
-		if epoch != gathered && k.gather(ctx, epoch) == nil && k.Cluster.Identity().Epoch == epoch {
+		if epoch != gathered && k.gather(ctx, epoch) == nil && k.Revocations.Learn(ctx, epoch) == nil {
 			gathered = epoch
-			serve()
 		}
 		if _, isKnown := k.SetAside(); !isKnown && epoch == gathered && k.Shards.Revision() > 0 {
 			k.settle(ctx, epoch)
@@ -61,7 +56,7 @@ func (k *Keeper) progress(ctx context.Context) (item, error) {
 
 // gather gives the directory back what the other copies have, if an unsafe recovery began the epoch and no node has done so.
 func (k *Keeper) gather(ctx context.Context, epoch uint64) error {
-	if done, err := k.progress(ctx); err != nil || done.Gathered == epoch || !k.Cluster.Overridden() {
+	if done, err := k.progress(ctx); err != nil || done.Gathered == epoch || !k.hasRecovered() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
@@ -102,7 +97,7 @@ func (k *Keeper) Tend(ctx context.Context) {
 			noted = model.SetAside(order)
 		}
 		epoch := k.Cluster.Identity().Epoch
-		if epoch == repeated || !k.Cluster.Overridden() || !k.Cluster.Leads(0) {
+		if epoch == repeated || !k.hasRecovered() || !k.Cluster.Leads(0) {
 			continue
 		} else if err := k.repeat(ctx, epoch); err == nil {
 			repeated, rest = epoch, firstRest
@@ -127,3 +122,6 @@ func (k *Keeper) repeat(ctx context.Context, epoch uint64) error {
 	}
 	return k.exchange(ctx, item{Erased: epoch})
 }
+
+// hasRecovered is true as soon as the node's epoch is that of an unsafe recovery.
+func (k *Keeper) hasRecovered() bool { return len(k.Cluster.Epochs()) > 1 || k.Cluster.Overridden() }
