@@ -11,17 +11,13 @@ import { trace } from "./judge/trace.ts";
 import type { Event } from "./history.ts";
 import { playSeason } from "./season.ts";
 
-// These are what the product gets right today. Its errors are in lists, addresses, refused saves, deletes and restores.
-const SOUND_TOPICS = ["status", "contact", "notes", "hours", "tags"];
-const WITHOUT = ["close", "delete", "restores"];
-
 function errors(history: Event[]): string[] {
   return judge(history)
-    .findings.filter(({ kind, topic }) => kind in ERRORS && SOUND_TOPICS.includes(topic!))
+    .findings.filter(({ kind }) => kind in ERRORS)
     .map((finding) => trace(finding, history, "the short run"));
 }
 
-test("a crew's statuses, notes, sums and tags survive releases, moves and faults", async (t) => {
+test("a crew's work survives releases, moves, deletes, restores and faults", async (t) => {
   const dir = fs.mkdtempSync(`${tmpdir()}/ordinary-`);
   t.after(() => fs.rmSync(dir, { recursive: true }));
   const season = {
@@ -30,7 +26,7 @@ test("a crew's statuses, notes, sums and tags survive releases, moves and faults
     seed: "test",
     saves: 320,
     nodes: 3,
-    without: WITHOUT,
+    without: [],
   };
   for (const history of Object.values(await playSeason(season))) {
     assert.deepEqual(errors(history), []);

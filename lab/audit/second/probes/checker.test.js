@@ -8,7 +8,7 @@ import { check, lacksForgotten, load, withLandings } from "../lib/check.js";
 import { HERE } from "../lib/util.js";
 import { isRough } from "../lib/workload.js";
 
-const args = [`${HERE}main.js`, "--calm", "--keep", "--seconds", "12"];
+const args = [...process.execArgv, `${HERE}main.js`, "--calm", "--keep", "--seconds", "12"];
 const [, dir] = / in (\S+)/.exec(spawnSync(process.execPath, args, { encoding: "utf8" }).stdout);
 const recording = load(dir);
 fs.rmSync(dir, { recursive: true });
