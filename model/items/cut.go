@@ -80,57 +80,6 @@ func Ascending(numbers []int) []int {
 	return result
 }
 
-// Place puts each of the moving ids where it disagrees least with the order that its author wanted, and as late as it can.
-// They are placed in that order, and no other id moves. A moving id that is not wanted is left out.
-func Place(order, moving, wanted []string) []string {
-	type ranked struct {
-		id   string
-		rank int // in wanted, or -1
-	}
-	ranks, moves := indexesOf(wanted), indexesOf(moving)
-	placed := make([]ranked, 0, len(order)+len(moving))
-	for _, id := range order {
-		if _, ok := moves[id]; ok {
-			continue
-		} else if rank, ok := ranks[id]; ok {
-			placed = append(placed, ranked{id, rank})
-		} else {
-			placed = append(placed, ranked{id, -1})
-		}
-	}
-	highest := -1
-	for _, other := range placed {
-		highest = max(highest, other.rank)
-	}
-	for rank, id := range wanted {
-		if _, ok := moves[id]; !ok {
-			continue
-		}
-		delete(moves, id)
-		at := len(placed)
-		if rank < highest {
-			score, best := 0, 0
-			at = 0
-			for i, other := range placed {
-				if other.rank > rank {
-					score--
-				} else if other.rank >= 0 {
-					score++
-				}
-				if score >= best {
-					best, at = score, i+1
-				}
-			}
-		}
-		placed = slices.Insert(placed, at, ranked{id, rank})
-	}
-	result := make([]string, len(placed))
-	for i := range placed {
-		result[i] = placed[i].id
-	}
-	return result
-}
-
 // IsCut reports whether a write to a value of type t is cut into changes, and is not one value.
 func IsCut(t schema.Type) bool {
 	return IsList(t) || (t.Kind == schema.Map || t.Kind == schema.Object) && cutsInside(t)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -63,10 +64,14 @@ func (d *differences) add(place string, lost, won any) {
 	list, _ := lost.([]any)
 	others, _ := won.([]any)
 	last, isShared := -1, make([]bool, len(others))
+	places := map[string]int{}
+	for i, item := range slices.Backward(others) {
+		places[items.ID(item)] = i
+	}
 	for _, item := range list {
 		if id := items.ID(item); id == "" {
 			continue
-		} else if at := items.Index(others, id); at < 0 {
+		} else if at, ok := places[id]; !ok {
 			*d = append(*d, place+"/"+id)
 		} else {
 			if d.add(place+"/"+id, item, others[at]); at < last {

@@ -99,10 +99,18 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 }
 
 func (look *sight) noteGuesses(t *lens.Translator, w *lens.Write) {
-	for i := 0; w.Items != nil && i < len(w.Items.Guessed); i++ {
-		for _, slot := range slotsSetBy(t, w.Slot) {
-			if g := (guess{slot, w.Items.Guessed[i]}); !slices.Contains(look.guesses, g) {
-				look.guesses = append(slices.Clip(look.guesses), g)
+	if w.Items == nil || len(w.Items.Guessed) == 0 {
+		return
+	}
+	isNoted, slots := map[guess]bool{}, slotsSetBy(t, w.Slot)
+	look.guesses = slices.Clip(look.guesses)
+	for _, g := range look.guesses {
+		isNoted[g] = true
+	}
+	for _, id := range w.Items.Guessed {
+		for _, slot := range slots {
+			if g := (guess{slot, id}); !isNoted[g] {
+				isNoted[g], look.guesses = true, append(look.guesses, g)
 			}
 		}
 	}

@@ -130,12 +130,10 @@ func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
 // isSameMark reports whether two marks are on one field, and offer the same values.
 func isSameMark(a oldlens.Untranslated, b lens.Untranslated) bool {
 	return a.Field == b.Field && slices.EqualFunc(a.Written, b.Written, func(x oldlens.Write, y lens.NamedWrite) bool {
-		// Where the writer's version shows an array only as rows, release 0.1 called it "items", which no migration had named it.
-		if path, isUnnamed := strings.CutPrefix(x.Field, "items."); isUnnamed {
-			array, _, _ := strings.Cut(a.Field, ".")
-			x.Field = array + "." + path
-		}
-		return x.Field == y.Field && reflect.DeepEqual(x.Value, y.Value)
+		// A cell of all an array's forms does not say which was written, so the array may go by the reader's name instead.
+		array, _, _ := strings.Cut(a.Field, ".")
+		path, isOfRows := strings.CutPrefix(x.Field, schema.ItemsField+".")
+		return (y.Field == x.Field || isOfRows && y.Field == array+"."+path) && reflect.DeepEqual(x.Value, y.Value)
 	})
 }
 

@@ -32,6 +32,8 @@ type listing struct {
 	former []string
 	// isRelisted says that the author has added, removed or reordered.
 	isRelisted bool
+	// lostPlaces has the items of the last loss of places between each two ops.
+	lostPlaces map[[2]*field.Actor]*[]string
 }
 
 // holder makes the changes from base to value in an array or a map, and returns it as the author's form then has it.
@@ -289,7 +291,8 @@ func (l *listing) arrange() []string {
 	}
 	if len(l.reordered) > 0 {
 		undone := l.arrangement().undone(order, items.Place(order, l.reordered, l.wanted))
-		l.reordered = slices.DeleteFunc(l.reordered, func(id string) bool { return !l.place(id, undone[id]) })
+		wanted := indexesOf(l.wanted)
+		l.reordered = slices.DeleteFunc(l.reordered, func(id string) bool { return !l.place(id, undone[id], wanted) })
 	}
 	if len(l.reordered)+len(l.entering) == 0 {
 		return order
@@ -298,7 +301,7 @@ func (l *listing) arrange() []string {
 }
 
 // place claims the place of an item, unless a later op has chosen that, or has made one of the reorderings of other items that this undoes.
-func (l *listing) place(id string, undone []string) bool {
+func (l *listing) place(id string, undone []string, wanted map[string]int) bool {
 	ended, isAllowed := append(undone, id), true
 	var winner *field.Actor // the latest stands for all, since their conflicts would be the same
 	for _, other := range ended {
@@ -323,7 +326,7 @@ func (l *listing) place(id string, undone []string) bool {
 			if c.kind != placed {
 				continue
 			}
-			isStale := l.isStale(&c) && l.arrangement().mayPredate(l.wanted, other)
+			isStale := l.isStale(&c) && l.arrangement().mayPredate(wanted, other)
 			if isStale || !l.saw(l.site, l.paths(l.form, l.path(other)), &c, false) {
 				l.losePlace(c.by, l.by, id, l.earlier)
 			}
@@ -334,15 +337,29 @@ func (l *listing) place(id string, undone []string) bool {
 	return true
 }
 
-// losePlace notes that an item is not where an op had placed it.
+// losePlace notes that an item is not where an op had placed it. Each loss costs a pass over the list, so many are joined into one.
 func (l *listing) losePlace(lost, won *field.Actor, id string, order []string) {
 	kind := lens.Overwrite
 	if l.isPlain() {
 		kind = lens.Relisted
 	}
+	ops, ids := [2]*field.Actor{lost, won}, &[]string{id}
+	if last := l.lostPlaces[ops]; last != nil && len(l.losses) > l.maxPasses() {
+		*last = append(*last, id)
+		return
+	} else if l.lostPlaces == nil {
+		l.lostPlaces = map[[2]*field.Actor]*[]string{}
+	}
+	l.lostPlaces[ops] = ids
 	l.loseList(kind, lost, won, func(now any) any {
-		return l.pick(items.Place(keysOf(now), among([]string{id}, keysOf(now)), order), now)
+		return l.pick(items.Place(keysOf(now), among(*ids, keysOf(now)), order), now)
 	})
+}
+
+// maxPasses is how many items may each be placed by a pass of their own over the list.
+func (l *listing) maxPasses() int {
+	const maxSteps = 1 << 16
+	return maxSteps / (1 + len(l.earlier) + len(l.wanted))
 }
 
 // loseList notes a loss that is about the list as a whole. as returns a list as the loser would have it.

@@ -158,18 +158,17 @@ func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms)
 				lost = r.replaceHolder(lost, l.path, l.relist)
 			}
 		}
+		var ofItems []loss
 		for _, l := range losses {
 			switch {
 			case l.form != form || l.relist != nil || l.kind == lens.Guess:
 			case id.Item != "":
 				lost, won = union(t, lost, part(t, l.path, l.lostItem)), union(t, won, part(t, l.path, l.wonItem))
-			case l.lostItem == nil:
-				lost = r.replaceHolder(lost, l.path, func(holder any) any { return without(holder, l.path.last().key) })
-			case l.kind != lens.Hidden || r.at(lost, l.path) == nil:
-				lost = union(t, lost, part(t, l.path, l.lostItem))
+			default:
+				ofItems = append(ofItems, l)
 			}
 		}
-		if id.Item != "" && lost != nil || id.Item == "" && !items.Equal(t, lost, won) {
+		if lost = r.asLost(t, lost, ofItems); id.Item != "" && lost != nil || id.Item == "" && !items.Equal(t, lost, won) {
 			c.Lost.Sets, c.Won.Sets = append(c.Lost.Sets, r.set(form, lost)), append(c.Won.Sets, r.set(form, won))
 		}
 	}
@@ -179,6 +178,45 @@ func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms)
 		c.Kind = lens.Guess
 		r.reportGuess(c, after)
 	}
+}
+
+// asLost returns a whole value with the items of some losses as their loser would have them. Each outermost item is changed apart from
+// the others, so that the value is copied only once.
+func (r *resolution) asLost(t schema.Type, whole any, losses []loss) any {
+	if len(losses) == 0 {
+		return whole
+	}
+	keys, alone, isNull := keysOf(whole), map[string]any{}, whole == nil
+	for _, l := range losses {
+		v, ok := alone[l.path.top()]
+		if !ok {
+			if v = r.spine(whole, l.path[:1]); v == nil {
+				keys = append(keys, l.path.top())
+			}
+		}
+		if l.lostItem == nil {
+			v = r.replaceHolder(v, l.path, func(holder any) any { return without(holder, l.path.last().key) })
+		} else if l.kind != lens.Hidden || r.at(v, l.path) == nil {
+			v, isNull = union(t, v, part(t, l.path, l.lostItem)), false
+		}
+		alone[l.path.top()] = v
+	}
+	array, entries := []any{}, map[string]any{}
+	for _, key := range keys {
+		holder, ok := alone[key]
+		if !ok {
+			holder = whole
+		}
+		if item := r.child(holder, key); item != nil {
+			array, entries[key] = append(array, item), item
+		}
+	}
+	if isNull {
+		return nil
+	} else if t.Kind == schema.Map {
+		return entries
+	}
+	return array
 }
 
 // reportGuess opens a conflict whose lost side is the item as it was before the write, so that a wrong guess can be undone.

@@ -1,6 +1,7 @@
 package array
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -13,6 +14,9 @@ import (
 
 // reach is how many items on each side of its own a wish is about.
 const reach = 16
+
+// maxPassings bounds the pairs of one wish that are compared. In a longer wish, an item is compared only with those that stood near it.
+const maxPassings = 1 << 18
 
 // A wish is the part of a list around the items that one op has placed. It never changes, and those items share it.
 type wish struct {
@@ -46,8 +50,37 @@ func (a arrangement) placementOf(id string) placement {
 }
 
 // moves reports whether a placement took its item from one place to another. An item that is added or comes back has not moved.
-func (p placement) moves(id string) bool {
-	return p.wish != nil && !p.isBirth && slices.Contains(p.shown, id)
+func (a arrangement) moves(p placement, id string) (wasShown bool) {
+	if p.wish != nil && !p.isBirth {
+		_, wasShown = a.indexOf(p.wish).shown[id]
+	}
+	return wasShown
+}
+
+// A wishIndex has the place of each id in the two lists of a wish.
+type wishIndex struct{ wanted, shown map[string]int }
+
+func (a arrangement) indexOf(w *wish) wishIndex {
+	if a.wishes == nil {
+		a.wishes = map[*wish]wishIndex{}
+	}
+	if _, ok := a.wishes[w]; !ok {
+		a.wishes[w] = wishIndex{indexesOf(w.wanted), indexesOf(w.shown)}
+	}
+	return a.wishes[w]
+}
+
+// passedBy ranges over the items that a placement has moved its own past, each with whether that now precedes it.
+func (a arrangement) passedBy(p placement, id string) iter.Seq2[string, bool] {
+	return func(yield func(string, bool) bool) {
+		index, near := a.indexOf(p.wish), max(maxPassings/len(p.shown), reach)
+		from, to := index.shown[id], index.wanted[id]
+		for i := max(from-near, 0); i < min(from+near+1, len(p.shown)); i++ {
+			if precedes := to < index.wanted[p.shown[i]]; precedes != (from < i) && !yield(p.shown[i], precedes) {
+				return
+			}
+		}
+	}
 }
 
 // follows reports whether an op is another, or was made after that and knowing of it.
@@ -61,17 +94,16 @@ func (a arrangement) supersedes(p placement) bool {
 	return p.wish != nil && a.by.First.Before(p.by.First) && a.follows(p.by, a.by)
 }
 
-// mayPredate reports whether a copy with some order may be older than the reordering of an item. It cannot be if that was the
+// mayPredate reports whether a copy that has items at some places may be older than the reordering of an item. It cannot be if that was the
 // item's only one, and the copy has the item past all that it was taken past.
-func (a arrangement) mayPredate(copied []string, id string) bool {
+func (a arrangement) mayPredate(has map[string]int, id string) bool {
 	p := a.placementOf(id)
-	if p.wish == nil || p.isBirth || p.isRepeat || !slices.Contains(p.shown, id) {
+	if !a.moves(p, id) || p.isRepeat {
 		return true
 	}
-	wanted, has, from, kept := indexesOf(p.wanted), indexesOf(copied), slices.Index(p.shown, id), 0
-	for i, other := range p.shown {
-		at, isCopied := has[other]
-		if precedes := wanted[id] < wanted[other]; !isCopied || precedes == (from < i) {
+	kept := 0
+	for other, precedes := range a.passedBy(p, id) {
+		if at, isCopied := has[other]; !isCopied {
 			continue
 		} else if precedes != (has[id] < at) {
 			return true
@@ -154,7 +186,7 @@ func (a arrangement) pairs(order []string) (met, due []pair) {
 	isMoved := make([]bool, len(order))
 	for i, id := range order {
 		if placements[i] = a.placementOf(id); placements[i].wish != nil {
-			isMoved[i] = placements[i].moves(id)
+			isMoved[i] = a.moves(placements[i], id)
 			continue
 		} else if unplaced >= 0 {
 			met = append(met, pair{unplaced, i})
@@ -210,24 +242,14 @@ func (a arrangement) asReordered(order []string, id string, since *field.Actor) 
 // Ana drags Valve below Seal. To drag Seal below Valve undoes that, although it is another item that moves.
 func (a arrangement) undone(before, after []string) map[string][]string {
 	was, is, found := indexesOf(before), indexesOf(after), map[string][]string{}
-	type indexed struct{ wanted, shown map[string]int }
-	wishes := map[*wish]indexed{}
 	for _, id := range before {
 		p := a.placementOf(id)
-		if p.wish == nil || p.isBirth || a.supersedes(p) {
+		if !a.moves(p, id) || a.supersedes(p) {
 			continue
 		}
-		w, ok := wishes[p.wish]
-		if !ok {
-			w = indexed{indexesOf(p.wanted), indexesOf(p.shown)}
-			wishes[p.wish] = w
-		}
 		var passed []string
-		from, wasShown := w.shown[id]
-		for i := 0; wasShown && i < len(p.shown); i++ {
-			other := p.shown[i]
-			at, isPresent := was[other]
-			if precedes := w.wanted[id] < w.wanted[other]; !isPresent || precedes == (from < i) || precedes != (was[id] < at) {
+		for other, precedes := range a.passedBy(p, id) {
+			if at, isPresent := was[other]; !isPresent || precedes != (was[id] < at) {
 				continue
 			} else if precedes == (is[id] < is[other]) {
 				passed = nil

@@ -1,6 +1,7 @@
 package array
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -36,7 +37,7 @@ func (l *listing) replacers(order []string) (later []*field.Actor) {
 		}
 	}
 	for _, c := range against {
-		if l.isLater(&c) && !l.isMeant(&c) {
+		if l.isLater(&c) && !l.isMeant(&c) && !slices.Contains(later, c.by) {
 			later = append(later, c.by)
 		}
 	}
@@ -69,8 +70,8 @@ func (l *listing) overrule(order []string) []string {
 		for _, c := range l.unseen(id, kind) {
 			if l.isLater(&c) {
 				isBlocked = true
-			} else {
-				found, rivals = true, append(rivals, c.by)
+			} else if found = true; !slices.Contains(rivals, c.by) {
+				rivals = append(rivals, c.by)
 			}
 		}
 		return found && !isBlocked
@@ -82,19 +83,27 @@ func (l *listing) overrule(order []string) []string {
 		}
 	}
 	// An item returns to its former place first, since that may be a colleague's choice too.
-	stood, placing := l.earlier, []string{}
+	stood, placing, rest := l.earlier, []string{}, []string(nil)
 	for _, id := range l.wanted {
 		if p := l.path(id); l.item(id) == nil && l.hasGhost(p) && isOverruled(id, removed) {
 			l.bringBack(p, true)
 			placing = append(placing, id)
-			if former := l.node(l.form, p).among; l.item(id) != nil && slices.Contains(former, id) {
+			if former := l.node(l.form, p).among; l.item(id) == nil || !slices.Contains(former, id) {
+				continue
+			} else if len(placing) > l.maxPasses() {
+				rest = append(rest, id)
+			} else {
 				order, stood = beside(order, id, former), beside(stood, id, former)
 			}
 		}
 	}
+	if rest != nil {
+		order, stood = items.Place(order, rest, l.wanted), items.Place(stood, rest, l.wanted)
+	}
 	isReordered, relisters := !l.isAsWanted(order), len(rivals)
 	if len(placing) > 0 && l.losesToLater(order) { // a later op has chosen those places
-		placing, isReordered = slices.DeleteFunc(placing, func(id string) bool { return slices.Contains(order, id) }), false
+		isPlaced := setOf(order)
+		placing, isReordered = slices.DeleteFunc(placing, func(id string) bool { return isPlaced[id] }), false
 		for _, id := range among(stood, l.entering) {
 			delete(l.placed, id)
 		}
@@ -130,7 +139,7 @@ func (l *listing) displace(order []string) {
 			losers = append(losers, loss.lost)
 		}
 	}
-	before, after := indexesOf(stayed), indexesOf(order)
+	a, before, after, isReordered := l.arrangement(), indexesOf(stayed), indexesOf(order), setOf(l.reordered)
 	for _, id := range stayed {
 		if l.peek(l.form, l.path(id)) == nil {
 			continue
@@ -140,7 +149,7 @@ func (l *listing) displace(order []string) {
 			if c.kind != displaced {
 				return false
 			} else if !reverses(before, after, id, c.passed) {
-				return !c.by.IsColleague(l.by) && slices.Contains(l.reordered, id) // she has chosen anew
+				return !c.by.IsColleague(l.by) && isReordered[id] // she has chosen anew
 			}
 			isLost := c.by.IsColleague(l.by) && (len(losers) > 0 || l.isBystander(&c))
 			if isLost {
@@ -148,11 +157,12 @@ func (l *listing) displace(order []string) {
 			}
 			return !isLost
 		})
-		if p := l.arrangement().placementOf(id); p.moves(id) && slices.Contains(losers, p.by) {
-			shown, wanted := indexesOf(p.shown), indexesOf(p.wanted)
-			passed := slices.DeleteFunc(among(p.wanted, p.shown), func(other string) bool {
-				return other != id && (shown[other] < shown[id]) == (wanted[other] < wanted[id])
-			})
+		if p := a.placementOf(id); a.moves(p, id) && slices.Contains(losers, p.by) {
+			passed, wanted := []string{id}, a.indexOf(p.wish).wanted
+			for other := range a.passedBy(p, id) {
+				passed = append(passed, other)
+			}
+			slices.SortFunc(passed, func(x, y string) int { return cmp.Compare(wanted[x], wanted[y]) })
 			if reverses(before, after, id, passed) {
 				n.add(claim{by: p.by, kind: displaced, passed: passed})
 			}

@@ -117,6 +117,7 @@ type resolution struct {
 	losses  []loss
 	arrived []string // the outermost items in which something has been added
 	shown   map[shownKey]forms
+	wishes  map[*wish]wishIndex
 }
 
 func (s *session) resolution(f *Family, before forms, form int) *resolution {

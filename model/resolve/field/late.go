@@ -104,9 +104,10 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	}
 	var blocked []decided
 	var guessed []*Actor
-	for _, piece := range added {
+	isRevived := setOf(revived)
+	for _, piece := range distinct(added) {
 		gone, ok := r.removalAgainst(c, piece)
-		if !ok && r.w.Keeps && slices.Contains(revived, piece) { // both sides had it, so its removal came after the conflict, whatever its rank
+		if !ok && r.w.Keeps && isRevived[piece] { // both sides had it, so its removal came after the conflict, whatever its rank
 			gone, ok = r.book.removed.last(hashOf(id, piece))
 		}
 		if ok {
@@ -129,17 +130,20 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 		}
 	}
 	leavingOut := func(except *Actor) change {
-		less := c
-		isOut := func(piece string) bool {
-			return slices.ContainsFunc(blocked, func(b decided) bool { return b.piece == piece && b.by != except })
+		less, out := c, map[string]bool{}
+		for _, b := range blocked {
+			out[b.piece] = out[b.piece] || b.by != except
 		}
+		isOut := func(piece string) bool { return out[piece] }
 		if less.value = undo(c.rule, c.base, c.value, isOut); slices.ContainsFunc(revived, isOut) {
-			less.value = undo(c.rule, "", less.value, func(word string) bool { return isOut(word) && slices.Contains(revived, word) })
+			less.value = undo(c.rule, "", less.value, func(word string) bool { return isOut(word) && isRevived[word] })
 		}
 		return less
 	}
-	for i, b := range blocked {
-		if i == 0 || b.by != blocked[i-1].by {
+	isTold := map[*Actor]bool{}
+	for _, b := range blocked {
+		if !isTold[b.by] {
+			isTold[b.by] = true
 			wanted, _ := merge(leavingOut(b.by), r.now[c.slot].Value)
 			r.yield(&claim{by: b.by, slot: id}, Side{r.w.By, c.slot, encode(wanted)}, slices.Contains(guessed, b.by))
 		}

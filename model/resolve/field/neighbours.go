@@ -7,24 +7,13 @@ import "slices"
 // maxPairs bounds what a removal remembers of a common word. Beyond it, each returning copy is kept out with a conflict.
 const maxPairs = 32
 
-// pairsWith returns each copy of a word together with the word before it, and with the word after it.
-func pairsWith(v any, word string) (pairs []string) {
-	all, _ := wordsIn(text(v), 0, len(text(v)))
-	for i := 1; i < len(all); i++ {
-		if all[i-1].Text == word || all[i].Text == word {
-			pairs = append(pairs, all[i-1].Text+" "+all[i].Text)
-		}
-	}
-	return pairs
-}
-
 // notePairs notes the pairs of a word whose copy to cut was absent. Those that its author left keep nothing out, like a present copy.
 func (r *resolution) notePairs(c change, word string) {
-	pairs := pairsWith(c.base, word)
+	pairs := r.lexiconOf(c.base).pairsWith(word)
 	if len(pairs) > maxPairs {
 		return
 	}
-	cut := surplus(pairs, pairsWith(c.value, word), true)
+	cut := surplus(pairs, r.lexiconOf(c.value).pairsWith(word), true)
 	for _, pair := range pairs {
 		gone := removal{hashOf(r.slots[c.slot].ID, pair), r.w.By, presentCopy}
 		if slices.Contains(cut, pair) {
@@ -36,7 +25,7 @@ func (r *resolution) notePairs(c change, word string) {
 
 // spares reports whether a change adds a copy of a word that a remover had left: it has a neighbour of such a copy, and none of a cut one.
 func (r *resolution) spares(remover *Actor, c change, word string) (isLeft bool) {
-	for _, pair := range surplus(pairsWith(c.value, word), pairsWith(c.base, word), true) {
+	for _, pair := range surplus(r.lexiconOf(c.value).pairsWith(word), r.lexiconOf(c.base).pairsWith(word), true) {
 		for _, gone := range r.book.lastRemovals(hashOf(r.slots[c.slot].ID, pair)) {
 			if gone.by.Op != remover.Op {
 				continue

@@ -21,6 +21,7 @@ type snapshot struct {
 type slotForms struct {
 	raw     value.Raw
 	members map[string]bool
+	words   *lexicon
 	// reworded leads from the present text to this one.
 	reworded *rewording
 }
@@ -44,10 +45,13 @@ func (s *snapshot) raw(slot int) value.Raw {
 
 // has reports whether a slot has a piece.
 func (s *snapshot) has(slot int, piece string) bool {
-	if text, isText := s.state[slot].Value.(string); isText {
-		return threeway.HasWord(text, piece)
-	}
 	f := s.formsOf(slot)
+	if text, isText := s.state[slot].Value.(string); isText {
+		if f.words == nil {
+			f.words = &lexicon{text: text}
+		}
+		return f.words.has(piece)
+	}
 	if f.members == nil {
 		members := membersOf(s.state[slot].Value)
 		f.members = make(map[string]bool, len(members))
@@ -133,7 +137,7 @@ func surplus(of, over []string, counted bool) (extra []string) {
 func keepsCutWord(c change, now, merged any) bool {
 	_, cut := difference(c)
 	_, gone := wordDifference(text(now), text(merged))
-	return slices.ContainsFunc(surplus(cut, gone, true), func(word string) bool { return threeway.HasWord(text(merged), word) })
+	return slices.ContainsFunc(surplus(cut, gone, true), (&lexicon{text: text(merged)}).has)
 }
 
 // undo returns a text or a set as it would be if the change to it from base had left some pieces alone.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -75,6 +74,38 @@ func (r *resolution) addClaim(c claim) {
 	r.book.claims = append(r.book.claims, c)
 }
 
+// addShared adds claims on pieces that others may have claimed. If they are many, each is set only beside those on its own piece.
+func (r *resolution) addShared(shared []claim) {
+	if len(shared) <= few {
+		for _, c := range shared {
+			r.addClaim(c)
+		}
+		return
+	}
+	pieceOf := func(c claim) claim { return claim{kind: c.kind, slot: c.slot, from: c.from, to: c.to, value: c.value} }
+	onPiece := make(map[claim][]claim, len(shared))
+	for _, c := range shared {
+		onPiece[pieceOf(c)] = nil
+	}
+	var all []claim
+	for _, c := range r.book.claims {
+		if others, ok := onPiece[pieceOf(c)]; ok {
+			onPiece[pieceOf(c)] = append(others, c)
+		} else {
+			all = append(all, c)
+		}
+	}
+	for _, c := range shared {
+		if others, ok := onPiece[pieceOf(c)]; ok {
+			r.book.claims = others
+			r.addClaim(c)
+			all = append(all, r.book.claims...)
+			delete(onPiece, pieceOf(c))
+		}
+	}
+	r.book.claims = all
+}
+
 // supersedes reports whether the write's claim on a thing protects it against every op that an earlier claim on it does.
 func (r *resolution) supersedes(earlier *claim) bool {
 	by, other := r.w.By, earlier.by
@@ -94,7 +125,7 @@ func (r *resolution) supersedes(earlier *claim) bool {
 func (r *resolution) claimPieces(c change) {
 	id := r.slots[c.slot].ID
 	added, removed := difference(c)
-	for _, piece := range removed {
+	for _, piece := range distinct(removed) {
 		gone := removal{hashOf(id, piece), r.w.By, r.extentOf(c, piece)}
 		if gone.extent == absentCopy {
 			r.notePairs(c, piece)
@@ -111,25 +142,23 @@ func (r *resolution) claimPieces(c change) {
 		r.claimWords(c.slot, added)
 		return
 	}
+	var shared []claim
 	for _, piece := range added {
 		if own := (claim{by: r.w.By, slot: id, kind: member, value: value.Raw(piece)}); r.before.has(c.slot, piece) {
-			r.addClaim(own)
+			shared = append(shared, own)
 		} else if r.after.has(c.slot, piece) {
 			r.book.claims = append(r.book.claims, own)
 		}
 	}
+	r.addShared(shared)
 }
 
 // extentOf says which copies of a piece a change has removed.
 func (r *resolution) extentOf(c change, piece string) extent {
-	if c.rule != schema.MergeText || !threeway.HasWord(text(c.value), piece) {
+	if c.rule != schema.MergeText || !r.lexiconOf(c.value).has(piece) {
 		return everyCopy
-	}
-	change := r.reworded(&r.after, c.slot)
-	for i, word := range change.old {
-		if change.moved[i] < 0 && word.Text == piece {
-			return presentCopy
-		}
+	} else if r.reworded(&r.after, c.slot).cuts(piece) {
+		return presentCopy
 	}
 	return absentCopy
 }
@@ -146,23 +175,26 @@ func (r *resolution) claimWords(slot int, added []string) {
 		fresh.add(change.newAt[j], change.newAt[j]+len(change.new[j].Text))
 		texts = append(texts, change.new[j].Text)
 	}
-	wanted, shared := surplus(added, texts, true), runs{like: own, text: change.newText}
+	wanted, shared := map[string]int{}, runs{like: own, text: change.newText}
+	for _, word := range surplus(added, texts, true) {
+		wanted[word]++
+	}
 	for i := len(older) - 1; i >= 0 && len(wanted) > 0; i-- {
 		if older[i].kind != words || older[i].slot != own.slot {
 			continue
 		}
 		claimed, offsets := wordsIn(change.newText, int(older[i].from), int(older[i].to))
 		for j, word := range claimed {
-			if k := slices.Index(wanted, word.Text); k >= 0 {
-				wanted = slices.Delete(wanted, k, k+1)
+			if wanted[word.Text] > 0 {
+				if wanted[word.Text]--; wanted[word.Text] == 0 {
+					delete(wanted, word.Text)
+				}
 				shared.add(offsets[j], offsets[j]+len(word.Text))
 			}
 		}
 	}
 	r.book.claims = fresh.claims
-	for _, run := range shared.claims {
-		r.addClaim(run)
-	}
+	r.addShared(shared.claims)
 }
 
 // claimSideEffects claims the parts that the write has altered without meaning to, since text can slide from one part to another.

@@ -78,7 +78,8 @@ type resolution struct {
 	// undoing has those of the changes that may be a whole copy's return to an older value.
 	undoing []change
 	// losses lack their winners' values until the result is known.
-	losses []Loss
+	losses   []Loss
+	lexicons []*lexicon
 }
 
 // Resolve applies one write to a field that has this book and this state. It changes neither.

@@ -15,33 +15,58 @@ func (r *resolution) reportRivalWords(c change, merged any) {
 		return
 	}
 	var losses []pieceLoss
+	var authors map[string][]*Actor
+	var unclaimed []string
 	for _, rivalry := range threeway.Rivalries(text(c.base), now, text(c.value)) {
+		if authors == nil {
+			authors = r.unseenAuthors(c.slot)
+		}
 		var removers []*Actor
-		for _, word := range rivalry.Replaced {
+		for _, word := range distinct(rivalry.Replaced) {
 			for _, gone := range r.book.lastRemovals(hashOf(r.slots[c.slot].ID, word)) {
-				removers = append(removers, gone.by)
+				removers = withActor(removers, gone.by)
 			}
 		}
-		for i := range r.book.claims {
-			other := &r.book.claims[i]
-			if other.kind != words || other.slot != r.slots[c.slot].ID || !r.misses(other) || !claimsAny(other, now, rivalry.Theirs) {
-				continue
+		var rivals []*Actor
+		for _, word := range rivalry.Theirs {
+			for _, author := range authors[word] {
+				rivals = withActor(rivals, author)
 			}
+		}
+		for _, rival := range rivals {
 			// Words that were merely added beside one which somebody else has cut are no replacement of it.
-			if slices.ContainsFunc(removers, func(by *Actor) bool { return !by.IsColleague(other.by) }) {
-				losses = addPieceLoss(losses, other.by, c.slot, rivalry.Ours)
+			if slices.ContainsFunc(removers, func(by *Actor) bool { return !by.IsColleague(rival) }) {
+				losses = addPieceLoss(losses, rival, c.slot, rivalry.Ours)
 			}
 		}
 		if removers == nil && !r.w.By.crossesRestore() { // the words came from a rejected edit, or the whole text has been replaced
-			r.lose(r.w.By, c.slot, encode(undo(c.rule, c.value, merged, func(word string) bool { return slices.Contains(rivalry.Theirs, word) })))
+			unclaimed = append(unclaimed, rivalry.Theirs...)
 		}
+	}
+	if isUnclaimed := setOf(unclaimed); unclaimed != nil {
+		r.lose(r.w.By, c.slot, encode(undo(c.rule, c.value, merged, func(word string) bool { return isUnclaimed[word] })))
 	}
 	for _, l := range losses {
 		r.lose(l.by, c.slot, encode(undo(c.rule, now, merged, func(word string) bool { return l.pieces[word] })))
 	}
 }
 
-// claimsAny reports whether a claim on a run of a text has any of some words.
-func claimsAny(c *claim, text string, some []string) bool {
-	return int(c.to) <= len(text) && slices.ContainsFunc(some, func(word string) bool { return threeway.HasWord(text[c.from:c.to], word) })
+// unseenAuthors returns, for each word of a text, the ops that claim it and that the author had not seen.
+func (r *resolution) unseenAuthors(slot int) map[string][]*Actor {
+	now, authors := text(r.now[slot].Value), map[string][]*Actor{}
+	for i := range r.book.claims {
+		if c := &r.book.claims[i]; c.kind == words && c.slot == r.slots[slot].ID && int(c.to) <= len(now) && r.misses(c) {
+			for _, word := range threeway.Words(now[c.from:c.to]) {
+				authors[word.Text] = withActor(authors[word.Text], c.by)
+			}
+		}
+	}
+	return authors
+}
+
+func withActor(all []*Actor, by *Actor) []*Actor {
+	if slices.Contains(all, by) {
+		return all
+	}
+	return append(all, by)
 }

@@ -19,6 +19,7 @@ type rewording struct {
 	old, new              []threeway.Word
 	// oldAt and newAt have the offset of each word. moved has the index of each old word among the new ones, or -1.
 	oldAt, newAt, moved []int
+	cut                 map[string]bool // see [rewording.cuts]
 }
 
 // wordsIn returns the words of a part of a text, and their offsets in the whole.
@@ -109,6 +110,14 @@ func (r *rewording) lost(c *claim) (words []string) {
 	return words
 }
 
+// cuts reports whether any copy of a word has gone.
+func (r *rewording) cuts(word string) bool {
+	if r.cut == nil {
+		r.cut = setOf(r.lost(&claim{to: int32(len(r.oldText))}))
+	}
+	return r.cut[word]
+}
+
 // appendMoved appends the runs of claimed words that are still there, at their new places.
 func (r *rewording) appendMoved(claims []claim, c *claim) []claim {
 	shift := int32(r.newEnd - r.oldEnd)
@@ -175,6 +184,8 @@ const (
 	longText = 512
 	// anchorTries is how many words on each side of a change may be tried as its anchor.
 	anchorTries = 24
+	// maxSearchedBytes bounds the search for the words that a colleague has moved.
+	maxSearchedBytes = 1 << 26
 )
 
 // mergeText is [threeway.Text]. In a long text it first sets aside what lies beyond two anchors: words on either side of our change that
@@ -187,7 +198,7 @@ func mergeText(base, theirs, ours any) (merged any, clashed bool) {
 		to, theirTo := anchorAfter(b, t, len(b)-end)
 		if theirFrom <= theirTo {
 			b, o, part := b[from:to], o[from:len(o)-len(b)+to], t[theirFrom:theirTo]
-			if _, cut := wordDifference(b, o); !slices.ContainsFunc(cut, func(word string) bool { return hasLeft(word, b, part, t) }) {
+			if _, cut := wordDifference(b, o); !mayHaveLeft(distinct(cut), b, part, t) {
 				merged, clashed, _ = threeway.Text(b, part, o)
 				return t[:theirFrom] + text(merged) + t[theirTo:], clashed
 			}
@@ -197,13 +208,15 @@ func mergeText(base, theirs, ours any) (merged any, clashed bool) {
 	return merged, clashed
 }
 
-// hasLeft reports whether they may have moved a word out of a part of their text. Only a merge of the whole can follow it.
-func hasLeft(word, base, part, whole string) bool {
-	if len(part) == len(whole) {
+// mayHaveLeft reports whether they may have moved some words out of a part of their text. Only a merge of the whole can follow it.
+func mayHaveLeft(words []string, base, part, whole string) bool {
+	if len(part) == len(whole) || part == base {
 		return false
 	}
-	stayed := strings.Count(part, word)
-	return stayed < strings.Count(base, word) && strings.Count(whole, word) > stayed
+	return len(words) > maxSearchedBytes/len(whole) || slices.ContainsFunc(words, func(word string) bool {
+		stayed := strings.Count(part, word)
+		return stayed < strings.Count(base, word) && strings.Count(whole, word) > stayed
+	})
 }
 
 // anchorBefore returns where an anchor starts in the base and in theirs, or zeros. It leaves at least one word between itself and a place.
