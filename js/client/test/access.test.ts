@@ -8,7 +8,7 @@ import { afterAll, beforeAll, expect, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { Route } from "../src/sync/route.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
-import { launch, until } from "./support/device.js";
+import { backUp, launch, until } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
 
 const keys = mkdtempSync(join(tmpdir(), "shapeshift-keys-"));
@@ -194,4 +194,30 @@ test("after a setToken that fails, the only user gets back in offline, and takes
   await next.db.close();
   const bos = await launch(1, { ...options, token: () => signed({ sub: "bo" }), connect: false });
   expect(bos.db.unsent).toEqual({ bo: 1 });
+});
+
+/** An edit is made with no user, and backed up. Ana sends it and replaces its value, and Bo then signs in on the backup. */
+async function titleAfterABackup(follows: boolean) {
+  const { options, onServer } = await anasTablet();
+  const tablet = { ...options, storage: memory() };
+  const nobodys = await launch(1, { ...tablet, connect: false });
+  await nobodys.inspections.create({ id: "b", title: "First" });
+  await nobodys.db.close();
+  const storage = await backUp(tablet.storage);
+  const anas = await launch(1, { ...tablet, token: signed(NORTH) });
+  await anas.inspections.update("b", { title: "Second" });
+  await anas.db.synced();
+  const token = signed({ ...NORTH, sub: "bo" });
+  const { db } = await launch(1, { ...options, storage, token, ...(!follows && { spaces: [] }) });
+  await db.synced();
+  return [(await onServer())[1].title, db.rejected.length + db.conflicts.length];
+}
+
+test("a backup does not send an edit again that another user has taken since", async () => {
+  expect(await titleAfterABackup(true)).toEqual(["Second", 0]);
+});
+
+// This is a known issue.
+test.fails("nor does it if the device no longer follows the edit's space", async () => {
+  expect(await titleAfterABackup(false)).toEqual(["Second", 0]);
 });

@@ -4,7 +4,7 @@
 import { isFull } from "../base/errors.js";
 import { decodeUtf8 } from "../base/platform.js";
 import { hashText } from "../base/hash.js";
-import { device, READERS, TOKENS, updateDevice } from "../store/layout.js";
+import { device, numbered, READERS, TOKENS, updateDevice } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
@@ -32,6 +32,8 @@ export class Credentials {
   private given?: string;
   /** The function that `open` was given has given no token, and may yet name anybody. */
   private unsure: boolean;
+  /** The key of the last edit from before this launch. */
+  private readonly earlier: string;
 
   constructor(
     private readonly store: Store,
@@ -41,6 +43,7 @@ export class Credentials {
   ) {
     if (typeof source === "string") [this.subject, this.given] = [subjectOf(source), source];
     this.unsure = typeof source === "function" && named === undefined;
+    this.earlier = numbered(device(store.rows)?.edits ?? 0);
   }
 
   /** Failing any better word, it is whoever last used the device. */
@@ -124,7 +127,7 @@ export class Credentials {
       // After `use`, only a token can say whose the edits are. The last user may still be assumed at the next launch.
       if (this.lacksToken && (this.uses > 0 || device(tx).former))
         updateDevice(tx, { user: "", former: this.lastUser });
-      else signIn(tx, this.user, this.user === this.recorded);
+      else signIn(tx, this.user, this.user === this.recorded, this.earlier);
       return { user: this.user, isNewer: !isCramped && this.noteToken(tx) };
     };
     const committed = ({ user, isNewer }: ReturnType<typeof step>) => {
