@@ -14,6 +14,9 @@ type Query = <T>(statement: string, parameters?: SqlValue[]) => Promise<T[]>;
 const SPARE_PAGES = 320;
 const PAGES_PER_ROW = 16;
 
+/** A loss of power may damage the second database, which SQL cannot delete. The next name is then used. */
+const SUFFIXES = ["-room", "-room2", "-room3"];
+
 const FILL = `WITH RECURSIVE each(n) AS (SELECT ? UNION ALL SELECT n - ${PAGES_PER_ROW} FROM each WHERE n > 0)
   INSERT INTO shapeshift_room.filler SELECT randomblob(${PAGES_PER_ROW} * 4096) FROM each`;
 
@@ -26,12 +29,17 @@ export class Room {
 
   /** Comes before each transaction that writes. */
   async attach(): Promise<void> {
-    if (this.isAttached) return;
+    for (const suffix of SUFFIXES) if (!this.isAttached) await this.attachFile(suffix);
+  }
+
+  private async attachFile(suffix: string): Promise<void> {
     const { query } = this;
     try {
       const [{ file }] = await query<{ file: string }>("PRAGMA database_list");
       if (!file) return;
-      await query("ATTACH ? AS shapeshift_room", [`${file}-room`]);
+      await query("ATTACH ? AS shapeshift_room", [file + suffix]);
+      const [check] = await query<{ quick_check: string }>("PRAGMA shapeshift_room.quick_check");
+      if (check.quick_check !== "ok") throw new Error(check.quick_check);
       await query("PRAGMA shapeshift_room.journal_mode = TRUNCATE");
       await query("CREATE TABLE IF NOT EXISTS shapeshift_room.filler (bytes BLOB)");
       await query("PRAGMA shapeshift_room.synchronous = OFF");

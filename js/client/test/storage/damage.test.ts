@@ -162,6 +162,15 @@ describe.each([
   });
 });
 
+test("damage to the file that tests for room stops no edit", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  await (await launch(1, { storage: sqlite(file) })).db.close();
+  writeFileSync(`${file}-room`, readFileSync(`${file}-room`).fill(7, PAGE_BYTES));
+  const { db, inspections } = await launch(1, { storage: sqlite(file) });
+  await inspections.create({ title: "Valve" });
+  expect(db.details.storage).toBeUndefined();
+});
+
 test("a flipped bit in the journal that a killed app has left loses no edit", async () => {
   const [file, left] = ["tablet.db", "left.db"].map((name) => join(scratchDir(), name));
   const { inspections } = await launch(1, { storage: throughExpo(file) });
