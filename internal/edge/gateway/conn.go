@@ -137,6 +137,8 @@ func (c *conn) readAll(message string, err error) error {
 			c.subject.pace(c.ctx, frame, before-len(message))
 			if err := errors.Join(c.ctx.Err(), c.handle(frame)); err != nil {
 				return err
+			} else if _, isFollow := frame.(*wire.Follow); isFollow {
+				c.endFollows(message)
 			}
 		}
 	}

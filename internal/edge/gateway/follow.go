@@ -34,8 +34,11 @@ const (
 
 // feeds is the spaces that a device follows. It is guarded by conn.mu.
 type feeds struct {
-	follows map[string]*follow
-	pulls   int // in flight
+	follows    map[string]*follow
+	pulls      int // in flight
+	catchingUp int // how many of the follows are
+	// mayFollowMore says that the message which is being read may have further Follows.
+	mayFollowMore bool
 	// The first follows lie in the connection's own memory, since a change touches both. None is used twice.
 	first [2]follow
 	made  int
@@ -67,6 +70,7 @@ type follow struct {
 	isPullDue bool // even if the device is level
 	isMet     bool // the space is known to have met the subject
 	pulled    int  // bytes
+	crossing
 }
 
 func (c *conn) follow(frame *wire.Follow) error {
@@ -104,7 +108,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 	if c.follows == nil {
 		c.follows = map[string]*follow{}
 	}
-	c.follows[f.next.Space], f.synced = f, c.syncAsked
+	c.follows[f.next.Space], f.synced, c.mayFollowMore = f, c.syncAsked, true
 	if len(c.follows) > wire.MaxFollows {
 		return malformed("a device may follow at most %d spaces", wire.MaxFollows)
 	}
@@ -175,6 +179,7 @@ func (c *conn) sync(frame *wire.Sync) error {
 			}
 		}
 		c.early = append(c.early, early)
+		c.roomy.Broadcast() // see [follow.awaitArrivals]
 	}
 	for _, f := range c.follows {
 		f.startPulling()
@@ -223,7 +228,7 @@ func (f *follow) change(u feed.Update) {
 	case f.left || f.pulling || u.Head <= f.next.Cursor:
 	case f.next.MayWrite: // a pull has the space meet the subject
 		f.startPulling()
-	case u.Continues(f.next.Cursor) && u.Revision <= c.revision && c.queued < roomyBytes && c.afford(len(u.Frame)):
+	case u.Continues(f.next.Cursor) && u.Revision <= c.revision && c.queued < roomyBytes && !c.mayOvertakeArrival(u.Frame) && c.afford(len(u.Frame)):
 		f.offer(u.Frame)
 		f.next.Cursor = u.Head
 	default:
@@ -264,7 +269,9 @@ func (f *follow) catchUp() {
 	defer c.gateway.metrics.catchingUp.Dec()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !f.caughtUp || f.synced < c.syncAsked || f.next.Cursor < f.head || f.isPullDue {
+	c.catchingUp++
+	defer func() { c.catchingUp-- }()
+	for !f.caughtUp || f.synced < c.syncAsked || f.next.Cursor < f.head || f.isPullDue || f.finished < f.wanted {
 		// The first page is a linearizable read that starts after this Sync arrived, so its head
 		// covers all that the Sync asks for.
 		sync := c.syncAsked
@@ -291,9 +298,13 @@ func (f *follow) catchUp() {
 // level pulls as far as the head that its first page finds, and returns the move that was under way then, if
 // one was. It fails only if the feed has ended. The caller holds conn.mu.
 func (f *follow) level() (move uint64, ok bool) {
+	f.begun++
 	goal, move, ok := f.pull()
 	for ok && (f.next.Resume != "" || f.next.Cursor < goal) {
 		_, _, ok = f.pull()
+	}
+	if f.finished++; f.finished <= f.wanted {
+		f.conn.roomy.Broadcast()
 	}
 	return move, ok
 }
@@ -313,7 +324,7 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		f.next.MayWrite, f.isPullDue = f.isToBeMet(), false
 		page, err := f.fetchAfforded()
 		f.awaitTurn(len(page.Frames))
-		c.pulls--
+		c.pulls, f.isFailing = c.pulls-1, err != nil
 		c.roomy.Broadcast()
 		if err != nil || f.left {
 			c.settle()
@@ -330,10 +341,13 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		if !f.caughtUp && len(page.Frames) > flow.MinPart {
 			c.enqueueUrgent(encode(&wire.Behind{Space: f.next.Space, Head: page.Head, Moving: page.Move != 0}))
 		}
-		if f.caughtUp && len(page.Frames) <= flow.MinPart { // live changes that came while a Sync was being answered
-			f.offer(page.Frames)
+		if rest, hasWaited := f.awaitArrivals(&page); f.left {
+			c.settle()
+			continue
+		} else if f.caughtUp && len(rest) <= flow.MinPart && !hasWaited { // live changes that came while a Sync was being answered
+			f.offer(rest)
 		} else {
-			f.enqueue(page.Frames)
+			f.enqueue(rest)
 		}
 		c.settle()
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)

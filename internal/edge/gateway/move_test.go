@@ -84,3 +84,32 @@ func TestOnlyASubjectsFirstReadOfASpaceChangesIt(t *testing.T) {
 		t.Error("a reconnection would cost a commit")
 	}
 }
+
+func TestADeviceHearsOfEachArrivalBeforeItsDeparture(t *testing.T) {
+	t.Parallel()
+	const away = "north:away"
+	s := startNodes(t, 1, nil)[0]
+	s.dial(t, hello("ana:north", 1)).push(run(crew, 1, 1, create("east", "moving")), run(away, 1, 1, create("west", "moving")))
+	table := s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot
+	for _, m := range [][3]string{{"east", crew, away}, {"west", away, crew}, {"east", away, crew}} {
+		must.Get(s.Shards.Move(t.Context(), routing.Move{Record: lens.Key{Table: table, ID: m[0]}, From: m[1], To: m[2], Seen: 1 << 20}, nil))
+	}
+	d := s.dial(t, hello("ana:north", 1), &wire.Follow{Space: crew, Cursor: 1}, &wire.Follow{Space: away, Cursor: 1})
+	d.cursors[crew], d.cursors[away] = 1, 1
+	for copies, departures := map[string]int{"east": 1, "west": 1}, 0; departures < 3; {
+		change, isChange := d.next().(*wire.Change)
+		if !isChange {
+			continue
+		}
+		must.Do(t, change.EachResult(func(result *wire.Result) {
+			switch e := result.Effects[0]; e.Kind {
+			case lens.Put:
+				copies[e.Record.ID]++
+			case lens.Drop:
+				if departures, copies[e.Record.ID] = departures+1, copies[e.Record.ID]-1; copies[e.Record.ID] == 0 {
+					t.Errorf("%s is in neither space", e.Record.ID)
+				}
+			}
+		}))
+	}
+}

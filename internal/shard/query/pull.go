@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"encoding/binary"
+	"strings"
 	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -66,13 +67,21 @@ type Pulled struct {
 	Move uint64
 	// IsStranger says that the subject may write to the space, which has yet to meet it.
 	IsStranger bool
+	// HasMoves says that the frames are entries of a log that has moves. A node of release 0.2 never says so.
+	HasMoves bool
 }
+
+// hasMovesField is the later field of a [Pulled] that has moves: a tag, and an empty string.
+const hasMovesField = "\x01\x00"
 
 // appendTo ends an answer that begins with its frames, which are then never copied: it appends the
 // other fields, and then the length of the frames.
 func (p *Pulled) appendTo(frames []byte) []byte {
 	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(frames, p.Revision), p.Head), p.Forked)
 	b = wire.AppendBool(wire.AppendUint(wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume), p.Move), p.IsStranger)
+	if p.HasMoves {
+		b = append(b, hasMovesField...)
+	}
 	return binary.BigEndian.AppendUint32(b, uint32(len(frames)))
 }
 
@@ -84,7 +93,9 @@ func DecodePulled(encoded []byte) (Pulled, error) {
 	}
 	frames := encoded[:binary.BigEndian.Uint32(encoded[end:])]
 	r := wire.NewReader(wire.Freeze(encoded[len(frames):end]))
-	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Uint(), r.Bool()}
+	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Uint(), r.Bool(), false}
+	later := r
+	p.HasMoves = strings.HasPrefix(later.Rest(), hasMovesField)
 	return p, r.End()
 }
 
@@ -108,6 +119,12 @@ func (s *Server) pull(v *space.View, p *Pull) []byte {
 		frames = (*gathered)[:0]
 		for e := range v.Entries(p.Cursor) {
 			if frames, answer.Cursor = append(frames, e.Frame...), e.Last; len(frames) >= pullBytes {
+				break
+			}
+		}
+		if len(frames) > 0 {
+			for range move.Links(v) {
+				answer.HasMoves = true
 				break
 			}
 		}
