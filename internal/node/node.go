@@ -154,7 +154,7 @@ func Start(config Config) (*Node, error) {
 	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
 	shards := routing.New(member, catalog, leader)
 	var keeper atomic.Pointer[lasting.Keeper] // edits may arrive before it is made
-	setAside := func() (decide.SetAside, bool) { return keeper.Load().SetAside() }
+	setAside := func() ([]decide.SetAside, bool) { return keeper.Load().SetAside() }
 	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: setAside})
 	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
 	census.Serve(leader, shards.FirstCount)

@@ -6,7 +6,7 @@
 
 **Cause.** A restore took the order only from the manifest that it restored. A restore that was run again once it had reached its erasures also ignored a new `--set-aside` or `--since`.
 
-**Fix.** The order is one of the lists that a restore gathers from every source. Its epoch is not in an earlier backup's lineage, so the new cluster takes it over under its own epoch, and spares the edits that were made just after the first restore. A repeated command adds what it knows.
+**Fix.** The order is one of the lists that a restore gathers from every source. Its epoch is not in an earlier backup's lineage, so the new cluster takes it over under its own epoch. [The first way of doing so](plain-restore-sets-aside-good-edits.md) covered too much. A repeated command adds what it knows.
 
 **Test.** `TestEditsStayAsideWhenTheSameBackupIsRestoredAgain` and `TestARestoreThatIsRunAgainObeysItsNewOrder` in [lasting_test.go](../../internal/ops/backup/lasting_test.go).
 

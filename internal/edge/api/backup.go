@@ -44,14 +44,14 @@ func (s *Server) backupInfo(c *call) error {
 	if err != nil {
 		return err
 	}
-	setAside, err := s.Lasting.LastSetAside(ctx)
+	last, orders, err := s.Lasting.Orders(ctx)
 	if err != nil {
 		return err
 	}
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
 	return c.reply(model.BackupInfo{
 		Format: machine.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
-		FileStore: s.Files.Directory(), LastSetAside: setAside,
+		FileStore: s.Files.Directory(), LastSetAside: last, Orders: orders,
 	})
 }
 
@@ -162,10 +162,9 @@ func (s *Server) finishRestore(c *call) error {
 		return model.Refused.With("this cluster has the same epoch as the one that was backed up, so devices could not tell them apart: " +
 			"start its nodes on new data directories, and restore again")
 	}
-	if last := in.LastSetAside; in.SetAside {
-		in.LastSetAside = model.SetAside{Epoch: epoch, Time: max(uint64(time.Now().UnixMilli()), last.Time+1)}
-	} else if last.Epoch != 0 && !slices.Contains(restored.Epochs, last.Epoch) { // it came after the backup, so it covers all of that one's history
-		in.LastSetAside = model.SetAside{Epoch: epoch, Time: last.Time + 1, Origin: cmp.Or(last.Origin, last.Epoch)}
+	orders := model.TakeOver(model.WithOrders(in.Orders, in.LastSetAside), epoch, restored.Epochs, in.Began)
+	if in.SetAside {
+		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli()), Since: in.Began}
 	}
 	if in.RevokeAll && c.grant.HasToken() {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, c.grant)
@@ -176,7 +175,7 @@ func (s *Server) finishRestore(c *call) error {
 		}
 	}
 	keep := func() error {
-		return s.Lasting.Keep(ctx, model.Lists{Revoked: in.Revoked, LastSetAside: in.LastSetAside})
+		return s.Lasting.Keep(ctx, model.Lists{Revoked: in.Revoked, Orders: model.WithOrders(orders, in.LastSetAside)})
 	}
 	if restored.Backup == in.Backup && restored.Erasing && in.Erasing { // the command has been run again, and may know of more
 		err = keep()

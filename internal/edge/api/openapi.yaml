@@ -1009,7 +1009,8 @@ paths:
                   lastSetAside: &lastSetAside
                     type: object
                     description: The epoch and the time of the last restore which set lost edits aside, if there was one.
-                    properties: { epoch: { type: integer }, time: { type: integer }, origin: { type: integer } }
+                    properties: { epoch: { type: integer }, time: { type: integer }, since: { type: integer }, origin: { type: integer } }
+                  orders: &orders { type: array, description: Every such restore that is known., items: *lastSetAside }
         default: *problem
 
   /v1/admin/backup/{shard}:
@@ -1064,7 +1065,7 @@ paths:
                 properties:
                   notes:
                     type: array
-                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, forgotten: { type: object }, lastSetAside: *lastSetAside, erased: { type: array, items: { type: object } } } }
+                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, forgotten: { type: object }, orders: *orders, erased: { type: array, items: { type: object } } } }
         default: *problem
 
   /v1/admin/restore/begin:
@@ -1154,6 +1155,8 @@ paths:
                 revoked: *revoked
                 setAside: { type: boolean, description: Hand the edits that the backup lacks back to their devices. }
                 lastSetAside: *lastSetAside
+                orders: *orders
+                began: { type: integer, description: The Unix millisecond in which the backup began. }
                 revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
                 erasing: { type: boolean, description: Keep devices and programs waiting until this is sent again without it. }
       responses: *restored

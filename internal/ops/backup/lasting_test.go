@@ -218,3 +218,28 @@ func (key issuer) tablet(s *site, storage client.Storage, write ...string) *clie
 		Bundle:  must.Get(migration.Catalog(migrations)).Bundle(1), Storage: storage, Spaces: []string{crew}, Offline: true,
 	}))
 }
+
+func TestALaterRestoreSetsAsideOnlyWhatTheFirstDid(t *testing.T) {
+	old, storages, ana, bo := withRecord(t)
+	monday := old.backUpTo()
+	old.retitle(ana, "Kept")
+	time.Sleep(time.Millisecond) // which is how finely edits are dated
+	tuesday := old.backUpTo()
+	old.retitle(bo, "Damage")
+	restore := func(dir string, flags ...string) *site {
+		s := start(t, local.Config{Shards: 1})
+		s.run(true, "Restored backup", append([]string{"restore", dir}, flags...)...)
+		return s
+	}
+	second := restore(tuesday, "--set-aside")
+	wednesday, cys := second.backUpTo(), client.NewMemory()
+	second.retitle(second.tablet(cys), "Later")
+
+	third := restore(monday, "--since", second.URLs[0])
+	third.sync(third.tablet(clones(storages, 0)[0]))
+	third.setsAside(third.tablet(clones(storages, 1)[0]), "Kept")
+
+	fourth := restore(wednesday, "--since", third.URLs[0])
+	fourth.sync(fourth.tablet(cys.Clone()))
+	fourth.setsAside(fourth.tablet(clones(storages, 1)[0]), "Later")
+}

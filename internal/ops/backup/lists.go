@@ -30,7 +30,7 @@ func (b *Backup) RevokesAll() bool {
 
 func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {
 	erased, err := erasuresOf(ctx, client)
-	return Lists{Revoked: info.Revoked, Erased: erased, LastSetAside: info.LastSetAside}, err
+	return Lists{Revoked: info.Revoked, Erased: erased, LastSetAside: info.LastSetAside, Orders: info.Orders}, err
 }
 
 func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure, _ error) {

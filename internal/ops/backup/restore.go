@@ -170,5 +170,8 @@ func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool)
 	end := model.RestoreEnd{
 		Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, LastSetAside: b.LastSetAside, RevokeAll: b.RevokesAll(), Erasing: erasing,
 	}
+	if b.SetAside || len(b.Orders) > 0 { // a node of release 0.2 refuses these
+		end.Orders, end.Began = b.Orders, uint64(max(b.Began.UnixMilli(), 0))
+	}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }

@@ -171,7 +171,7 @@ func fateOfLaterWork(b *backup.Backup) string {
 	edits := "Devices send their later edits again when they reconnect."
 	if b.SetAside {
 		edits = "Devices' later edits are handed back to their apps."
-	} else if b.LastSetAside.Time != 0 {
+	} else if len(model.WithOrders(b.Orders, b.LastSetAside)) > 0 {
 		edits += " Those that an earlier restore set aside stay aside."
 	}
 	return fmt.Sprintf("Everything that was acknowledged before %s is back. %s\n"+

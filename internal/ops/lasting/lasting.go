@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"time"
 
@@ -50,18 +51,18 @@ type Config struct {
 type Keeper struct {
 	Config
 
-	saving   sync.Mutex
-	saved    model.SetAside
-	mu       sync.Mutex
-	setAside model.SetAside
-	settled  uint64 // the epoch in which setAside is known to be final
+	saving  sync.Mutex
+	saved   int // how many of the orders the disk has
+	mu      sync.Mutex
+	orders  []model.SetAside
+	settled uint64 // the epoch in which the orders are known to be final
 }
 
-// An item of the directory's list has an order to set edits aside, or the epoch of a recovery after which a step has been done.
+// An item of the directory's list has orders to set edits aside, or the epoch of a recovery after which a step has been done.
 type item struct {
-	SetAside model.SetAside `json:"setAside,omitzero"`
-	Gathered uint64         `json:"gathered,omitempty"`
-	Erased   uint64         `json:"erased,omitempty"`
+	Orders   []model.SetAside `json:"orders,omitempty"`
+	Gathered uint64           `json:"gathered,omitempty"`
+	Erased   uint64           `json:"erased,omitempty"`
 }
 
 // New returns a keeper that answers other nodes at once. It needs [Keeper.Run] and [Keeper.Tend].
@@ -69,48 +70,51 @@ func New(config Config) *Keeper {
 	k := &Keeper{Config: config}
 	data, err := os.ReadFile(filepath.Join(k.Dir, fileName))
 	if err == nil {
-		err = json.Unmarshal(data, &k.saved)
+		err = json.Unmarshal(data, &k.orders)
 	}
-	if k.setAside = k.saved; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if k.saved = len(k.orders); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		k.Logger.Warn("the copy of the order to set edits aside cannot be read, and will be fetched again", "error", err)
 	}
 	k.Cluster.Peers().Handle(copyMethod, func(ctx context.Context, offered []byte) ([]byte, error) {
-		var order model.SetAside
-		if err := json.Unmarshal(offered, &order); err != nil {
+		var orders []model.SetAside
+		if err := json.Unmarshal(offered, &orders); err != nil {
 			return nil, err
 		}
-		return json.Marshal(model.Lists{Revoked: k.Revocations.All(), LastSetAside: k.learn(order)})
+		return json.Marshal(model.Lists{Revoked: k.Revocations.All(), Orders: k.learn(orders...)})
 	})
 	return k
 }
 
 // SetAside is for [decide.Config]. A nil keeper does not know yet.
-func (k *Keeper) SetAside() (_ decide.SetAside, isKnown bool) {
+func (k *Keeper) SetAside() (orders []decide.SetAside, isKnown bool) {
 	if k == nil {
-		return decide.SetAside{}, false
+		return nil, false
 	}
 	epoch := k.Cluster.Identity().Epoch
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return decide.SetAside(k.setAside), k.settled == epoch && epoch != 0
+	for _, order := range k.orders {
+		orders = append(orders, decide.SetAside(order))
+	}
+	return orders, k.settled == epoch && epoch != 0
 }
 
-// learn takes in an order, and returns the last that the node knows.
-func (k *Keeper) learn(order model.SetAside) model.SetAside {
+// learn takes in some orders, and returns all that the node knows.
+func (k *Keeper) learn(more ...model.SetAside) []model.SetAside {
 	k.saving.Lock()
 	defer k.saving.Unlock()
+	orders := model.WithOrders(k.orders, more...)
 	k.mu.Lock()
-	order = k.setAside.OrLater(order)
-	k.setAside = order
+	k.orders = orders
 	k.mu.Unlock()
-	if order == k.saved {
-		return order
-	} else if err := revocation.WriteCopy(filepath.Join(k.Dir, fileName), order); err != nil {
-		k.Logger.Warn("the copy of the order to set edits aside cannot be written", "error", err)
+	if len(orders) == k.saved {
+		return orders
+	} else if err := revocation.WriteCopy(filepath.Join(k.Dir, fileName), orders); err != nil {
+		k.Logger.Warn("the copy of the orders to set edits aside cannot be written", "error", err)
 	} else {
-		k.saved = order
+		k.saved = len(orders)
 	}
-	return order
+	return orders
 }
 
 // read returns the latest of each member in the directory's list, and the length of that.
@@ -125,14 +129,15 @@ func (k *Keeper) read(ctx context.Context) (latest item, length uint64, _ error)
 }
 
 func (a item) with(b item) item {
-	return item{a.SetAside.OrLater(b.SetAside), cmp.Or(b.Gathered, a.Gathered), cmp.Or(b.Erased, a.Erased)}
+	return item{model.WithOrders(a.Orders, b.Orders...), cmp.Or(b.Gathered, a.Gathered), cmp.Or(b.Erased, a.Erased)}
 }
 
-// exchange gives the directory an item and the node's order, unless it has those, and takes in the directory's order.
+// exchange gives the directory an item and the node's orders, unless it has those, and takes in the directory's.
 func (k *Keeper) exchange(ctx context.Context, next item) error {
 	for {
 		latest, length, err := k.read(ctx)
-		if next.SetAside = k.learn(latest.SetAside); err != nil || latest.with(next) == latest {
+		next.Orders = k.learn(latest.Orders...)
+		if err != nil || reflect.DeepEqual(latest.with(next), latest) {
 			return err
 		}
 		encoded, _ := json.Marshal(next) // it has only whole numbers
@@ -142,18 +147,19 @@ func (k *Keeper) exchange(ctx context.Context, next item) error {
 	}
 }
 
-// LastSetAside returns the order that is in force, for a backup.
-func (k *Keeper) LastSetAside(ctx context.Context) (model.SetAside, error) {
-	restored, err := k.Shards.Restored(ctx) // which is the only place where release 0.2 puts it
-	if k.learn(model.SetAside(restored.SetAside)); err == nil {
+// Orders returns the last that the cluster descends from, and all that it knows.
+func (k *Keeper) Orders(ctx context.Context) (last model.SetAside, all []model.SetAside, _ error) {
+	restored, err := k.Shards.Restored(ctx) // which is the only place where release 0.2 puts its order
+	last = model.SetAside(restored.SetAside)
+	if k.learn(last); err == nil {
 		err = k.exchange(ctx, item{})
 	}
-	return k.learn(model.SetAside{}), err
+	return last, k.learn(), err
 }
 
-// Keep puts the revocations and the order of a restore in force, and in all their copies.
+// Keep puts the revocations and the orders of a restore in force, and in all their copies.
 func (k *Keeper) Keep(ctx context.Context, lists model.Lists) error {
-	if len(lists.Revoked) == 0 && lists.LastSetAside == (model.SetAside{}) {
+	if len(lists.Revoked)+len(lists.Orders) == 0 {
 		return nil
 	} else if err := k.adopt(ctx, lists, item{}); err != nil {
 		return err
@@ -165,20 +171,20 @@ func (k *Keeper) Keep(ctx context.Context, lists model.Lists) error {
 }
 
 func (k *Keeper) adopt(ctx context.Context, lists model.Lists, done item) error {
-	k.learn(lists.LastSetAside)
+	k.learn(lists.Orders...)
 	if err := k.Revocations.Adopt(ctx, lists.Revoked); err != nil {
 		return err
 	}
 	return k.exchange(ctx, done)
 }
 
-// askOthers offers the node's order to the others, and returns the copies of those that answer.
+// askOthers offers the node's orders to the others, and returns the copies of those that answer.
 func (k *Keeper) askOthers(ctx context.Context) []model.Lists {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	nodes, self := k.Cluster.Nodes(), k.Cluster.Self().Address
 	copies := make([]model.Lists, len(nodes))
-	offer, _ := json.Marshal(k.learn(model.SetAside{})) // it has only whole numbers
+	offer, _ := json.Marshal(k.learn()) // it has only whole numbers
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		if node.Address != self {

@@ -40,7 +40,7 @@ func (k *Keeper) settle(ctx context.Context, epoch uint64) {
 	defer cancel()
 	if k.Shards.CheckOpen(ctx) != nil {
 		return
-	} else if _, err := k.LastSetAside(ctx); err == nil {
+	} else if _, _, err := k.Orders(ctx); err == nil {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.settled = epoch
@@ -90,11 +90,10 @@ func (k *Keeper) noted(ctx context.Context) (model.Lists, error) {
 // Tend keeps the cluster and its file store level, until ctx ends. It notes there an order that release 0.2 has left, and makes again
 // the erasures that an unsafe recovery has undone. The first shard's leader does both.
 func (k *Keeper) Tend(ctx context.Context) {
-	var noted model.SetAside
+	noted := 0
 	for repeated, rest := uint64(0), firstRest; pause.For(ctx, rest); {
-		if order, isKnown := k.SetAside(); isKnown && model.SetAside(order) != noted && k.Cluster.Leads(0) &&
-			k.Files.Note(ctx, model.Lists{LastSetAside: model.SetAside(order)}) == nil {
-			noted = model.SetAside(order)
+		if orders := k.learn(); len(orders) > noted && k.Cluster.Leads(0) && k.Shards.Revision() > 0 && k.Files.Note(ctx, model.Lists{Orders: orders}) == nil {
+			noted = len(orders)
 		}
 		epoch := k.Cluster.Identity().Epoch
 		if epoch == repeated || !k.hasRecovered() || !k.Cluster.Leads(0) {

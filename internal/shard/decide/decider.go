@@ -39,8 +39,8 @@ type Config struct {
 	Now func() time.Time
 	// Lower is needed only if programs write.
 	Lower Lowerer
-	// SetAside, unless it is nil, returns the last restore whose operator had lost edits set aside, or zero.
-	SetAside func() (_ SetAside, isKnown bool)
+	// SetAside, unless it is nil, returns the restores whose operators had lost edits set aside.
+	SetAside func() (_ []SetAside, isKnown bool)
 }
 
 // A Decider decides the edits to the shards that its node leads. It is safe for concurrent use.

@@ -14,19 +14,26 @@ func (w *work) hasReturned() bool {
 }
 
 // A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
-// If a later restore has taken the order over, Epoch is that one's, and Origin is the first one's.
-type SetAside struct{ Epoch, Time, Origin uint64 }
+// Since is when its backup began, or 0. Origin is set if it is a later restore that has taken over the order of that epoch.
+type SetAside struct{ Epoch, Time, Since, Origin uint64 }
 
 // epochSlack is how far the name of an epoch may be ahead of its time. Each recovery adds up to a minute, and clocks differ.
 const epochSlack = uint64(time.Hour / time.Millisecond)
 
-// covers reports whether an epoch is from before the restore. The lineage says so of those that the cluster descends from. Any other
-// has been lost whole, and only its name can tell. In doubt its edits are set aside, which keeps them.
-func (s SetAside) covers(epoch uint64, lineage []uint64) bool {
-	if at := slices.Index(lineage, epoch); at >= 0 {
-		return at < slices.Index(lineage, s.Epoch)
+// covers reports whether the restore set aside an edit that was made at some time, and first applied in an epoch. The lineage says so
+// of the epochs that the cluster descends from. Any other has been lost whole, and only its name can tell, unless it is known to be that of
+// a later restore. In doubt its edits are set aside, which keeps them.
+//
+// A cluster that does not descend from the restore may lack edits which that one kept. Only their dates can tell those.
+func (s SetAside) covers(epoch, made uint64, lineage []uint64, all []SetAside) bool {
+	own := slices.Index(lineage, s.Epoch)
+	if (s.Origin != 0 || own < 0) && made != 0 && made < s.Since {
+		return false
+	} else if at := slices.Index(lineage, epoch); at >= 0 {
+		return at < own
 	}
-	return s.Epoch != 0 && epoch != s.Origin && epoch < s.Time+epochSlack
+	isLater := slices.ContainsFunc(all, func(other SetAside) bool { return other.Epoch == epoch && other.Time >= s.Time })
+	return s.Origin == 0 && !isLater && epoch < s.Time+epochSlack
 }
 
 // setAside marks the ops of an edit that has returned, if the restore that lost it was to set such edits aside. The resolver then
@@ -35,12 +42,14 @@ func (w *work) setAside() (isSetAside bool, _ Stop) {
 	if w.run.Redo != nil || w.config.SetAside == nil || !w.hasReturned() {
 		return false, NotStopped
 	}
-	restore, isKnown := w.config.SetAside()
+	orders, isKnown := w.config.SetAside()
 	if !isKnown {
 		return false, Moving // which has the carrier wait a moment
 	}
 	for i := range w.edit.Ops {
-		if again := w.edit.Ops[i].Again; again.Rejected == "" && restore.covers(again.First.Epoch, w.tx.Epochs()) {
+		again := w.edit.Ops[i].Again
+		covers := func(order SetAside) bool { return order.covers(again.First.Epoch, w.edit.Time, w.tx.Epochs(), orders) }
+		if again.Rejected == "" && slices.ContainsFunc(orders, covers) {
 			again.Rejected, isSetAside = lens.Restored, true
 		}
 	}

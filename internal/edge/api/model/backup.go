@@ -19,24 +19,28 @@ type BackupInfo struct {
 	// FileStore is the path of the node's file store, if that is a directory.
 	FileStore string `json:"fileStore,omitempty"`
 	// LastSetAside is zero unless the cluster descends from a restore that set lost edits aside.
-	LastSetAside SetAside `json:"lastSetAside,omitzero"`
+	LastSetAside SetAside   `json:"lastSetAside,omitzero"`
+	Orders       []SetAside `json:"orders,omitempty"`
 }
 
 // A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
 type SetAside struct {
 	Epoch uint64 `json:"epoch"`
 	Time  uint64 `json:"time"`
-	// Origin is set if a later restore has taken the order over, and has put its own epoch in Epoch. It is the first one's.
+	// Since is when its backup began, if that is known.
+	Since uint64 `json:"since,omitempty"`
+	// Origin is set if this is a later restore that has taken over the order of that epoch. Since is then 0 unless its own backup is older.
 	Origin uint64 `json:"origin,omitempty"`
 }
 
-// Lists are what no recovery may undo.
+// Lists are what no recovery may undo. Orders are all the restores that have set edits aside, of which release 0.2 kept only the last.
 type Lists struct {
 	Revoked Revoked   `json:"revoked,omitempty"`
 	Erased  []Erasure `json:"erased,omitempty"`
 	// Forgotten has, by subject, the Unix second in which its devices were last forgotten. Only the file store keeps this list.
 	Forgotten    map[string]int64 `json:"forgotten,omitempty"`
 	LastSetAside SetAside         `json:"lastSetAside,omitzero"`
+	Orders       []SetAside       `json:"orders,omitempty"`
 }
 
 // A Note adds to a cluster's lists, or says that the other notes have all that has been added since some time.
@@ -70,9 +74,12 @@ type RestoreEnd struct {
 	Backup  string         `json:"backup"`
 	Catalog []schema.Entry `json:"catalog"`
 	Revoked Revoked        `json:"revoked,omitempty"`
-	// SetAside has the edits that the backup lacks handed back to their devices. LastSetAside is the last order that is known.
-	SetAside     bool     `json:"setAside,omitempty"`
-	LastSetAside SetAside `json:"lastSetAside,omitzero"`
+	// SetAside has the edits that the backup lacks handed back to their devices. LastSetAside is that of the backup.
+	SetAside     bool       `json:"setAside,omitempty"`
+	LastSetAside SetAside   `json:"lastSetAside,omitzero"`
+	Orders       []SetAside `json:"orders,omitempty"`
+	// Began is when the backup did, in Unix milliseconds.
+	Began uint64 `json:"began,omitempty"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
 	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.

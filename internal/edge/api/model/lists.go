@@ -1,16 +1,36 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
 
-// OrLater returns the later of two orders, which covers the edits of both.
-func (s SetAside) OrLater(other SetAside) SetAside {
-	if other.Time > s.Time {
-		return other
+// WithOrders returns some orders and any more that are not zero, each once. It does not change the first.
+func WithOrders(orders []SetAside, more ...SetAside) []SetAside {
+	for _, order := range more {
+		if order.Epoch != 0 && !slices.Contains(orders, order) {
+			orders = append(slices.Clip(orders), order)
+		}
 	}
-	return s
+	return orders
+}
+
+// TakeOver returns some orders as they hold for a restore in an epoch, of a backup that has a lineage and began at some time.
+func TakeOver(orders []SetAside, epoch uint64, lineage []uint64, began uint64) []SetAside {
+	all := orders
+	for _, order := range orders {
+		isInForce := slices.ContainsFunc(orders, func(o SetAside) bool {
+			return cmp.Or(o.Origin, o.Epoch) == order.Epoch && (o.Epoch == epoch || slices.Contains(lineage, o.Epoch))
+		})
+		if order.Origin == 0 && !isInForce {
+			if order.Origin, order.Epoch = order.Epoch, epoch; began >= order.Since {
+				order.Since = 0
+			}
+			all = WithOrders(all, order)
+		}
+	}
+	return all
 }
 
 // Add makes the lists the union of both.
@@ -19,7 +39,7 @@ func (l *Lists) Add(more Lists) {
 		l.Erased = append(l.Erased, Lacking(l.Erased, more.Erased)...)
 	}
 	l.Revoked, l.Forgotten = latest(l.Revoked, more.Revoked), latest(l.Forgotten, more.Forgotten)
-	l.LastSetAside = l.LastSetAside.OrLater(more.LastSetAside)
+	l.Orders = WithOrders(WithOrders(l.Orders, more.Orders...), more.LastSetAside)
 }
 
 func latest(seconds, more map[string]int64) map[string]int64 {
