@@ -13,12 +13,14 @@ import (
 
 func TestACrowdOfComputationsThatYieldLeavesRoom(t *testing.T) {
 	pausetest.LeavesRoom(t, func(work func()) {
+		var all sync.WaitGroup
+		defer all.Wait()
 		for range pausetest.Crowd {
-			go func() {
+			all.Go(func() {
 				y := Yielder{woke: origin.Add(-time.Second)}
 				y.Yield()
 				work()
-			}()
+			})
 		}
 	})
 }

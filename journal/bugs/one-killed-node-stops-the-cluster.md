@@ -17,6 +17,21 @@
 
 We considered a fixed number of places for handshakes and transactions, and did not build it. A place is held through a slow client's round trips or a slow read of the disk, so a few of those would stop everybody, and enough places to avoid that would bound nothing.
 
+The first version had a gap, which its test showed on a busy machine. Transactions passed the turnstile, blocked on the store's lock, and were let go together: a heartbeat waited behind up to 399 of 600. One that has had to wait for the store now passes again, and the most in 165 runs on overloaded cores was 27. We had first blamed the test, whose own work could indeed pile up behind a lock, but mending that was not enough.
+
+The script was then run three times, on a machine that had other work too. In none did a node send its devices away, or did any voter but the killed node lose its vote.
+
+| Verdicts a second before the fault | In the worst 5 s | In the last 30 s |
+|---|---|---|
+| 4,910 | 1,176 | 5,970 |
+| 3,662 | 991 | 4,862 |
+| 2,830, which the script counts as too few to judge | 717 | 5,302 |
+
 **Test.** `TestACrowdOfHandshakesLeavesRoom` in `internal/edge/socket`, `TestACrowdOfSpacesWithWorkLeavesRoom` in `internal/shard/lead`, `TestACrowdOfComputationsThatYieldLeavesRoom` in `internal/pause`, and `TestANodeThatReachesItsPeersIsNotCutOffForWantOfLeaders` in `internal/replication/cluster`.
 
-**Cost.** While every core is busy, a transaction or a new connection may wait for one more round of the scheduler.
+**Cost.** While every core is busy, a transaction or a new connection may wait for one more round of the scheduler. These are single runs with no fault, of 18,000 devices and 450,000 records on three cores:
+
+| Edits offered a second | | Release 0.2 | With the fix |
+|---|---|---|---|
+| 5,000 | Ack p50 and p99 | 75 ms, 1.5 s | 50 ms, 2.7 s |
+| 20,000 | Verdicts a second, and ack p99 | 13,100, 15 s | 12,100, 30 s |

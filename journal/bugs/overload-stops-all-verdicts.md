@@ -6,7 +6,7 @@
 
 **Cause.** It is the loop by which [one killed node stopped a cluster](one-killed-node-stops-the-cluster.md), begun by live pushes, which no admission bounded.
 
-**Fix.** The same. The load then got about 1,900 verdicts a second, no node sent its devices away, and no voter changed.
+**Fix.** The same. In four runs the load then got 1,907, 2,356, 817 and 409 verdicts a second, as the machine's other work grew. The last had one spell of 5 s with none.
 
 **Test.** Those of that bug.
 

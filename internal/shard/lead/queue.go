@@ -130,7 +130,6 @@ func (l *Leader) drain(q *queue, jobs []*job) {
 	q.worked = 0
 	prefetch.Stack()
 	for more := true; more; {
-		_ = computing.Pass(l.ctx, pause.Arrival()) // if the leader has closed, transact fails the jobs
 		jobs = l.transact(q, jobs)
 		l.mu.Lock()
 		l.count(q)
@@ -144,13 +143,18 @@ func (l *Leader) drain(q *queue, jobs []*job) {
 
 // transact does the first few jobs in one transaction, and returns those that are left to do.
 func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
-	replica := l.Replica(q.shard)
+	rank := pause.Arrival()
+	_ = computing.Pass(l.ctx, rank) // if the leader has closed, begin fails
+	replica, passed := l.Replica(q.shard), time.Now()
 	begun, err := l.begin(replica, q.spaceID)
 	if err != nil {
 		q.memos = memos{}
 		return finish(jobs, nil, err)
 	}
 	defer begun.Close()
+	if time.Since(passed) > time.Millisecond { // it has waited for the store, and hundreds may have been let go together
+		_ = computing.Pass(l.ctx, rank)
+	}
 	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading {
 		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
 	}
