@@ -10,4 +10,4 @@
 
 **Test.** `TestAnExportHasEachRecordOnceWhileTheyMove` in `internal/edge/api`, which failed without the fix.
 
-**Cost.** An export of all spaces also reads the changes that are made while it runs, and keeps a little memory for each space, page and moved record.
+**Cost.** An export of all spaces also reads the changes of the spaces that have a move while it runs, and keeps a little memory for each space, page and moved record.

@@ -1,13 +1,13 @@
-# A change in an ignored column doubled every record of a file with no ids
+# A change in an ignored column doubles every record of a file with no ids
 
-**Found by** an independent test of imports, which left no script.
+**Found by** an independent test of imports.
 
 **How it showed.** A column with the day of the export was ignored, and each day's import made all the records again.
 
-**Cause.** Made ids took in the ignored columns, on purpose, to tell rows apart. Equal rows are told apart by their turn anyway.
+**Cause.** Made ids take in the ignored columns, to tell rows apart.
 
-**Fix.** They are left out. The ids that earlier releases made are still looked for. New ids differ from all of those, or one row's new id could be another's former one, and hide it.
+**Fix.** **It is still open.** Leaving those columns out of the id was tried, and undone. An independent test of that change showed worse: a second day's ticket, which differed only in its ignored number, was silently dropped. The file can mean either, so the import should stop and ask. That needs a way to find a record by its values, deleted ones included, and there is none.
 
-**Test.** `TestAnIgnoredColumnHasNoPartInAMadeID` in `internal/ops/cli`, which failed without the fix.
+**Test.** `internal/ops/cli/import_known_test.go` is expected to fail. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix.
 
-**Cost.** 50 more bytes of memory for a row with no id. Rows of two files that differ only in an ignored column are now one record.
+**Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** Each row was compared with its record alone.
 
-**Fix.** Rows that drop an item, or list another record's, wait until the whole source has been read. An item that one drops and another lists is moved. If only one side is sound, both rows are bad and nothing changes. Moving an item as soon as a row lists it was considered, but a file that numbers each row's items from 1 would then take them from other records.
+**Fix.** Rows that drop an item, or list another record's, wait until the whole source has been read. An item that one drops and another lists is moved. If the row that takes it is refused, it stays where it was. Moving an item as soon as a row lists it was considered, but a file that numbers each row's items from 1 would then take them from other records.
 
 **Test.** `TestAnUpsertMovesAnItemThatChangesRows` in `internal/ops/cli`, which failed without the fix.
 
-**Cost.** Those rows stay in memory until the end, and their spaces are read twice.
+**Cost.** Those rows stay in memory until the end.

@@ -19,6 +19,7 @@ type exporter struct {
 	question    reads.Question
 	collections []string // the items of lists are inside their parents
 	moves       *moveLedger
+	moveSteps   map[string]uint64 // of each space, when the ledger last caught up with it
 }
 
 // export streams the records of one space, or of all. Each page is a read of its own, so it is a
@@ -36,7 +37,7 @@ func (s *Server) export(c *call) error {
 	if version == nil {
 		return reads.Unpublished(catalog, number)
 	}
-	e := &exporter{Server: s, call: c, collections: version.Collections(), moves: newMoveLedger()}
+	e := &exporter{Server: s, call: c, collections: version.Collections(), moves: newMoveLedger(version), moveSteps: map[string]uint64{}}
 	e.question = reads.Question{Version: number, EvenIfRetired: true, Epoch: s.Cluster.Identity().Epoch}
 	if only := c.query.Get("space"); only == "" {
 		err = e.sendAll()
@@ -58,7 +59,7 @@ func (e *exporter) sendAll() error {
 			return err
 		}
 		for _, space := range page.Spaces {
-			spaces, e.moves.known[space.Name] = append(spaces, space.Name), space.Head
+			spaces, e.moves.known[space.Name], e.moveSteps[space.Name] = append(spaces, space.Name), space.Head, space.MoveSteps
 		}
 		after = page.Next
 	}
@@ -93,10 +94,14 @@ func (e *exporter) sendSpace(space string) (err error) {
 
 func (e *exporter) sendPage(s shelf, after string) (next *string, _ error) {
 	q := e.about(s)
-	q.AfterKey = after
+	q.AfterKey, q.CountMoves = after, true
 	answer, err := askSpace(e.Server, e.call, reads.Records, q)
 	if err == nil && answer.Head.Position > e.moves.known[s.space] {
-		err = e.noteMoves(s.space)
+		if answer.MoveSteps == e.moveSteps[s.space] { // the log may have been trimmed, and is not needed
+			e.moves.known[s.space] = answer.Head.Position
+		} else {
+			e.moveSteps[s.space], err = answer.MoveSteps, e.noteMoves(s.space)
+		}
 	}
 	if err != nil {
 		return nil, err

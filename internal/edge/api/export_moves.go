@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A moveLedger lets an export of many spaces have each record once, although records move between the spaces that it has read and
 // those that it has not. From the moves in the spaces' logs, it works out whether a record was in a space when its page was read.
 // That rests on two facts: a record arrives before it leaves, and a space never gives its id to another.
 type moveLedger struct {
+	version *schema.Version
 	// known has the position up to which each space's moves have been noted.
 	known     map[string]uint64
 	pages     map[shelf][]readPage
@@ -42,8 +44,8 @@ type crossing struct {
 	isArrival bool
 }
 
-func newMoveLedger() *moveLedger {
-	return &moveLedger{known: map[string]uint64{}, pages: map[shelf][]readPage{}, crossings: map[shelved][]crossing{}, fetched: map[shelved]bool{}}
+func newMoveLedger(version *schema.Version) *moveLedger {
+	return &moveLedger{version: version, known: map[string]uint64{}, pages: map[shelf][]readPage{}, crossings: map[shelved][]crossing{}, fetched: map[shelved]bool{}}
 }
 
 // note takes a space's changes in order.
@@ -53,6 +55,9 @@ func (l *moveLedger) note(space string, change *model.Change) {
 		return
 	}
 	for _, op := range change.Ops {
+		if slices.ContainsFunc(l.version.Sources(op.Collection), func(t *schema.Table) bool { return t.Source.Kind == schema.Entity }) {
+			continue // each space has an entity of its own
+		}
 		record := shelved{shelf{space, op.Collection}, op.ID}
 		if l.crossings[record] = append(l.crossings[record], c); !c.isArrival {
 			l.departed = append(l.departed, record)

@@ -7,10 +7,12 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -23,6 +25,60 @@ type pacedRecorder struct {
 func (r pacedRecorder) Write(page []byte) (int, error) {
 	defer r.after(string(page))
 	return r.ResponseRecorder.Write(page)
+}
+
+// export returns an export of every space at version 2.
+func (s *server) export(afterPage func(string)) string {
+	out, request := pacedRecorder{httptest.NewRecorder(), afterPage}, httptest.NewRequest(http.MethodGet, s.url+"/v1/admin/export?version=2", nil)
+	request.Header.Set("Authorization", "Bearer "+s.token)
+	s.node.ServeHTTP(out, request)
+	return out.Body.String()
+}
+
+// withTwoSites returns two spaces in the order of an export. Each has a job named after it, at the site Mill.
+func withTwoSites(t *testing.T, adjust ...func(*node.Config)) (s *server, spaces []string) {
+	t.Parallel()
+	s = startTwoVersions(t, `{create: jobs, fields: {place: string, notes: string}}`, `{extract: jobs, key: [place], into: sites, reference: site}`, adjust...)
+	for _, space := range []string{"north:a", "north:b"} {
+		s.addJob(space, space)
+	}
+	for space := range s.client().Spaces(t.Context()) {
+		spaces = append(spaces, space.Name)
+	}
+	return s, spaces
+}
+
+func (s *server) addJob(space, id string) {
+	op := lens.NamedOp{Op: "create", Collection: "jobs", ID: id, Set: map[string]any{"place": "Mill", "notes": strings.Repeat(id, 200)}}
+	s.submit(space, model.Edits{Version: 1, Writer: id, Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}).verdicts("applied")
+}
+
+func TestAnExportHasEachSpacesOwnEntityAfterAMove(t *testing.T) {
+	s, spaces := withTwoSites(t)
+	move := sync.OnceFunc(func() { must.Get(s.client().Move(t.Context(), spaces[0], "jobs", spaces[0], 2, spaces[1])) })
+	out := s.export(func(page string) {
+		if strings.Contains(page, `"sites"`) {
+			move()
+		}
+	})
+	if strings.Count(out, `"sites"`) != 2 {
+		t.Errorf("got %s", out)
+	}
+}
+
+func TestAnExportOutlastsTheLogOfABusySpace(t *testing.T) {
+	s, spaces := withTwoSites(t, func(c *node.Config) { c.LogBytes = 1 })
+	fill := sync.OnceFunc(func() {
+		count := 0
+		eventually(t, "the log is trimmed", func() bool {
+			count++
+			s.addJob(spaces[1], fmt.Sprint("job", count))
+			return s.get("/v1/spaces/"+spaces[1]+"/changes?version=1&follow=false&limit=1&after=1").status == http.StatusGone
+		})
+	})
+	if out := s.export(func(string) { fill() }); strings.Count(out, `"sites"`) != 2 {
+		t.Errorf("got %.500s", out)
+	}
 }
 
 func TestAnExportHasEachRecordOnceWhileTheyMove(t *testing.T) {
@@ -44,20 +100,17 @@ func TestAnExportHasEachRecordOnceWhileTheyMove(t *testing.T) {
 			}
 			spaces = append(spaces, "north:new")
 			create(spaces[route[0]], "moves")
-			out := pacedRecorder{httptest.NewRecorder(), func(page string) {
+			out := s.export(func(page string) {
 				for ; strings.Contains(page, spaces[1]) && len(route) > 1; route = route[1:] {
 					must.Get(s.client().Move(t.Context(), spaces[route[0]], "jobs", "moves", 1, spaces[route[1]]))
 				}
-			}}
-			request := httptest.NewRequest(http.MethodGet, s.url+"/v1/admin/export?version=2", nil)
-			request.Header.Set("Authorization", "Bearer "+s.token)
-			s.node.ServeHTTP(out, request)
+			})
 			got := map[string]int{}
-			for line := range strings.Lines(out.Body.String()) {
+			for line := range strings.Lines(out) {
 				got[fmt.Sprint(decode[model.Exported]([]byte(line)).Collection, " ", strings.Contains(line, "moves"))]++
 			}
 			if want := map[string]int{"jobs true": 1, "photos true": 1, "jobs false": 4, "photos false": 4}; !maps.Equal(got, want) || len(route) > 1 {
-				t.Errorf("got %v:\n%s", got, out.Body)
+				t.Errorf("got %v:\n%s", got, out)
 			}
 		})
 	}

@@ -1917,6 +1917,7 @@ components:
         floor: { type: integer }
         records: { type: integer, description: "Roughly, with list items and deleted records." }
         quarantined: { type: boolean }
+        moveSteps: { type: integer, description: It changes whenever a record moves to or from the space. }
     Members:
       type: object
       properties:

@@ -2,13 +2,19 @@ package cli_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -128,6 +134,9 @@ func TestAnEmptyCellLeavesAFieldToItsFormula(t *testing.T) {
 				d.Errorf("%q gave %v: %v", c, record, err)
 			}
 		}
+		d.succeed("a.csv", "id,label\n1,Typed", "1 updated", "--version=2", "--upsert")
+		must.Get(d.client.Publish(d.Context(), model.File{Name: "003.yaml", Source: "version: 3\nsteps: [{rename: parts.label, to: caption}]"}))
+		d.succeed("a.csv", "id,caption\n1,", "1 updated", "--version=3", "--upsert")
 	})
 }
 
@@ -151,15 +160,59 @@ func TestANullInAnItemLeavesItsFieldToItsDefault(t *testing.T) {
 	})
 }
 
-func TestAnIgnoredColumnHasNoPartInAMadeID(t *testing.T) {
+func TestRowsThatDifferInAnIgnoredColumnAreTwoRecords(t *testing.T) {
 	atDesk(t, func(d importDesk) {
-		d.succeed("a.csv", "title,exported\nValve,Monday\nValve,Monday\n", "2 records imported", "--ignore=exported")
-		d.succeed("a.csv", "title,exported\nValve,Tuesday\nValve,Tuesday\n", "0 records imported, 2 already there", "--ignore=exported")
-		d.succeed("a.csv", "title\nValve\nValve\n", "0 records imported, 2 already there")
+		d.succeed("a.csv", "ticket,title\n1001,Filter\n", "1 record imported", "--ignore=ticket")
+		d.succeed("a.csv", "ticket,title\n1002,Filter\n", "1 record imported", "--ignore=ticket")
+	})
+}
 
-		// In release 0.2 it had.
-		id := fmt.Sprintf("%x", xxh3.Hash128Seed([]byte(`["exported","monday"]["title","Pump"]`), 1).Bytes())
-		d.edit(lens.NamedOp{Op: "create", ID: id, Set: map[string]any{"title": "Pump"}})
-		d.succeed("a.csv", "title,exported\nPump,Monday\n", "0 records imported, 1 already there", "--ignore=exported")
+func TestATimeMeansTheSameHoweverItIsSpelled(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.succeed("a.csv", "id,due_date\n1,2027-07-28T00:00:00.000Z\n2,2027-07-28T00:00:00+00:00\n", "2 records imported")
+		d.holds("{due_date:2027-07-28} {due_date:2027-07-28}")
+		d.collection = "rounds"
+		d.succeed("a.ndjson", `{"stops":[{"at":"2027-07-28T09:30:00Z"}]}`, "1 record imported")
+		d.succeed("a.ndjson", `{"stops":[{"at":"2027-07-28T09:30:00.000Z"}]}`, "1 already there")
+
+		// Release 0.2 made an id of an item's time as it was written.
+		id := fmt.Sprintf("%x", xxh3.Hash128Seed([]byte(`["stops",[{"at":"2027-01-01T09:30:00.000Z"}]]`), 1).Bytes())
+		d.edit(lens.NamedOp{Op: "create", ID: id})
+		d.succeed("a.ndjson", `{"stops":[{"at":"2027-01-01T09:30:00.000Z"}]}`, "1 already there")
+	})
+}
+
+func TestAnUpsertThatDropsAnItemKeepsWhatIsWrittenWhileItRuns(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		d.succeed("a.ndjson", `{"id":"a","title":"A","steps":[{"id":"1"}]}`+"\n"+`{"id":"b","title":"B"}`, "2 records imported")
+		meanwhile := sync.OnceFunc(func() { d.edit(lens.NamedOp{Op: "update", ID: "a", Set: map[string]any{"title": "Leak"}}) })
+		proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(d.client.URLs[0])))
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/edits") {
+				meanwhile()
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		defer front.Close()
+		behind := d
+		behind.client = admin.New(front.URL, "")
+		behind.succeed("a.ndjson", `{"id":"a","title":"A","steps":[]}`+"\n"+`{"id":"b","title":"C"}`, "2 updated", "--upsert")
+		if !strings.Contains(d.records(), "steps:[],stock:5,title:Leak") {
+			d.Errorf("got %s", d.records())
+		}
+	})
+}
+
+func TestARowThatIsRefusedTakesNoItem(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		d.succeed("a.ndjson", `{"id":"a","title":"A","steps":[{"id":"1"}]}`+"\n"+`{"id":"b","title":"B"}`, "2 records imported")
+		must.Get(d.client.PublishRules(d.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules: [{name: stock, collection: kits, valid: stock >= 0}]"}))
+		before := d.records()
+		if said, err := d.run("a.ndjson", `{"id":"a","steps":[]}`+"\n"+`{"id":"b","stock":-1,"steps":[{"id":"1"}]}`, "--upsert"); err == nil {
+			d.Errorf("it said %s", said)
+		}
+		d.holds(before)
 	})
 }

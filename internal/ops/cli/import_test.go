@@ -41,6 +41,7 @@ steps:
       stock: {type: int, default: 5, merge: sum}
       site: {type: object, fields: {city: string, street: string}}
       steps: {type: list, of: {label: string, done: {type: bool, default: false}}}
+  - {create: rounds, fields: {stops: {type: list, of: {at: timestamp}}}}
   - create: depots
     fields:
       shelves: {type: array, of: {name: string, stock: {type: map, of: int}}}

@@ -33,6 +33,7 @@ var (
 	usualNulls = []string{"", "null", `\n`, "na", "n/a", "#n/a", "<na>", "nan", "nat", "none", "nil", "-"}
 	// databaseNulls are seldom meant as text.
 	databaseNulls = []string{"NULL", "null", `\N`}
+	midnight      = regexp.MustCompile(`T00:00:00(\.0+)?(Z|[-+]00:00)?$`)
 	// rounded matches a long number that a spreadsheet has cut to a few digits.
 	rounded = regexp.MustCompile(`^\d[.,]\d{1,5}E\+[1-9]\d$`)
 )
@@ -134,7 +135,7 @@ func (im *Import) convertSpelled(t *target, v any, text string) (any, error) {
 	case t.Kind == schema.Timestamp:
 		return withZone(plain, im.Zone)
 	case t.Kind == schema.Date:
-		return strings.TrimSuffix(strings.TrimSuffix(plain, "T00:00:00"), "T00:00:00Z"), nil
+		return midnight.ReplaceAllString(plain, ""), nil
 	case t.Kind == schema.Decimal:
 		return plain, nil
 	case t.Kind == schema.Int && !isNumber && rounded.MatchString(text):

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -53,16 +54,18 @@ func (r *run) asImported(ctx context.Context, it *item) (record map[string]any, 
 func (r *run) leaveToFormulas(ctx context.Context, it *item, changed map[string]any) error {
 	following := slices.DeleteFunc(slices.Collect(maps.Keys(changed)), func(path string) bool {
 		given, _ := valueAt(it.op.Set, path)
-		return given != nil || !r.computed[path]
+		return given != nil || r.computed[path] == nil
 	})
 	if len(following) == 0 {
 		return nil
 	}
 	err := r.eachEvent(ctx, it, func(event *model.Event) {
-		following = slices.DeleteFunc(following, func(path string) bool {
-			v, _ := valueAt(event.Written.Set, path)
-			return v != nil && event.Written.ID == it.op.ID
-		})
+		table := r.t.Catalog().Version(cmp.Or(event.Version, r.Version)).Table(event.Written.Collection)
+		for i := 0; table != nil && i < len(table.Fields); i++ {
+			if v, _ := valueAt(event.Written.Set, table.Fields[i].Path); v != nil {
+				following = slices.DeleteFunc(following, func(path string) bool { return slices.Contains(r.computed[path], r.t.Slot(table.Fields[i].Slot)) })
+			}
+		}
 	})
 	for _, path := range following {
 		delete(changed, path)

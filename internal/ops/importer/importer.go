@@ -100,11 +100,10 @@ type run struct {
 	hasUnwritten atomic.Bool
 
 	shape shape // of a record
-	// computed has the paths of the fields that start from a formula.
-	computed map[string]bool
+	// computed has the slots, in all versions, of each field that starts from a formula.
+	computed map[string][]*lens.Slot
 	// later has the rows that wait until the whole source has been read.
-	later      []*item
-	hasReadAll bool
+	later []*item
 }
 
 // An item is a row on its way to the cluster.
@@ -129,6 +128,8 @@ type item struct {
 	// drops and claims are the items that leave its record, and that come from others.
 	drops, claims []recordID
 	isPutOff      bool
+	// record is kept for a row that is put off.
+	record map[string]any
 }
 
 type recordID struct{ collection, id string }
@@ -211,13 +212,15 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 	if r.t, err = lens.New(catalog); err != nil {
 		return nil, err
 	}
-	r.computed = map[string]bool{}
+	r.computed = map[string][]*lens.Slot{}
 	for i := range r.version.Tables {
 		if table := &r.version.Tables[i]; table.List == nil && table.Collection() == im.Collection {
 			r.shape.addTable(catalog, r.version, table)
 			for _, field := range table.Fields {
 				r.slots[field.Path] = catalog.Slot(field.Slot)
-				r.computed[field.Path] = slices.ContainsFunc(r.t.Slot(field.Slot).Field(), (*lens.Slot).HasFormula)
+				if slots := r.t.Slot(field.Slot).Field(); slices.ContainsFunc(slots, (*lens.Slot).HasFormula) {
+					r.computed[field.Path] = slots
+				}
 			}
 		}
 	}

@@ -2,11 +2,12 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -15,8 +16,8 @@ import (
 // come anywhere, so an upsert puts off each row that drops an item or claims one until it has read them all.
 
 // putOff notes which items a row drops from its record, and which it claims from others. It reports whether there are any.
-func (r *run) putOff(space *spaceState, it *item, record, changed map[string]any) bool {
-	for path, want := range changed {
+func (r *run) putOff(space *spaceState, it *item, record map[string]any) bool {
+	for path, want := range r.changes(it, record) {
 		if !r.isList(path) {
 			continue
 		}
@@ -33,7 +34,9 @@ func (r *run) putOff(space *spaceState, it *item, record, changed map[string]any
 			}
 		}
 	}
-	it.isPutOff = len(it.drops)+len(it.claims) > 0
+	if it.isPutOff = len(it.drops)+len(it.claims) > 0; it.isPutOff {
+		it.record = record
+	}
 	return it.isPutOff
 }
 
@@ -48,55 +51,59 @@ func (r *run) noteHolder(space *spaceState, id string, record map[string]any) {
 	}
 }
 
-// sendPutOff moves the items that have changed rows, and then sends the rows that were put off.
+// sendPutOff sends the rows that were put off. Each is compared with its record as it was first read, but for the items that change rows.
 func (r *run) sendPutOff(ctx context.Context) error {
-	type placed struct {
-		space string
-		recordID
-	}
-	dropped, moved := map[placed]bool{}, map[placed]bool{}
+	moving := map[xxh3.Uint128]any{}
 	for _, it := range r.later {
+		for _, id := range it.claims { // a row that could not be a new record has not listed its items
+			r.lines[keyOf(it.space, id)] = it.line
+		}
+	}
+	for _, it := range r.later {
+		it.drops = slices.DeleteFunc(it.drops, func(id recordID) bool { return r.lines[keyOf(it.space, id)] == 0 }) // those are deleted
 		for _, id := range it.drops {
-			dropped[placed{it.space, id}] = true
+			moving[keyOf(it.space, id)] = r.takeOut(it.record, id)
 		}
 	}
 	for _, it := range r.later {
-		if i := slices.IndexFunc(it.claims, func(id recordID) bool { return !dropped[placed{it.space, id}] }); i >= 0 {
-			it.err = errItemTaken(it.claims[i])
-		} else if err := r.moveClaimed(ctx, it); err != nil {
-			return fmt.Errorf("%s, line %d: %w", it.space, it.line, err)
-		}
+		it.isPutOff = false
 		for _, id := range it.claims {
-			moved[placed{it.space, id}] = it.err == nil
-		}
-	}
-	for _, it := range r.later {
-		for _, id := range it.drops {
-			if line := r.lines[keyOf(it.space, id)]; line != 0 && !moved[placed{it.space, id}] && it.err == nil {
-				it.err = fmt.Errorf("its item %.60q of %s cannot go to line %d, which is bad", id.id, id.collection, line)
+			if item := moving[keyOf(it.space, id)]; item != nil {
+				it.record[r.pathOf(id)] = append(r.listOf(it.record, id), item)
+			} else {
+				it.err = errItemTaken(id)
 			}
 		}
-		it.isPutOff, r.spaces[it.space].records = false, nil
 	}
-	r.hasReadAll = true
 	return r.send(ctx, r.later, 1)
 }
 
-func (r *run) moveClaimed(ctx context.Context, it *item) error {
-	if len(it.claims) == 0 || r.DryRun {
-		return nil
+func (r *run) pathOf(item recordID) string {
+	return strings.TrimPrefix(item.collection, r.Collection+".")
+}
+
+func (r *run) listOf(record map[string]any, item recordID) []any {
+	list, _ := valueAt(record, r.pathOf(item))
+	items, _ := list.([]any)
+	return items
+}
+
+// takeOut removes an item from a record that has it, and returns it.
+func (r *run) takeOut(record map[string]any, id recordID) (item any) {
+	list := r.listOf(record, id)
+	if i := slices.Index(idsOf(list), id.id); i >= 0 {
+		item = list[i]
+		record[r.pathOf(id)] = slices.Delete(list, i, i+1)
 	}
-	space := r.spaces[it.space]
-	space.edits++
-	edit := model.Edit{Seq: space.edits, Seen: it.seen}
+	return item
+}
+
+// moves returns the ops that bring a row the items that it claims.
+func (it *item) moves() (ops []lens.NamedOp) {
 	for _, id := range it.claims {
-		edit.Ops = append(edit.Ops, lens.NamedOp{Op: lens.Update.String(), Collection: id.collection, ID: id.id, Parent: it.op.ID})
+		ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: id.collection, ID: id.id, Parent: it.op.ID})
 	}
-	verdicts, err := r.Client.Submit(ctx, it.space, model.Edits{Version: r.Version, Fingerprint: r.version.Fingerprint, Writer: r.writer, Edits: []model.Edit{edit}})
-	if err == nil && verdicts[0].Status != model.Applied {
-		it.err = errors.New(verdicts[0].Reason)
-	}
-	return err
+	return ops
 }
 
 func errItemTaken(id recordID) error {

@@ -83,24 +83,25 @@ func (r *run) spaceOf(row Row) (space string, err error) {
 }
 
 // makeIDs gives an id to a row that has none, and works out those under which earlier releases stored it. Release 0.1 took the
-// cells as they were written, and release 0.2 took the ignored columns too.
+// cells as they were written, and release 0.2 did so with the values inside them.
 func (r *run) makeIDs(it *item, row Row, encoded []byte) {
-	heeded := maps.Clone(row.Values)
-	maps.DeleteFunc(heeded, func(column string, _ any) bool { return r.targets[column].ignored })
-	it.op.ID = r.madeID(it.space, append(r.meaning(it, heeded), 0)) // the last byte keeps it from being another row's former id
-	it.formerIDs = []string{r.madeID(it.space, encoded), r.madeID(it.space, r.meaning(it, row.Values))}
+	meaning := r.meaning(it, row, func(t *target, v any) any { return r.shape.at(t.Path).canonical(canonical(t.Kind, v)) })
+	it.op.ID, it.formerIDs = r.madeID(it.space, meaning), []string{r.madeID(it.space, encoded)}
+	if former := r.meaning(it, row, func(t *target, v any) any { return canonical(t.Kind, v) }); !slices.Equal(former, meaning) {
+		it.formerIDs = append(it.formerIDs, r.madeID(it.space, former))
+	}
 }
 
-// meaning is the same for a row however a spreadsheet has spelled its headings and values. It leaves out the columns with no
-// heading that fill nothing, which number the rows.
-func (r *run) meaning(it *item, values map[string]any) []byte {
+// meaning is the same for a row however a spreadsheet has spelled its headings and values. It has the columns that fill nothing,
+// since they may be all that tells two rows apart, but not those with no heading, which number the rows.
+func (r *run) meaning(it *item, row Row, respell func(*target, any) any) []byte {
 	var parts []string
-	for column, v := range values {
+	for column, v := range row.Values {
 		t := r.targets[column]
 		if r.isNull(t, v) || t.Path == "" && r.unheaded[column] {
 			continue
 		} else if t.Path != "" {
-			v = canonical(t.Kind, it.op.Set[t.Path])
+			v = respell(t, it.op.Set[t.Path])
 		} else if text, isText := textOf(v); isText {
 			v = strings.ToLower(withoutZeros(cmp.Or(readNumber(text, "point"), strings.TrimSpace(text))))
 		}

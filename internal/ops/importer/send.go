@@ -143,6 +143,7 @@ func (r *run) submit(ctx context.Context, space *spaceState, items []*item) erro
 			if len(edit.Ops) == 0 {
 				edit.Ops = []lens.NamedOp{it.op}
 			}
+			edit.Ops = append(it.moves(), edit.Ops...)
 			encoded, _ := json.Marshal(edit) // it holds only JSON values
 			if bytes += len(encoded); i > 0 && (bytes > admin.BodyBytes || it.exists != items[0].exists) {
 				break

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"reflect"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -10,11 +11,12 @@ import (
 type shape struct {
 	fields   map[string]*shape // of an object
 	item     *shape            // of a list or an array
-	fallback any               // the default
+	kind     schema.Kind
+	fallback any // the default
 }
 
 func shapeOfType(t schema.Type) *shape {
-	s := new(shape)
+	s := &shape{kind: t.Kind}
 	if t.Kind == schema.Array {
 		s.item = shapeOfType(*t.Of)
 	}
@@ -80,6 +82,29 @@ func (s *shape) withDefaults(v any) any {
 		}
 	}
 	return v
+}
+
+// canonical returns a value with one spelling for each time and decimal in it.
+func (s *shape) canonical(v any) any {
+	if items, ok := v.([]any); ok && s.item != nil {
+		respelled := make([]any, len(items))
+		for i := range items {
+			respelled[i] = s.item.canonical(items[i])
+		}
+		return respelled
+	} else if members, ok := v.(map[string]any); ok && s.fields != nil {
+		respelled := map[string]any{}
+		for key := range members {
+			respelled[key] = s.at(key).canonical(members[key])
+		}
+		return respelled
+	}
+	return canonical(s.kind, v)
+}
+
+// agrees reports whether a stored value has all that a row's says.
+func (s *shape) agrees(have, want any) bool {
+	return reflect.DeepEqual(s.canonical(s.onlyLike(have, want)), s.canonical(want))
 }
 
 // onlyLike returns a stored value without the fields that a row's leaves out, such as the ids and defaults of items.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -48,7 +47,9 @@ func (r *run) load(ctx context.Context, space *spaceState) error {
 // compare finds how a record differs from its row, and for an upsert gives the item the op that changes just that.
 // A record that has been deleted, moved or erased does not differ.
 func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
-	if err := r.load(ctx, space); err != nil {
+	if it.record != nil {
+		return r.compareWith(ctx, it, it.record)
+	} else if err := r.load(ctx, space); err != nil {
 		return err
 	}
 	stored, live := space.records[it.op.ID]
@@ -57,24 +58,29 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 		return r.failIfReverted(ctx, it)
 	} else if err := json.Unmarshal(stored.data, &record); err != nil {
 		return err
+	} else if it.seen = *stored.seen; r.Upsert && r.putOff(space, it, record) {
+		return nil
 	}
+	return r.compareWith(ctx, it, record)
+}
+
+func (r *run) compareWith(ctx context.Context, it *item, record map[string]any) error {
 	changed := r.changes(it, record)
+	for _, id := range it.claims { // their places have yet to be written
+		changed[r.pathOf(id)], _ = valueAt(it.op.Set, r.pathOf(id))
+	}
 	if err := r.leaveToFormulas(ctx, it, changed); err != nil {
 		return err
 	} else if it.differs = slices.Sorted(maps.Keys(changed)); !r.Upsert {
 		return r.judgeDifference(ctx, it)
 	}
-	given := maps.Clone(it.op.Set)
-	if it.seen = *stored.seen; it.unfit != nil { // a row that only lacks some required field is good enough
+	if it.unfit != nil { // a row that only lacks some required field is good enough
 		r.fillFrom(record, it.op.Set)
 		if it.err = r.check(it); it.err != nil {
 			return nil
 		}
 	}
-	if !r.hasReadAll && r.putOff(space, it, record, changed) {
-		it.op.Set = given
-		return nil
-	} else if it.op.Set = changed; !slices.ContainsFunc(it.differs, r.isList) {
+	if it.op.Set = changed; !slices.ContainsFunc(it.differs, r.isList) {
 		it.op.Op = lens.Update.String()
 		return nil
 	}
@@ -86,7 +92,7 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 			continue
 		}
 		have, _ := valueAt(record, path)
-		it.listOps = slices.Concat(it.listOps, r.takeItemUpdates(op.Set, op.Base, path, have), r.itemOps(path, have, changed[path]))
+		it.listOps = slices.Concat(it.listOps, r.takeItemUpdates(op.Set, op.Base, path, have), r.itemOps(path, have, changed[path], len(it.claims) > 0))
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Keys(op.Set)), r.isList) {
 		r.fillFrom(record, op.Set)
@@ -116,7 +122,7 @@ func (r *run) takeItemUpdates(set, base map[string]any, path string, have any) (
 		}
 		old, changed := have.([]any)[at].(map[string]any), maps.Clone(want.(map[string]any))
 		maps.DeleteFunc(changed, func(name string, v any) bool {
-			return reflect.DeepEqual(r.shape.at(path).item.at(name).onlyLike(old[name], v), v)
+			return r.shape.at(path).item.at(name).agrees(old[name], v)
 		})
 		if slices.ContainsFunc(r.version.Tables, func(t schema.Table) bool {
 			inner, isInner := strings.CutPrefix(t.Name, r.Collection+"."+path+".")
@@ -168,10 +174,7 @@ func (r *run) changes(it *item, record map[string]any) map[string]any {
 		} else if want == nil && isList {
 			want = []any{}
 		}
-		if isList || field.Kind == schema.Array {
-			have = r.shape.at(field.Path).onlyLike(have, want)
-		}
-		if !reflect.DeepEqual(canonical(field.Kind, want), canonical(field.Kind, have)) {
+		if !r.shape.at(field.Path).agrees(canonical(field.Kind, have), canonical(field.Kind, want)) {
 			changed[field.Path] = want
 		}
 	}
@@ -179,7 +182,7 @@ func (r *run) changes(it *item, record map[string]any) map[string]any {
 }
 
 // itemOps removes and orders the items of a list. A create does that itself only if some item has no id.
-func (r *run) itemOps(path string, have, want any) (ops []lens.NamedOp) {
+func (r *run) itemOps(path string, have, want any, hasNewcomers bool) (ops []lens.NamedOp) {
 	wanted, list := idsOf(want), r.Collection+"."+path
 	if !r.isList(path) || slices.Contains(wanted, "") {
 		return nil
@@ -193,7 +196,7 @@ func (r *run) itemOps(path string, have, want any) (ops []lens.NamedOp) {
 		}
 	}
 	for i, id := range wanted {
-		if !slices.Equal(order, wanted[:len(order)]) { // in a fractional index, 'd' announces four digits
+		if hasNewcomers || !slices.Equal(order, wanted[:len(order)]) { // in a fractional index, 'd' announces four digits
 			ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: list, ID: id, Position: fmt.Sprintf("d%04d", i)})
 		}
 	}
@@ -214,6 +217,9 @@ func idsOf(list any) (ids []string) {
 // confirm reads a record whose lists have been written, since a create leaves some items that it does not name.
 func (r *run) confirm(ctx context.Context, it *item) error {
 	record, _, err := r.Client.Record(ctx, it.space, r.Collection, it.op.ID, r.Version)
+	for _, id := range it.drops {
+		r.takeOut(record, id) // it may be waiting for its new record
+	}
 	for path := range r.changes(it, record) {
 		if record != nil && r.isList(path) {
 			it.err = fmt.Errorf("the record has been updated, but its list %s still differs: delete the items that it should not have", path)

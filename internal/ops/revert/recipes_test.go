@@ -60,3 +60,12 @@ func TestAnEditThatARuleCannotJudgeIsNotHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestNewRecordsThatNameEachOtherStayTogether(t *testing.T) {
+	startWith(t, `{create: jobs, fields: {after: {type: ref, to: jobs}}}`).do(`
+		bot v1 create jobs/a
+		bot v1 create jobs/b {"after": "a"}
+		bot v1 update jobs/a {"after": "b"}
+		ana v1 create jobs/c {"after": "a"}
+		revert bot a:in_use b:in_use`)
+}

@@ -87,3 +87,11 @@ func LinkIn(item command.Item) (other string, l Link, ok bool) {
 	}
 	return other, l, ok
 }
+
+// Steps returns a number that grows whenever a move to or from a space takes a step there.
+func Steps(v *space.View) (steps uint64) {
+	for _, l := range Links(v) {
+		steps += l.Begun + l.Finished + l.Reply.Number
+	}
+	return steps
+}

@@ -44,6 +44,7 @@ type Question struct {
 	Fingerprint string
 	// EvenIfRetired lets an operator read at a version that apps may no longer use.
 	EvenIfRetired bool
+	CountMoves    bool `json:",omitempty"`
 	// Reserve is that of a [model.Erase].
 	Reserve        bool `json:",omitempty"`
 	Collection, ID string
@@ -95,6 +96,8 @@ type Answer[T any] struct {
 	// Move is the position at which the space began a move that it has yet to finish, if the answer may show what is
 	// moving. The other space may have taken edits to that already.
 	Move uint64
+	// MoveSteps is [move.Steps], for a question that has CountMoves.
+	MoveSteps uint64 `json:",omitempty"`
 	// IsStranger says that the asker may write to the space, which has yet to meet it.
 	IsStranger bool `json:",omitempty"`
 	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
@@ -140,6 +143,9 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) query.Read
 		if a.Problem == nil {
 			a.Body, a.Problem = run(s)
 			a.Move = s.move
+		}
+		if q.CountMoves {
+			a.MoveSteps = move.Steps(s.View)
 		}
 		if q.AsJSON && a.Problem == nil && s.stopped == nil {
 			var body bytes.Buffer

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -27,7 +28,7 @@ func describeSpaces(r *space.Reader, names iter.Seq[string], room pageRoom, coun
 		v := r.Space(name)
 		listed := model.Space{Name: name, Head: v.Head(), Floor: v.Floor(), Quarantined: v.Quarantined()}
 		if count {
-			listed.Records = v.Count()
+			listed.Records, listed.MoveSteps = v.Count(), move.Steps(v)
 		}
 		page.Spaces = append(page.Spaces, listed)
 	}

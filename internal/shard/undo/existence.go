@@ -57,8 +57,13 @@ func (p *Planner) existenceOf(r *record) *existence {
 			shownFrom = stamps[last].Position // the work that followed may have come back first
 		}
 	}
-	if p.hasWork(r, shownFrom, map[lens.Key]bool{}) {
+	p.doomed = append(p.doomed, r)
+	if since := len(p.doomed); p.hasWork(r, shownFrom, map[lens.Key]bool{}) {
 		e.deleted, e.left = false, model.LeftInUse
+		for _, other := range p.doomed[since:] { // those were judged as if this one would go
+			other.existence = nil
+		}
+		p.doomed = p.doomed[:since-1]
 	} else if isUnborn && slices.ContainsFunc(p.parents(r), p.takesItsChildren) {
 		e.deleted = r.now.Deleted()
 	}

@@ -28,6 +28,8 @@ type Planner struct {
 	records  map[lens.Key]*record
 	// referred has, for each reference that has been searched, what [Planner.referredBy] found.
 	referred map[schema.Slot]map[string][]reference
+	// doomed has the records that are to be deleted, in the order in which that was first supposed.
+	doomed []*record
 	// Work counts the bytes of the records and histories that have been loaded.
 	Work int
 }

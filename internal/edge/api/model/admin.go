@@ -88,6 +88,8 @@ type Space struct {
 	Floor       uint64 `json:"floor"`
 	Records     uint64 `json:"records"` // items of lists and deleted records included
 	Quarantined bool   `json:"quarantined,omitempty"`
+	// MoveSteps changes whenever a record moves to or from the space.
+	MoveSteps uint64 `json:"moveSteps,omitempty"`
 }
 
 // Exported is one line of an export.
