@@ -1057,6 +1057,62 @@ These were open in release 0.1. Each is gone, or its user is now told: see [thei
 - [A move from release 0.1 took another item](upgraded-move-takes-another-item.md)
 - [After a whole copy, a new leader could have other claims than the old one](whole-copy-gives-a-follower-other-claims.md)
 - [A whole form that was saved by id deleted a colleague's photo in silence](whole-form-by-id-deletes-a-colleagues-photo.md)
+- [A figure that was typed three times was added three times](automatic-retry-multiplies-a-sum.md)
+- [A row that a rule refused still took another job's visit](bad-row-of-an-upsert-still-moves-an-item.md)
+- [An overloaded leader remembers more than `--indexed-ids` allows](busy-spaces-escape-the-memory-limit.md)
+- [The last edit of a closing tab was neither shown nor sent by the others](closed-tabs-last-edit-stays-unsent.md)
+- [A create silently overwrote a record that a colleague had just restored](create-overwrites-a-restored-record.md)
+- [A device said that it was synced although it had found damaged records](damage-is-forgotten-if-its-note-fails.md)
+- [Devices get no verdicts from a node that has lost all its links but one](devices-wait-on-a-node-with-one-link-left.md)
+- [A tablet that its own photos had filled could never free them](disk-filled-by-photos-is-never-freed.md)
+- [Only the last 64 writers of a value were told of its loss](early-writers-of-a-value-are-not-told.md)
+- [Live edits wait for many seconds after a version is published or a leader changes](edits-are-charged-for-waiting.md)
+- [An export broke off because a busy space had trimmed its log](export-fails-when-a-busy-spaces-log-is-trimmed.md)
+- [An export left out a space's site after a job had moved there](export-leaves-out-an-entity-when-a-job-moves.md)
+- [After a failed `setToken`, a tablet's only user saw nothing until she was online](failed-set-token-locks-the-only-user-out.md)
+- [Tests of the SDK hung if they ran after the tests of tabs](fake-timer-outlives-its-test.md)
+- [Two processes that opened a new SQLite file at once could fail](first-open-by-two-processes-fails.md)
+- [One flipped bit in SQLite's journal dropped twenty saved edits without a word](flipped-bit-in-wal-drops-edits-untold.md)
+- [On a full disk, the app could not open to send its edits](full-disk-keeps-the-app-from-opening.md)
+- [A Go client's 257th space stopped all syncing](go-257th-space-stops-all-syncing.md)
+- [On a nearly full disk, the Go client tried to copy its whole file at every commit](go-copies-its-file-at-every-commit.md)
+- [The Go client's `Sync` succeeded although it had failed to retry a forbidden edit](go-drops-a-retry-that-cannot-be-saved.md)
+- [The Go client never sent the edits that were made before the app named a user](go-edits-with-no-user-are-stranded.md)
+- [A Go app whose first launch met a full disk crashed at every later one](go-first-open-on-a-full-disk-crashes-for-good.md)
+- [The Go client sent a damaged edit as its user's word](go-flipped-bit-is-sent-as-the-users-word.md)
+- [A second copy of a Go app saved its edits to a file that no longer existed](go-second-process-writes-to-a-deleted-file.md)
+- [The Go client's `Sync` waited for ever for an edit that had been set aside](go-sync-hangs-on-an-edit-that-is-set-aside.md)
+- [After one failed commit, the Go client's `Sync` returned with an empty or stale space](go-sync-returns-with-an-empty-space.md)
+- [A program's held edit empties a wrapped array](held-edit-empties-a-wrapped-array.md)
+- [A held edit loses its key of a map, and nobody is told](held-edit-loses-its-map-key-untold.md)
+- [A row with no id was doubled when an item's time gained milliseconds](import-doubles-a-row-whose-item-respells-a-time.md)
+- [An import refused a date that JavaScript had written](import-refuses-midnight-with-milliseconds.md)
+- [A live search kept the last user's records on the screen for a moment](live-search-keeps-the-last-users-records.md)
+- [A create of a union's marked id with another kind made a record with that literal id](marked-id-of-a-union-makes-a-record.md)
+- [A migration made an old app's increments throw](migration-breaks-an-old-apps-increment.md)
+- [A moving job shows in neither of two spaces](moving-job-shows-in-neither-space.md)
+- [The restore of an older backup set aside edits that had been kept](older-backup-sets-aside-edits-that-were-kept.md)
+- [With `onlyNew`, an edit's second create of an id updated the first](only-new-updates-within-an-edit.md)
+- [A pending write hid changes to other parts of its value](pending-write-hides-a-colleagues-part.md)
+- [A plain restore set aside edits that came after the only order](plain-restore-sets-aside-good-edits.md)
+- [A recipe of the cookbook let an old app delete rows in silence](recipe-lets-an-old-app-delete-rows.md)
+- [A record stayed stale after an input method's word was abandoned](record-stays-stale-after-an-abandoned-word.md)
+- [After one process repaired a SQLite file, another saved its edits to the old one](repair-strands-the-other-connection.md)
+- [A second save of the same text resolved before the first was on the disk](repeated-save-resolves-before-it-is-safe.md)
+- [A restore brought back the devices of a subject who had been forgotten](restore-lists-a-forgotten-subject.md)
+- [A restore merges edits by another setting](restore-merges-edits-by-another-setting.md)
+- [A restored tablet applied an edit a second time under another user](restored-tablet-applies-an-edit-twice.md)
+- [Reversing a long array froze the space](reversing-a-long-array-freezes-the-space.md)
+- [A revert deleted one of two new records that named each other](revert-deletes-a-site-that-a-kept-job-names-in-a-ring.md)
+- [Search missed units and codes that the guide says it finds](search-misses-a-unit-before-a-full-stop.md)
+- [`signOut` did not count the edits that waited for access](sign-out-does-not-count-edits-that-wait-for-access.md)
+- [`syncOnce` gave up early when a token allowed rejected edits again](sync-once-gives-up-when-access-returns.md)
+- [`syncOnce` said done while another process's edit was unsent](sync-once-says-done-with-an-unsent-edit.md)
+- [A tab with a dead URL kept every other tab offline](tab-with-a-dead-url-keeps-the-connection.md)
+- [Two cuts of a long text froze the space](two-cuts-of-a-long-text-freeze-the-space.md)
+- [An empty cell left a field that had been written under an older name](upsert-leaves-a-written-field-that-it-should-empty.md)
+- [An upsert undid what a colleague wrote while it ran](upsert-silently-undoes-edits-made-while-it-runs.md)
+- [A value that was saved went on following its formula](written-value-follows-its-formula.md)
 
 ## Limits
 
