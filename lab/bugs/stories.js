@@ -93,7 +93,7 @@ const ITEM_CHANGES = {
 };
 
 /**
- * Makes a step's edit in a space that shows its job. Half of the changes also set `gate`, which a rule can stumble over.
+ * Makes a step's edit in a space that shows its job. Some changes also set `gate`, which a rule can stumble over.
  * @param {Step} step
  */
 export function act(space, { action, job, n }, word, schema) {
@@ -104,7 +104,7 @@ export function act(space, { action, job, n }, word, schema) {
     return ITEM_CHANGES[action].rows(space.items, id, pick(items, n), word);
   }
   return space.jobs.update(id, (draft) => {
-    if (n % 5 < 2) draft.gate = -1 - n;
+    if (n % 5 < 2) draft.gate = 2 + Number(word.slice(1));
     if (CHANGES[action]) return void CHANGES[action](draft, word, n);
     const { items } = draft;
     ITEM_CHANGES[action].list(items, pick(named(items), n), word, schema !== "array");

@@ -100,7 +100,10 @@ class Play {
     const sides = conflicts.map(({ id, kind, fields, lost, won }) =>
       [id, kind, fields, lost.subject, won.subject].join(" "),
     );
-    const losers = conflicts.map(({ lost }) => lost.subject);
+    // A delete that comes last finds no work in an item that its author has removed again.
+    const losers = conflicts
+      .filter(({ fields }) => fields.length > 0)
+      .map(({ lost }) => lost.subject);
     return { values, losers, told: [...sides, ...rejected].toSorted() };
   }
 }
