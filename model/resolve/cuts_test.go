@@ -158,7 +158,9 @@ func TestACutWholeOnTopOfARejectedOneDropsNoPiece(t *testing.T) {
 			r.ana.Send(r.ana.Unsent(), lens.RuleRefused)
 			r.ana.Sync()
 			got, conflicts := r.read()
-			if isAsWritten := f.isText && sameMembers(got, second); len(conflicts) == 0 && !isAsWritten && !sameMembers(got, withChange(base, rejected, second)) {
+			// A part of a text that is written again stands, with all the pieces that it holds.
+			rewrites := f.isText && sameMembers(got, second) && (!slices.Contains(got, "x") || len(rejected) > len(f.parts))
+			if len(conflicts) == 0 && !rewrites && !sameMembers(got, withChange(base, rejected, second)) {
 				t.Errorf("%v becomes %v, which is rejected, and then %v, which gives %v with no conflict", base, rejected, second, got)
 			}
 		}

@@ -55,7 +55,7 @@ type claim struct {
 	original bool
 	// slid says that a merge put text into the part which its writer did not type there.
 	slid bool
-	// ofWhole says that the claim is on a part, and that its author wrote the whole.
+	// ofWhole says that the claim is on a part or on words, and that its author wrote the whole.
 	ofWhole bool
 	// onRejected says, of a share in a text, that its writer may have typed on top of a rejected change.
 	onRejected bool

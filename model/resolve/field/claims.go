@@ -15,7 +15,7 @@ func (r *resolution) refine(c *change) {
 	if count := len(text(r.now[c.slot].Value)); count > 0 && len(r.slots) > 1 { // whoever wrote a whole wrote the words of its parts
 		for _, old := range r.book.claims {
 			if old.kind < side && !isWhole(old) && slices.ContainsFunc(r.partsOf(&old), func(part int) bool { return r.isForm(c.slot, part) }) {
-				r.book.claims = append(slices.Clip(r.book.claims), claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original})
+				r.book.claims = append(slices.Clip(r.book.claims), claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original, ofWhole: !old.original})
 			}
 		}
 	}
@@ -34,7 +34,7 @@ func (r *resolution) refine(c *change) {
 		}
 		refined = append(refined, claim{by: old.by, slot: id, kind: share, original: old.original})
 		if count := len(text(r.now[c.slot].Value)); count > 0 && old.kind != side {
-			refined = append(refined, claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original})
+			refined = append(refined, claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original, ofWhole: !old.original})
 		}
 		for _, piece := range membersOf(r.now[c.slot].Value) {
 			if old.kind == exact {
@@ -122,7 +122,7 @@ func (r *resolution) updateBook() {
 			continue
 		}
 		if r.losesWhole(c) {
-			r.lose(c.by, r.w.Slot, r.before.raw(r.w.Slot))
+			r.loseWhole(c.by)
 			continue
 		}
 		isEnded := r.ends(c, &r.after, r.made)
@@ -152,6 +152,7 @@ func (r *resolution) updateBook() {
 		r.reportUncertainCuts(old, clashed)
 	}
 	r.reportShiftedRemoval()
+	r.reportCarriedPieces()
 	r.book.claims = kept
 	r.addClaims()
 	r.remember()

@@ -1,6 +1,8 @@
 package field
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -16,7 +18,7 @@ func (r *resolution) findUndoing() {
 	}
 	for _, c := range r.made {
 		if c.rule != schema.MergeSum {
-			if _, held := r.book.replaced.last(hashOf(r.slots[c.slot].ID, encode(c.value))); held || c.rule != "" || schema.Slot(r.slots[c.slot].ID) == lens.DeletedSlot {
+			if _, held := r.book.replaced.last(hashOf(r.slots[c.slot].ID, encode(c.value))); held || c.rule != "" || c.shifts && r.returnsAPart(c.slot) || schema.Slot(r.slots[c.slot].ID) == lens.DeletedSlot {
 				r.undoing = append(r.undoing, c)
 			}
 			continue
@@ -31,6 +33,14 @@ func (r *resolution) findUndoing() {
 			}
 		}
 	}
+}
+
+// returnsAPart reports whether the write takes any part of a whole back to a value that it has held.
+func (r *resolution) returnsAPart(whole int) bool {
+	return slices.ContainsFunc(r.slots[whole].reach, func(s int) bool {
+		_, held := r.book.replaced.last(hashOf(r.slots[s].ID, r.after.raw(s)))
+		return held && r.slots[s].isPart && !r.same(s, r.now, r.after.state)
+	})
 }
 
 // findReturns adds the words and members that a whole copy has brought back, after a colleague had removed them.

@@ -111,13 +111,47 @@ func (r *resolution) losesWhole(c *claim) bool {
 	w, part := r.w, r.Index(c.slot)
 	isCut := r.made[0].slot != w.Slot
 	if isCut && w.Value != nil || r.made[0].rule != "" || !r.isPartOf(w.Slot, part) || r.now[w.Slot].Untranslated ||
-		!r.clashes(change{slot: w.Slot, base: w.Base, value: w.Value}) || !r.misses(c) {
+		len(r.undoing) == 0 && !r.clashes(change{slot: w.Slot, base: w.Base, value: w.Value}) || !r.misses(c) {
 		return false
 	} else if !r.after.stands(c) {
 		return c.ofWhole || r.Plain(r.after.state, part, r.now[part].Value)[w.Slot].Value == nil && c.value != value.Null
 	}
 	// Once pieces have shifted, a part can hold the claimed value by chance, although what its author removed is back in another.
 	return r.made[0].shifts && w.Value != nil && (c.ofWhole || c.value == value.Null)
+}
+
+// loseWhole reports that an op has lost the present value of the written slot. If a lens would cut that into other parts than the
+// present ones, the lost side has those.
+func (r *resolution) loseWhole(by *Actor) {
+	whole := r.w.Slot
+	recut := r.alone(whole, r.now[whole].Value)
+	for _, h := range r.cutters {
+		if !r.isForm(whole, h.from[0]) || r.agree(h.to, recut, r.now) || r.agree(h.to, r.now, r.after.state) {
+			continue
+		}
+		for _, s := range h.to {
+			if !r.same(s, r.now, r.after.state) {
+				r.lose(by, s, r.before.raw(s))
+			}
+		}
+		return
+	}
+	r.lose(by, whole, r.before.raw(whole))
+}
+
+// reportCarriedPieces reports a text that stays whole, and so stores a piece that only a rejected edit had put there.
+func (r *resolution) reportCarriedPieces() {
+	if len(r.made) == 0 || !r.made[0].shifts || len(r.losses) > 0 || r.w.Keeps || !r.clashes(r.made[0]) {
+		return
+	}
+	c := r.made[0]
+	for _, h := range r.cutters {
+		pieces := func(v any) []string { return slices.Concat(h.pieces(r.alone(c.slot, v))...) }
+		absent := surplus(pieces(c.base), pieces(r.now[c.slot].Value), false)
+		if r.isForm(c.slot, h.from[0]) && len(surplus(absent, pieces(c.value), false)) < len(absent) && !r.missesAny() {
+			r.loseWhole(r.w.By)
+		}
+	}
 }
 
 // isPartOf reports whether lenses cut a slot from a whole, and from nothing else.

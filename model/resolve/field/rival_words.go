@@ -35,15 +35,15 @@ func (r *resolution) reportRivalWords(c change, merged any) {
 		}
 		for _, rival := range rivals {
 			// Words that were merely added beside one which somebody else has cut are no replacement of it.
-			if slices.ContainsFunc(removers, func(by *Actor) bool { return !by.IsColleague(rival) }) {
+			if removers == nil && r.wroteWholeText(rival) || slices.ContainsFunc(removers, func(by *Actor) bool { return !by.IsColleague(rival) }) {
 				losses = addPieceLoss(losses, rival, c.slot, rivalry.Ours)
 			}
 		}
-		if removers == nil && !r.w.By.crossesRestore() { // the words came from a rejected edit, or the whole text has been replaced
+		if removers == nil && !r.w.By.crossesRestore() { // the words may have come from a rejected edit
 			unclaimed = append(unclaimed, rivalry.Theirs...)
 		}
 	}
-	if isUnclaimed := setOf(unclaimed); unclaimed != nil {
+	if isUnclaimed := setOf(unclaimed); unclaimed != nil && !r.missesAny() {
 		r.lose(r.w.By, c.slot, encode(undo(c.rule, c.value, merged, func(word string) bool { return isUnclaimed[word] })))
 	}
 	for _, l := range losses {
@@ -62,6 +62,11 @@ func (r *resolution) unseenAuthors(slot int) map[string][]*Actor {
 		}
 	}
 	return authors
+}
+
+// wroteWholeText reports whether an op's words come from a write of the whole text, which notes no cut.
+func (r *resolution) wroteWholeText(by *Actor) bool {
+	return slices.ContainsFunc(r.book.claims, func(c claim) bool { return c.by == by && c.kind == words && c.ofWhole })
 }
 
 func withActor(all []*Actor, by *Actor) []*Actor {

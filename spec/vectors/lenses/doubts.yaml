@@ -390,6 +390,10 @@ vectors:
     - cy v1 writes: {notes: Valve is new}
     - bo v1 writes: {notes: Valve is unsafe}
     - conflicts: []
+  whoever replaced the whole text loses too:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {notes: Valve is safe}}]
+    - bo v1 writes: {notes: Valve is unsafe}
+    - v1 compares: [{lost: {notes: Valve is safe}, won: {notes: Valve is safe unsafe}}]
   to replace a rejected replacement offers what was typed:
     - bo v1 edits: [{op: update, collection: c, id: r, set: {notes: Valve is safe}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing

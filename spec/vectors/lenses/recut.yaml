@@ -264,3 +264,29 @@ vectors:
     - bo v1 updates: {location: by the gate}
     - ana keeps the lost side
     - v1 reads: {location: "53.2,-1.5"}
+---
+about: A lost whole comes back with the parts that it had.
+record: c/r
+migrations:
+  - {version: 1, steps: [{create: c, fields: {address: string}}]}
+  - {version: 2, steps: [{split: c.address, into: [street, city, postcode], separator: ", "}]}
+vectors:
+  although one of them holds the separator:
+    - v2 creates: {street: "Flat 2, 5 High St", city: York, postcode: YO1}
+    - bo goes offline
+    - ana v1 updates: {address: "Flat 2, 5 High St, York, YO2"}
+    - bo v1 updates: {address: null}
+    - ana keeps the lost side
+    - v2 reads: {street: "Flat 2, 5 High St", city: York, postcode: YO2}
+---
+about: A whole copy shifts the items of a wrapped array back.
+record: c/r
+migrations:
+  - {version: 1, steps: [{create: c, fields: {lead: string}}]}
+  - {version: 2, steps: [{wrap: c.lead, into: crew}]}
+vectors:
+  the colleague whose item goes is told:
+    - v2 creates: {crew: [Ana]}
+    - bo v2 updates: {crew: [Bo, Ana]}
+    - ana v2 copies: {crew: [Ana, Cy]}
+    - v2 compares: [{lost: {crew: [Bo, Ana]}, won: {crew: [Ana, Cy]}}]
