@@ -57,7 +57,7 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s, which %s %q",
 			s.by, c.slot.Def.Name, show(c.base), show(c.value), show(present), show(result), problem, text)
 	}
-	if s.mergesText(c.slot) && s.hasRejectedWord(c, present) {
+	if (s.mergesText(c.slot) || isCut(c.slot)) && s.hasRejectedWord(c, present) {
 		s.by.isDoubtful = true
 	}
 	was, is := s.before.piecesIn(c.slot), s.piecesIn(c.slot)

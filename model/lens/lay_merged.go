@@ -12,7 +12,7 @@ import (
 // besideOthers returns the value that a pending write shows. That has the changes which the slot has had since the write's base,
 // if they are plainly to other parts, words or keys. Wherever the server must decide, it is the value as it was written.
 func (t *Translator) besideOthers(s *Slot, w *Write, stamp *Stamp, cells []Cell) value.Raw {
-	cut := slices.IndexFunc(s.route, func(h *Hop) bool { return len(h.To) > 1 && len(h.From) == 1 })
+	cut := slices.IndexFunc(s.route, func(h *Hop) bool { return len(h.To) > 1 && len(h.From) == 1 && s.Def.Type.Kind == schema.String })
 	isText, isMap := t.MergeRule(s, stamp.Version) == schema.MergeText, s.Def.Type.Kind == schema.Map
 	if w.Base == "" || w.Value == value.Null || cut < 0 && !isText && !isMap || s.hasItems {
 		return w.Value

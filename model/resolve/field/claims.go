@@ -122,7 +122,9 @@ func (r *resolution) updateBook() {
 			continue
 		}
 		if r.losesWhole(c) {
-			r.loseWhole(c.by)
+			if r.loseWhole(c.by); r.after.stands(c) {
+				kept = append(kept, *c)
+			}
 			continue
 		}
 		isEnded := r.ends(c, &r.after, r.made)

@@ -181,7 +181,7 @@ func (g *Graph) cutAt(h *hop, state, like State, grown, gained int) State {
 			} else if h.def.Text.Pattern != nil {
 				return nil
 			}
-		} else if part != "" && h.separators(i, part) != count {
+		} else if (part != "" || h.def.Text.Pattern != nil) && h.separators(i, part) != count {
 			return nil
 		}
 		if cut[s] = (lens.Value{}); part != "" {

@@ -290,3 +290,18 @@ vectors:
     - bo v2 updates: {crew: [Bo, Ana]}
     - ana v2 copies: {crew: [Ana, Cy]}
     - v2 compares: [{lost: {crew: [Bo, Ana]}, won: {crew: [Ana, Cy]}}]
+---
+about: A part stays empty while the pieces around it shift.
+record: c/r
+migrations:
+  - {version: 1, steps: [{create: c, fields: {w: string}}]}
+  - {version: 2, steps: [{split: c.w, into: [a, b, c], separator: " "}]}
+vectors:
+  whoever cleared it is told again when it is filled:
+    - v1 creates: {w: p q r}
+    - bo goes offline
+    - cy goes offline
+    - ana v2 updates: {c: null}
+    - bo v1 updates: {w: q r}
+    - cy v2 updates: {c: s}
+    - conflicts: [v2 c over v2 c, v2 c over v1 w]

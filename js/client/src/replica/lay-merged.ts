@@ -14,7 +14,9 @@ export function besideOthers(
   stamp: Stamp,
   cells: Cell[],
 ): Value {
-  const cut = route.find(({ from, to }) => to.length > 1 && from.length === 1);
+  const cut = route.find(
+    ({ from, to }) => to.length > 1 && from.length === 1 && def.type.kind === "string",
+  );
   const isText = reader.rules.of(slot, stamp.version) === "text";
   const isMap = def.type.kind === "map";
   if (base === null || value === null || !(cut || isText || isMap) || hasIds) return value;
