@@ -8,6 +8,6 @@
 
 **Fix.** It now shows the other changes too, where they are plainly to other parts, words or keys (`replica/lay-merged.ts` and `model/lens/lay_merged.go`). It does not have the server's merge, so interleaved changes to a text, and any clash, still show as written until the verdict. An op still says that it has not seen what arrived under a pending write.
 
-**Test.** `js/client/test/pending-merges.test.ts` and `model/resolve/shown_test.go`.
+**Test.** `js/client/test/pending-merges.test.ts` and `model/resolve/shown_test.go`. The audit's model of a pending write had demanded the hidden part, and now demands the shown one.
 
 **Cost.** A pending write to such a field reads its present value each time that it is laid on its record.

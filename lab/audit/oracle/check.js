@@ -3,6 +3,7 @@
 // The cluster's log is only a witness to the order of edits. That order is first tested against
 // what clients saw and when. Then the edits, as their clients wrote them down, are replayed in it
 // through the model, and every read must equal the model at a moment that the read could have seen.
+import { WHOLES } from "./facts.js";
 import { digest } from "./history.js";
 import { checkMerges } from "./merges.js";
 import { Model, lines } from "./model.js";
@@ -189,7 +190,7 @@ function checkContents(run, log, reads) {
 
 /**
  * Returns how a read differs from the nearest of the states that it may show. A device shows its own edit
- * as written until it has the result, and the read does not say how many results it had.
+ * as written until it has the result, beside the parts that it leaves alone. The read does not say how many results or versions it had.
  */
 function explain(run, read, models) {
   const own = run.logs.get(read.space).slice(read.index, read.reach);
@@ -198,12 +199,16 @@ function explain(run, read, models) {
     ...own.filter((edit) => edit.merged).map((edit) => edit.index),
     read.reach,
   ];
+  const later = [...WHOLES.values()]
+    .map(({ since }) => since)
+    .filter((since) => since > read.version);
+  const catalogs = [read.version, ...new Set(later.sort((a, b) => a - b))];
   let nearest;
   for (const overlay of overlaysOf(read)) {
-    for (const [logged, model] of counts
-      .flatMap((n) => models.map((each) => [n, each]))
+    for (const [logged, model, known] of counts
+      .flatMap((n) => models.flatMap((each) => catalogs.map((latest) => [n, each, latest])))
       .reverse()) {
-      const differences = compare(read, model, overlay(), logged);
+      const differences = compare(read, model, overlay(), logged, known);
       if (differences.length === 0) return differences;
       if (!(nearest?.length <= differences.length)) nearest = differences;
       // How edits merge has no bearing on which of them a view has.
@@ -231,11 +236,11 @@ function overlaysOf({ line, index, reach, queued }) {
   return cuts.map(without);
 }
 
-function compare(read, base, overlay, logged) {
+function compare(read, base, overlay, logged, known) {
   const model = base.fork();
   for (const edit of overlay) {
     if (edit.index <= logged) model.apply(edit);
-    else model.show(edit);
+    else model.show(edit, known);
   }
   const parts = Object.keys(read.view);
   const got = lines(read.view, parts);

@@ -17,7 +17,7 @@ function sightOf(run, edit) {
   return Math.max(0, ...marked.map((other) => (other && !holds(edit, other) && other.index) || 0));
 }
 
-/** Also sets `merged` on each edit whose result is not what was written. */
+/** Also sets `merged` on each edit whose result is not what showed while it was pending. */
 export function checkMerges(run, log, conflicts) {
   const model = new Model(MM_PER_CM.right);
   const told = new Set(conflicts.map(({ lost, won }) => `${lost} ${won}`));
@@ -27,11 +27,14 @@ export function checkMerges(run, log, conflicts) {
     edit.sight = sightOf(run, edit);
     if (model.objection(edit) || edit.idle) continue;
     const before = model.records.get(edit.op.id)?.facts;
-    const asWritten = model.fork();
-    asWritten.show(edit);
+    const pending = [0, Infinity].map((known) => {
+      const shown = model.fork();
+      shown.show(edit, known);
+      return shown.records.get(edit.op.id).facts;
+    });
     model.apply(edit);
     const after = model.records.get(edit.op.id).facts;
-    edit.merged = !same(after, asWritten.records.get(edit.op.id).facts);
+    edit.merged = pending.some((facts) => !same(after, facts));
     const past = pasts.get(edit.op.id) ?? [];
     if (before) {
       checkResult(run, edit, past, before, after);

@@ -37,9 +37,16 @@ export class Model {
     this.#change(edit, (facts, write) => decided(facts, write, edit, this.mmPerCm));
   }
 
-  /** Shows an edit as written, even if it is objectionable, as a device does with one that is pending. */
-  show(edit) {
-    this.#change(edit, (facts, { fact, value }) => replaced(facts, fact, value, this.mmPerCm));
+  /**
+   * Shows an edit even if it is objectionable, as a device does with one that is pending. A text keeps the parts that others have
+   * changed, if the device knows the lens that cuts it. `known` is the latest version that it knows.
+   */
+  show(edit, known = 0) {
+    this.#change(edit, (facts, write) => {
+      const isCut = WHOLES.get(write.fact)?.since <= known;
+      const value = isCut ? besideOthers(write, facts[write.fact]) : write.value;
+      return replaced(facts, write.fact, value, this.mmPerCm);
+    });
   }
 
   #change(edit, write) {
@@ -150,3 +157,13 @@ export const markOf = (tag) => ({ id: `mark-${tag.split("#")[0]}`, title: tag })
 
 /** The tag among the ops of an edit, as the log or the SDK shows them. */
 export const tagIn = (ops) => ops.find((op) => op.id.startsWith("mark-"))?.set?.title;
+
+/** The text of a write with the parts that have changed since its base, unless it changes one of those too. */
+function besideOthers({ fact, base, value }, present) {
+  if ([base, value, present].some((text) => typeof text !== "string")) return value;
+  const [was, is, theirs] = [base, value, present].map((text) => replaced({}, fact, text));
+  const others = WHOLES.get(fact).parts.filter((part) => was[part] !== theirs[part]);
+  if (others.some((part) => was[part] !== is[part])) return value;
+  const whole = others.reduce((facts, part) => replaced(facts, part, theirs[part]), is)[fact];
+  return whole === null || whole === present ? value : whole;
+}
