@@ -4,7 +4,8 @@
 var BUDGET = 4e6;
 var MAX_VALUE_DEPTH = 128;
 var MAX_NUMERAL = 512;
-var Failure = class extends Error {};
+var Failure = class extends Error {
+};
 var OVER_BUDGET = new Failure("over the step budget");
 var WRONG_TYPE = new Failure("a value is null or of the wrong type");
 var OUT_OF_RANGE = new Failure("out of range");
@@ -60,14 +61,10 @@ function settle(value) {
   if (value instanceof Failure) throw value;
   return value;
 }
-var Opaque = class {};
+var Opaque = class {
+};
 function isMap(value) {
-  return (
-    typeof value === "object" &&
-    value !== null &&
-    !Array.isArray(value) &&
-    !(value instanceof Opaque)
-  );
+  return typeof value === "object" && value !== null && !Array.isArray(value) && !(value instanceof Opaque);
 }
 function asBool(value) {
   need(typeof value === "boolean", WRONG_TYPE);
@@ -123,34 +120,30 @@ function decode(value) {
   need(validBytes(text2), BAD_SYNTAX);
   const bytes = [];
   for (let i = 0, bits = 0; i < text2.length && text2[i] !== "="; i++) {
-    bits = (bits << 6) | ALPHABET.indexOf(text2[i]);
-    if (i % 4 > 0) bytes.push((bits >> (6 - 2 * (i % 4))) & 255);
+    bits = bits << 6 | ALPHABET.indexOf(text2[i]);
+    if (i % 4 > 0) bytes.push(bits >> 6 - 2 * (i % 4) & 255);
   }
   return bytes;
 }
 function encode(bytes) {
   let text2 = "";
   for (let i = 0; i < bytes.length; i += 3) {
-    const bits = (bytes[i] << 16) | (bytes[i + 1] << 8) | bytes[i + 2];
+    const bits = bytes[i] << 16 | bytes[i + 1] << 8 | bytes[i + 2];
     for (let j = 0; j < 4; j++) {
-      text2 += i + j > bytes.length ? "=" : ALPHABET[(bits >> (18 - 6 * j)) & 63];
+      text2 += i + j > bytes.length ? "=" : ALPHABET[bits >> 18 - 6 * j & 63];
     }
   }
   return text2;
 }
-var toHex = (bytes) =>
-  decode(bytes)
-    .map((byte) => byte.toString(16).padStart(2, "0"))
-    .join("");
+var toHex = (bytes) => decode(bytes).map((byte) => byte.toString(16).padStart(2, "0")).join("");
 function fromHex(value) {
   const text2 = asString(value);
   need(text2.length % 2 === 0 && !/[^0-9a-f]/i.test(text2), BAD_SYNTAX);
   return encode((text2.match(/../g) ?? []).map((digits) => parseInt(digits, 16)));
 }
-var utf8 = (text2) =>
-  (encodeURIComponent(text2).match(/%..|./g) ?? []).map((unit) =>
-    unit.length > 1 ? parseInt(unit.slice(1), 16) : unit.charCodeAt(0),
-  );
+var utf8 = (text2) => (encodeURIComponent(text2).match(/%..|./g) ?? []).map(
+  (unit) => unit.length > 1 ? parseInt(unit.slice(1), 16) : unit.charCodeAt(0)
+);
 var toUtf8 = (text2) => encode(utf8(asString(text2)));
 function fromUtf8(bytes) {
   const escaped = toHex(bytes).replace(/../g, "%$&");
@@ -203,9 +196,9 @@ function toHalf(x) {
   return bits + (units % 2 === 0.5 ? Math.floor(units) : Math.round(units));
 }
 function fromHalf(bits) {
-  const exponent = (bits % HALF_SIGN) >> 10;
+  const exponent = bits % HALF_SIGN >> 10;
   const fraction = bits % HALF_FRACTION;
-  const x = (exponent ? (fraction + HALF_FRACTION) * (1 << (exponent - 1)) : fraction) / HALF_UNITS;
+  const x = (exponent ? (fraction + HALF_FRACTION) * (1 << exponent - 1) : fraction) / HALF_UNITS;
   need(x <= MAX_HALF, OUT_OF_RANGE);
   return bits < HALF_SIGN ? x : -x;
 }
@@ -222,7 +215,7 @@ var UNITS = {
   ms: MILLISECOND,
   s: SECOND,
   m: MINUTE,
-  h: HOUR,
+  h: HOUR
 };
 function asDuration(value) {
   need(typeof value === "bigint", WRONG_TYPE);
@@ -247,7 +240,7 @@ function toDuration(value) {
   do {
     const [term, whole, fraction = "", unit] = /^(\d*)(?:\.(\d*))?([num]?s|m|h)/.exec(rest) ?? [];
     need(term && whole + fraction, BAD_SYNTAX);
-    total += ((BigInt(`0${whole}`) * SECOND + billionths(fraction)) * UNITS[unit]) / SECOND;
+    total += (BigInt(`0${whole}`) * SECOND + billionths(fraction)) * UNITS[unit] / SECOND;
     rest = rest.slice(term.length);
   } while (rest);
   return checkDuration(value.startsWith("-") ? -total : total);
@@ -290,13 +283,7 @@ function epochSecond({ year, month, day, hour, minute, second, zone }) {
   const date = /* @__PURE__ */ new Date(0);
   date.setUTCFullYear(year, month - 1, day);
   const local = date.getTime() / 1e3 + hour * 3600 + minute * 60 + second;
-  const exists2 =
-    month >= 1 &&
-    month <= 12 &&
-    date.getUTCDate() === day &&
-    hour < 24 &&
-    minute < 60 &&
-    second < 60;
+  const exists2 = month >= 1 && month <= 12 && date.getUTCDate() === day && hour < 24 && minute < 60 && second < 60;
   return exists2 && inYears(local) && inYears(local - zone) ? local - zone : void 0;
 }
 function toInstant(civil, fraction) {
@@ -345,10 +332,7 @@ function toTimestamps(value) {
   return value === null ? null : toTimestamp(value);
 }
 function part(field, unit) {
-  return ([value, zone]) =>
-    typeof value === "bigint" && unit && zone === void 0
-      ? Number(value / unit)
-      : field(asInstant(value).local(asZone(zone)));
+  return ([value, zone]) => typeof value === "bigint" && unit && zone === void 0 ? Number(value / unit) : field(asInstant(value).local(asZone(zone)));
 }
 function dayOfYear(date) {
   const newYear = new Date(date.getTime()).setUTCMonth(0, 1);
@@ -375,7 +359,7 @@ function sum(list) {
 function sums(list) {
   let total = 0;
   return asList(list).map((item) => {
-    need(Number.isFinite((total += asNumber(item))), OUT_OF_RANGE);
+    need(Number.isFinite(total += asNumber(item)), OUT_OF_RANGE);
     return total;
   });
 }
@@ -406,7 +390,7 @@ function toText(value) {
 function fixed(value, digits) {
   const x = asNumber(value);
   const places = asIndex(digits, MAX_PLACES);
-  if (Math.abs(x) >= PLAIN_LIMIT) return BigInt(x) + (0).toFixed(places).slice(1);
+  if (Math.abs(x) >= PLAIN_LIMIT) return BigInt(x) + 0 .toFixed(places).slice(1);
   if (Math.abs(x * (2 << places)) % 2 === 1) {
     const truncated = x.toFixed(places + 1).replace(/\.?5$/, "");
     if (/[02468]$/.test(truncated)) return truncated;
@@ -455,11 +439,7 @@ function equal(a, b) {
   }
   if (isMap(a)) {
     const keys = Object.keys(a);
-    return (
-      isMap(b) &&
-      keys.length === Object.keys(b).length &&
-      keys.every((key) => Object.hasOwn(b, key) && equal(a[key], b[key]))
-    );
+    return isMap(b) && keys.length === Object.keys(b).length && keys.every((key) => Object.hasOwn(b, key) && equal(a[key], b[key]));
   }
   if (a instanceof Instant) return b instanceof Instant && a.nanos === b.nanos;
   return a === b && !(a instanceof Opaque);
@@ -519,7 +499,7 @@ function index(container, key) {
   return item;
 }
 function tryIndex(container, key) {
-  return container === null ? null : (lookup(container, key) ?? null);
+  return container === null ? null : lookup(container, key) ?? null;
 }
 function has(container, key) {
   return lookup(container, key) !== void 0;
@@ -557,10 +537,7 @@ function sort([list, by = list]) {
   const keys = asList(by);
   need(items2.length === keys.length, OUT_OF_RANGE);
   for (const key of keys) compare(keys[0], key);
-  return keys
-    .map((_, i) => i)
-    .sort((i, j) => compare(keys[i], keys[j]) || i - j)
-    .map((i) => items2[i]);
+  return keys.map((_, i) => i).sort((i, j) => compare(keys[i], keys[j]) || i - j).map((i) => items2[i]);
 }
 
 // expr/json.ts
@@ -581,7 +558,7 @@ function checkJson(text2) {
   let depth = 0;
   let quoted = false;
   const tokens = /\\u[dD][89abAB]..\\u[dD][c-fC-F]|(\\u[dD][89a-fA-F])|\\.|["[\]{}]/g;
-  for (let token; (token = tokens.exec(text2));) {
+  for (let token; token = tokens.exec(text2); ) {
     if (token[0] === '"') quoted = !quoted;
     else if (!quoted) depth += "[{".includes(token[0]) ? 1 : -1;
     need(!token[1] && depth <= MAX_VALUE_DEPTH, BAD_SYNTAX);
@@ -622,13 +599,12 @@ function align([list, formerList, key], run) {
   const [found, taken] = [items2.map(() => -1), /* @__PURE__ */ new Set()];
   if (items2.length === 0 || former.length === 0) return found;
   const join3 = (i, at2) => {
-    if (at2 !== void 0 && found[i] < 0 && !taken.has(at2)) taken.add((found[i] = at2));
+    if (at2 !== void 0 && found[i] < 0 && !taken.has(at2)) taken.add(found[i] = at2);
   };
   const inOrder = (is2, was2) => {
     const waiting = /* @__PURE__ */ new Map();
-    for (let at2 = was2.length; at2-- > 0;) {
-      if (was2[at2] && !taken.has(at2) && !waiting.get(was2[at2])?.push(at2))
-        waiting.set(was2[at2], [at2]);
+    for (let at2 = was2.length; at2-- > 0; ) {
+      if (was2[at2] && !taken.has(at2) && !waiting.get(was2[at2])?.push(at2)) waiting.set(was2[at2], [at2]);
     }
     is2.forEach((text2, i) => found[i] < 0 && join3(i, waiting.get(text2)?.pop()));
   };
@@ -673,7 +649,7 @@ function align([list, formerList, key], run) {
   inOrder(keys, formerKeys);
   return found;
 }
-var entriesOf = (item) => (isMap(item) ? Object.entries(item) : []);
+var entriesOf = (item) => isMap(item) ? Object.entries(item) : [];
 var content = (item) => toJson(isMap(item) ? change(item, item) : item);
 function keyText(item, key) {
   const value = key === void 0 ? null : tryIndex(asMap(item), asString(key));
@@ -682,7 +658,7 @@ function keyText(item, key) {
 function identify([list, key]) {
   const items2 = asList(list).map(asMap);
   const owners = /* @__PURE__ */ new Map();
-  for (let i = items2.length; i-- > 0;) owners.set(items2[i].id, i);
+  for (let i = items2.length; i-- > 0; ) owners.set(items2[i].id, i);
   const repeats = /* @__PURE__ */ new Map();
   return items2.map((item, i) => {
     let { id } = item;
@@ -729,7 +705,7 @@ var Catalog = class _Catalog {
         if (!lens.items) continue;
         const [slot] = lens.introduces;
         keys = { ...keys, [slot]: lens.items.key };
-        forms2 = { ...forms2, [slot]: [...(forms2?.[slot] ?? []), [this.eras.length, lens]] };
+        forms2 = { ...forms2, [slot]: [...forms2?.[slot] ?? [], [this.eras.length, lens]] };
       }
       if (kind === "publish") head = latest = number;
       for (const v of kind === "rollback" ? this.versions.values() : []) {
@@ -776,25 +752,23 @@ function equal2(a, b) {
   }
   if (!isPlain(a) || !isPlain(b)) return false;
   const keys = Object.keys(a);
-  return (
-    keys.length === Object.keys(b).length &&
-    keys.every((key) => Object.hasOwn(b, key) && equal2(a[key], b[key]))
-  );
+  return keys.length === Object.keys(b).length && keys.every((key) => Object.hasOwn(b, key) && equal2(a[key], b[key]));
 }
 function freeze(value) {
   if (typeof value !== "object" || value === null || Object.isFrozen(value)) return value;
-  if (Array.isArray(value)) value.forEach(freeze);
+  if (Array.isArray(value))
+    value.forEach(freeze);
   else for (const key in value) freeze(value[key]);
   return Object.freeze(value);
 }
 function entry(map, key, make) {
   let value = map.get(key);
-  if (value === void 0) map.set(key, (value = make()));
+  if (value === void 0) map.set(key, value = make());
   return value;
 }
 function withLazy(object2, key, make) {
   let value;
-  const property = { enumerable: true, get: () => (value ??= freeze(make())) };
+  const property = { enumerable: true, get: () => value ??= freeze(make()) };
   return Object.freeze(Object.defineProperty({ ...freeze(object2) }, key, property));
 }
 
@@ -810,18 +784,18 @@ function saw(from, write, follows = []) {
   if (write.subject !== from.subject || write.author !== from.author) return false;
   if (!from.launch && follows.some(([launch, seq]) => !launch && seq === STALE_SEQ))
     return write.position === from.position;
-  const sameSpace = (seq) => seq - (seq % SEQ_SPAN) === write.seq - (write.seq % SEQ_SPAN);
+  const sameSpace = (seq) => seq - seq % SEQ_SPAN === write.seq - write.seq % SEQ_SPAN;
   if (write.launch === from.launch && (!from.launch || sameSpace(from.seq))) return true;
   return follows.some(
-    ([launch, seq]) => launch > 0 && launch === write.launch && seq >= write.seq && sameSpace(seq),
+    ([launch, seq]) => launch > 0 && launch === write.launch && seq >= write.seq && sameSpace(seq)
   );
 }
 var STALE_SEQ = 2 ** 32 - 1;
 function losses(conflict) {
   if (!conflict.before) return [conflict];
   const before = unmarked(conflict.before);
-  const marked2 = conflict.before.flatMap((c) =>
-    [c.with, c.reported && c].flatMap((stamp) => (stamp ? makeCell(stamp, c.slot, c.value) : [])),
+  const marked2 = conflict.before.flatMap(
+    (c) => [c.with, c.reported && c].flatMap((stamp) => stamp ? makeCell(stamp, c.slot, c.value) : [])
   );
   const all = [conflict.lost, ...marked2].map((lost) => ({ ...conflict, lost, before }));
   return conflict.won.contested?.some(([, rule]) => rule) ? lastOfEachEdit(all) : all;
@@ -866,39 +840,29 @@ var Chain = class {
     return next;
   }
 };
-var sameCell = (a, b) =>
-  a === b ||
-  (a.position === b.position &&
-    a.slot === b.slot &&
-    a.horizon === b.horizon &&
-    a.with?.position === b.with?.position &&
-    equal2(a.value, b.value) &&
-    equal2(a.base, b.base) &&
-    contestsLike(a, b));
+var sameCell = (a, b) => a === b || a.position === b.position && a.slot === b.slot && a.horizon === b.horizon && a.with?.position === b.with?.position && equal2(a.value, b.value) && equal2(a.base, b.base) && contestsLike(a, b);
 function contestsLike({ slot, contested: a }, { slot: other, contested: b }) {
   if (slot !== other || !a || !b || a.length !== b.length) return slot === other && a === b;
   for (let i = 0; i < a.length; i++) if (a[i][0] !== b[i][0] || a[i][1] !== b[i][1]) return false;
   return true;
 }
-var stampsOf = (cell) => (cell.with ? [cell.with, cell] : [cell]);
-var writersOf = (cell) => [...(cell.earlier ?? []), ...stampsOf(cell)];
+var stampsOf = (cell) => cell.with ? [cell.with, cell] : [cell];
+var writersOf = (cell) => [...cell.earlier ?? [], ...stampsOf(cell)];
 function unseenIn(cell, missed) {
   const stamps = stampsOf(cell).filter(missed);
   return stamps[0] || !cell.earlier ? stamps : cell.earlier.filter(missed).slice(-1);
 }
-var stampsLostTo = (cell, won, missed) =>
-  won.contested ? unseenIn(cell, missed) : writersOf(cell).filter(missed);
-var unmarked = (cells) =>
-  cells.map(
-    ({
-      with: _with,
-      earlier: _earlier,
-      shares: _shares,
-      reported: _reported,
-      informed: _informed,
-      ...cell
-    }) => cell,
-  );
+var stampsLostTo = (cell, won, missed) => won.contested ? unseenIn(cell, missed) : writersOf(cell).filter(missed);
+var unmarked = (cells) => cells.map(
+  ({
+    with: _with,
+    earlier: _earlier,
+    shares: _shares,
+    reported: _reported,
+    informed: _informed,
+    ...cell
+  }) => cell
+);
 function stampOf({ position: position2, version, subject, author, launch, seq, time }) {
   return { position: position2, version, subject, author, launch, seq, time };
 }
@@ -931,8 +895,8 @@ var Matcher = class {
      * is negative, the earlier value of group boundary ~instruction.
      */
     this.trail = [];
-    run.spend(Math.floor(((length(text2) + 1) * pattern.width) / MARKS_PER_STEP));
-    this.taken = new Uint8Array((((text2.length + 1) * pattern.width) >> 3) + 1);
+    run.spend(Math.floor((length(text2) + 1) * pattern.width / MARKS_PER_STEP));
+    this.taken = new Uint8Array(((text2.length + 1) * pattern.width >> 3) + 1);
     this.groups = Array(2 * pattern.names.length).fill(-1);
   }
   /**
@@ -940,7 +904,7 @@ var Matcher = class {
    * where the previous match ended.
    */
   each(limit, visit) {
-    for (let from = 0, previousEnd = -1; limit > 0;) {
+    for (let from = 0, previousEnd = -1; limit > 0; ) {
       const match = this.find(from);
       if (!match) return;
       const [start, end] = match;
@@ -984,7 +948,7 @@ var Matcher = class {
         continue;
       }
       const end = this.follow(instruction, position2);
-      if (end === this.text.length || (end >= 0 && !toEnd)) {
+      if (end === this.text.length || end >= 0 && !toEnd) {
         groups[0] = start;
         groups[1] = end;
         return groups;
@@ -1011,7 +975,7 @@ var Matcher = class {
           break;
         case BRANCH: {
           const mark = position2 * pattern.width + pattern.branches[at2];
-          if (taken[mark >> 3] & (1 << (mark & 7))) return -1;
+          if (taken[mark >> 3] & 1 << (mark & 7)) return -1;
           taken[mark >> 3] |= 1 << (mark & 7);
           trail.push(arg, position2);
           break;
@@ -1030,7 +994,7 @@ function inClass(bounds, point) {
   let low = 0;
   let high = bounds.length;
   while (low < high) {
-    const middle = (low + high) >> 1;
+    const middle = low + high >> 1;
     if (bounds[middle] < point) low = middle + 1;
     else high = middle;
   }
@@ -1090,17 +1054,8 @@ function isSafe(compiled) {
   const count = code.length / 3;
   const argLimits = [1, 1, classes.length, count, 2 * names.length, 64];
   const limitAt = (i) => [argLimits.length, count, argLimits[code[i - 2]]][i % 3];
-  const isClass = (bounds) =>
-    Array.isArray(bounds) &&
-    bounds.length % 2 === 0 &&
-    bounds.every((bound, i) => Number.isInteger(bound) && (i === 0 || bound >= bounds[i - 1]));
-  return (
-    within(count, MAX_INSTRUCTIONS + 1) &&
-    within(start, count) &&
-    within(names.length - 1, MAX_GROUPS) &&
-    code.every((n, i) => within(n, limitAt(i))) &&
-    classes.every(isClass)
-  );
+  const isClass = (bounds) => Array.isArray(bounds) && bounds.length % 2 === 0 && bounds.every((bound, i) => Number.isInteger(bound) && (i === 0 || bound >= bounds[i - 1]));
+  return within(count, MAX_INSTRUCTIONS + 1) && within(start, count) && within(names.length - 1, MAX_GROUPS) && code.every((n, i) => within(n, limitAt(i))) && classes.every(isClass);
 }
 
 // expr/forms.ts
@@ -1118,7 +1073,7 @@ var forms = {
   map: [2, 3, mapLoop, true],
   all: [2, 2, quantifier(false), true],
   exists: [2, 2, quantifier(true), true],
-  existsOne: [2, 2, existsOne, true],
+  existsOne: [2, 2, existsOne, true]
 };
 function isNull({ args: [value] }) {
   return (run) => value(run) === null;
@@ -1127,20 +1082,17 @@ function orElse({ args: [value, fallback] }) {
   return (run) => value(run) ?? fallback(run);
 }
 function conditional({ args: [test, then, otherwise] }) {
-  return (run) => (asBool(test(run)) ? then(run) : otherwise(run));
+  return (run) => asBool(test(run)) ? then(run) : otherwise(run);
 }
 function junction(decider) {
-  return ({ args: [left, right] }) =>
-    (run) => {
-      const first = run.absorb(left);
-      if (first === decider || asBool(right(run)) === decider) return decider;
-      return asBool(settle(first));
-    };
+  return ({ args: [left, right] }) => (run) => {
+    const first = run.absorb(left);
+    if (first === decider || asBool(right(run)) === decider) return decider;
+    return asBool(settle(first));
+  };
 }
 function access(lookup2) {
-  return ({ args: [container, key] }) =>
-    (run) =>
-      lookup2(container(run), run.weigh(key(run)));
+  return ({ args: [container, key] }) => (run) => lookup2(container(run), run.weigh(key(run)));
 }
 function bind({ args: [value, body], scope }) {
   return (run) => {
@@ -1196,7 +1148,7 @@ var COMPARISONS_PER_STEP = 64;
 function search(args, run) {
   const text2 = asString(args[0]);
   const sought = asString(args[1]);
-  run.spend(Math.floor((length(text2) * length(sought)) / COMPARISONS_PER_STEP));
+  run.spend(Math.floor(length(text2) * length(sought) / COMPARISONS_PER_STEP));
   return [text2, sought];
 }
 function offset(text2, index2) {
@@ -1320,10 +1272,9 @@ function expand(run, template, text2, match) {
 }
 
 // expr/layout.ts
-var MONTHS =
-  "January February March April May June July August September October November December".split(
-    " ",
-  );
+var MONTHS = "January February March April May June July August September October November December".split(
+  " "
+);
 var DAYS = "Sunday Monday Tuesday Wednesday Thursday Friday Saturday".split(" ");
 var HALVES = ["AM", "PM"];
 var PIVOT_YEAR = 1969;
@@ -1362,7 +1313,7 @@ function fieldsOf(instant) {
     A,
     a: A.slice(0, 3),
     z,
-    "%": "%",
+    "%": "%"
   };
 }
 function parseTime([text2, layout, zone]) {
@@ -1379,7 +1330,7 @@ var CLOCK_FIELDS = {
   H: "hour",
   I: "hour",
   M: "minute",
-  S: "second",
+  S: "second"
 };
 var TimeReader = class {
   constructor(rest, zone) {
@@ -1401,7 +1352,7 @@ var TimeReader = class {
     } else if (letter === "Y") {
       civil.year = Number(this.take(/^\d{4}/));
     } else if (letter === "y") {
-      civil.year = PIVOT_YEAR + ((Number(this.take(/^\d\d/)) + 100 - (PIVOT_YEAR % 100)) % 100);
+      civil.year = PIVOT_YEAR + (Number(this.take(/^\d\d/)) + 100 - PIVOT_YEAR % 100) % 100;
     } else if (letter === "L") {
       this.fraction = this.take(/^\d{1,9}/);
     } else if (letter === "p") {
@@ -1420,7 +1371,7 @@ var TimeReader = class {
     need(this.rest === "", BAD_SYNTAX);
     if (this.twelveHour) {
       need(civil.hour >= 1 && civil.hour <= 12, OUT_OF_RANGE);
-      civil.hour = (civil.hour % 12) + (this.afternoon ? 12 : 0);
+      civil.hour = civil.hour % 12 + (this.afternoon ? 12 : 0);
     }
     return toInstant(civil, this.fraction);
   }
@@ -1456,7 +1407,11 @@ function call(body, args) {
   };
 }
 var unary = (f) => [1, 1, (args) => f(args[0])];
-var binary = (f) => [2, 2, (args) => f(args[0], args[1])];
+var binary = (f) => [
+  2,
+  2,
+  (args) => f(args[0], args[1])
+];
 var numeric = (f) => unary((x) => f(asNumber(x)));
 var integers = (f) => binary((a, b) => Number(f(BigInt(asInt(a)), BigInt(asInt(b)))));
 var functions = {
@@ -1561,7 +1516,7 @@ var functions = {
   getHours: [1, 2, part((date) => date.getUTCHours(), HOUR)],
   getMinutes: [1, 2, part((date) => date.getUTCMinutes(), MINUTE)],
   getSeconds: [1, 2, part((date) => date.getUTCSeconds(), SECOND)],
-  getMilliseconds: [1, 2, part((date) => date.getUTCMilliseconds(), MILLISECOND)],
+  getMilliseconds: [1, 2, part((date) => date.getUTCMilliseconds(), MILLISECOND)]
 };
 
 // expr/program.ts
@@ -1576,7 +1531,7 @@ function metered(tree) {
   const root = compileRoot(tree);
   return (inputs, budget) => {
     const run = new Run(inputs);
-    const start = (run.left = Math.min(budget, BUDGET));
+    const start = run.left = Math.min(budget, BUDGET);
     const result = run.attempt(root);
     return { result, steps: start - Math.max(run.left, -1) };
   };
@@ -1639,10 +1594,7 @@ function constant(node) {
 function reference(op, args, scope) {
   const index2 = args[0];
   const limit = op === "local" ? scope : MAX_NODES;
-  check(
-    args.length === 1 && Number.isInteger(index2) && index2 >= 0 && index2 < limit,
-    "bad index",
-  );
+  check(args.length === 1 && Number.isInteger(index2) && index2 >= 0 && index2 < limit, "bad index");
   if (op === "local") return (run) => settle(run.locals[index2]);
   return (run) => {
     need(index2 < run.inputs.length, MISSING);
@@ -1656,8 +1608,7 @@ var FILE = /^(sha256:[0-9a-f]{64}:(0|[1-9]\d{0,14}):[ -~]{0,255})?$/;
 var ANY = { kind: "json" };
 var LONE_SURROGATE = /[\ud800-\udfff]/u;
 var { isWellFormed } = String.prototype;
-var isText = (v) =>
-  typeof v === "string" && (isWellFormed ? isWellFormed.call(v) : !LONE_SURROGATE.test(v));
+var isText = (v) => typeof v === "string" && (isWellFormed ? isWellFormed.call(v) : !LONE_SURROGATE.test(v));
 function holds(type, v, depth = 0) {
   if (depth > MAX_DEPTH) return false;
   switch (type.kind) {
@@ -1680,11 +1631,7 @@ function holds(type, v, depth = 0) {
     case "file":
       return typeof v === "string" && FILE.test(v);
     case "map":
-      return (
-        isPlain(v) &&
-        Object.keys(v).every(isText) &&
-        holdsItems(type.of, Object.values(v), depth + 1)
-      );
+      return isPlain(v) && Object.keys(v).every(isText) && holdsItems(type.of, Object.values(v), depth + 1);
     case "enum":
       return type.values.includes(v);
     case "array":
@@ -1692,9 +1639,7 @@ function holds(type, v, depth = 0) {
     case "object":
       return holdsFields(type.fields, v, depth + 1);
     default:
-      return typeof v === "object"
-        ? holdsItems(ANY, v, depth + 1) || holdsFields(void 0, v, depth + 1)
-        : typeof v === "boolean" || Number.isFinite(v) || isText(v);
+      return typeof v === "object" ? holdsItems(ANY, v, depth + 1) || holdsFields(void 0, v, depth + 1) : typeof v === "boolean" || Number.isFinite(v) || isText(v);
   }
 }
 function holdsOrNull(type, v, depth) {
@@ -1707,13 +1652,8 @@ function holdsItems(type, array, depth) {
   return true;
 }
 function holdsFields(fields, object2, depth) {
-  return (
-    isPlain(object2) &&
-    Object.entries(object2).every(([key, v]) =>
-      fields
-        ? Object.hasOwn(fields, key) && holdsOrNull(fields[key], v, depth)
-        : isText(key) && holdsOrNull(ANY, v, depth),
-    )
+  return isPlain(object2) && Object.entries(object2).every(
+    ([key, v]) => fields ? Object.hasOwn(fields, key) && holdsOrNull(fields[key], v, depth) : isText(key) && holdsOrNull(ANY, v, depth)
   );
 }
 function zero(type) {
@@ -1758,7 +1698,7 @@ function define(object2, key, value) {
     value,
     enumerable: true,
     writable: true,
-    configurable: true,
+    configurable: true
   });
 }
 
@@ -1768,7 +1708,7 @@ var VALUE = "value";
 function itemwise({ items: items2, up, down }, older, newer) {
   const both = [
     new Direction(items2, older, newer, items2.older, items2.newer, up, items2.start),
-    new Direction(items2, newer, older, items2.newer, items2.older, down),
+    new Direction(items2, newer, older, items2.newer, items2.older, down)
   ];
   [both[1].back, both[0].back] = both;
   return both;
@@ -1809,7 +1749,7 @@ var Direction = class {
     const plain = (this.wraps ? source : target).of;
     const shows2 = (item) => plain.kind === "json" || at(item, VALUE) !== null;
     if (back.wraps) return value && value.filter(shows2).map((v) => at(v, VALUE));
-    const remembered2 = this.wraps ? (memory ?? []) : [];
+    const remembered2 = this.wraps ? memory ?? [] : [];
     if (this.wraps) {
       value &&= value.map((each2) => set({}, VALUE, each2));
       memory = remembered2.filter(shows2);
@@ -1823,8 +1763,7 @@ var Direction = class {
   /** Translates `v`. `former` is what it was on the other side, and `shown` how that looked on this one. */
   walk(type, route, v, former, shown) {
     if (v === null) return null;
-    const inner = (type2, route2, key, formerKey = key) =>
-      this.walk(type2, route2, at(v, key), at(former, formerKey), at(shown, formerKey));
+    const inner = (type2, route2, key, formerKey = key) => this.walk(type2, route2, at(v, key), at(former, formerKey), at(shown, formerKey));
     if (type.kind === "array") {
       const pairs = align([v, shown ?? [], this.keyOf(type.of, route)]);
       return pairs.map((formerIndex, i) => inner(type.of, route, i, formerIndex));
@@ -1860,15 +1799,14 @@ var Direction = class {
     if (!this.programs.has(tree)) this.programs.set(tree, metered(tree));
     const { result, steps } = this.programs.get(tree)(inputs, this.left);
     this.left = Math.max(this.left - steps, 0);
-    const fits = result === null || (!(result instanceof Failure) && holds(type, result));
+    const fits = result === null || !(result instanceof Failure) && holds(type, result);
     return fits ? result : void 0;
   }
   /** Compares what the two sides hold now, so it finds a gap whichever side wrote last. */
   gaps(source, target) {
     const gaps = [];
     const search2 = (type, route, path, from, to) => {
-      const inner = (type2, route2, key) =>
-        search2(type2, route2, [...path, `${key}`], at(from, key), at(to, key));
+      const inner = (type2, route2, key) => search2(type2, route2, [...path, `${key}`], at(from, key), at(to, key));
       if (from === null || to === null) return;
       if (Array.isArray(to)) {
         if (to.length === from.length) to.forEach((_, i) => inner(type.of, route, i));
@@ -1888,7 +1826,8 @@ var Direction = class {
     this.left = PASS_BUDGET;
     try {
       search2(this.target, this.route, [], source, target);
-    } catch {}
+    } catch {
+    }
     return gaps;
   }
   /** Returns the paths that a path into the source becomes in the target: none if its field is removed. */
@@ -1903,7 +1842,7 @@ var Direction = class {
     return this.to.map((name) => [...path.slice(0, i), name, ...path.slice(i + 1)]);
   }
 };
-var at = (v, key) => (v !== null && Object.hasOwn(v, key) ? v[key] : null);
+var at = (v, key) => v !== null && Object.hasOwn(v, key) ? v[key] : null;
 var fieldsOf2 = (item, names) => names.map((name) => at(item, name));
 var keysOf = (object2) => Object.keys(object2).sort(compareText);
 function set(object2, name, value) {
@@ -1938,8 +1877,7 @@ function makeDiff(value, from) {
   } else if (typeof value === "string" && typeof from === "string") {
     const [shared, sharedAtEnd] = sharedEnds(value, from);
     const start = isLowSurrogate(value, shared) ? shared - 1 : shared;
-    const end =
-      value.length - sharedAtEnd + (isLowSurrogate(value, value.length - sharedAtEnd) ? 1 : 0);
+    const end = value.length - sharedAtEnd + (isLowSurrogate(value, value.length - sharedAtEnd) ? 1 : 0);
     const [before, after2] = [utf8Length(value, 0, start), utf8Length(value, end)];
     if (before + after2 >= SPLICE_BYTES) return [value.slice(start, end), before, after2];
   }
@@ -1952,11 +1890,11 @@ function applyDiff([middle, start, end], from) {
   }
   const text2 = from;
   let [i, j] = [0, text2.length];
-  for (let bytes = 0; bytes < start;) bytes += bytesAt(text2, i++);
-  for (let bytes = 0; bytes < end;) bytes += bytesAt(text2, --j);
+  for (let bytes = 0; bytes < start; ) bytes += bytesAt(text2, i++);
+  for (let bytes = 0; bytes < end; ) bytes += bytesAt(text2, --j);
   return text2.slice(0, i) + middle + text2.slice(j);
 }
-var varintSize = (n) => (n < 128 ? 1 : 1 + varintSize(Math.floor(n / 128)));
+var varintSize = (n) => n < 128 ? 1 : 1 + varintSize(Math.floor(n / 128));
 var textSize = (text2, bytes = utf8Length(text2)) => varintSize(bytes) + bytes;
 function sizeOf(v, limit = Infinity) {
   if (v === null || typeof v === "boolean") return 1;
@@ -1989,9 +1927,9 @@ function adjoins(base, theirs, ours) {
   const settles = old.map((word) => !SPACE.test(word) && !added.has(word));
   for (const { from, to } of sides.flat()) settles.fill(false, from, to);
   let count = 0;
-  const places = [0, ...settles.map((does) => (count += +does))];
-  const [their, our] = sides.map((hunks) =>
-    hunks.filter((h) => h.words.some((word) => !SPACE.test(word))).map((h) => places[h.from]),
+  const places = [0, ...settles.map((does) => count += +does)];
+  const [their, our] = sides.map(
+    (hunks) => hunks.filter((h) => h.words.some((word) => !SPACE.test(word))).map((h) => places[h.from])
   );
   return their.some((place) => our.includes(place));
 }
@@ -2019,7 +1957,7 @@ function mergeText(base, theirs, ours, isOther = false) {
   };
   let [theirEnd, ourEnd] = [0, 0];
   for (let i = 0; i <= old.length; i++) {
-    indents = i === 0 || old[i - 1] === "\n" || (indents && SPACE.test(old[i - 1]));
+    indents = i === 0 || old[i - 1] === "\n" || indents && SPACE.test(old[i - 1]);
     const [their, our] = sides.map((hunks) => {
       return hunks.at(-1)?.from === i ? hunks.pop() : { from: i, to: i, words: [] };
     });
@@ -2058,21 +1996,21 @@ function slide(old, theirs, ours) {
       theirs[i] = {
         from: from - 1,
         to: from - 1,
-        words: recut([old[from - 1], ...run.slice(0, -1)]),
+        words: recut([old[from - 1], ...run.slice(0, -1)])
       };
     }
   });
 }
 function follow(old, sides) {
-  const removed = sides.map((hunks) =>
-    hunks.reduce(
+  const removed = sides.map(
+    (hunks) => hunks.reduce(
       (all, { from, to }) => all.fill(true, from, to),
-      old.map(() => false),
-    ),
+      old.map(() => false)
+    )
   );
   const added = /* @__PURE__ */ new Map();
   old.forEach(
-    (word, i) => removed[0][i] && removed[1][i] && isContent(word) && added.set(word, [[], []]),
+    (word, i) => removed[0][i] && removed[1][i] && isContent(word) && added.set(word, [[], []])
   );
   const targets = /* @__PURE__ */ new Map();
   sides.forEach((hunks, side) => {
@@ -2083,7 +2021,7 @@ function follow(old, sides) {
     }
   });
   let clauses = 0;
-  const clause = ["", ...old].map((word) => (clauses += +ENDS_CLAUSE.test(word)));
+  const clause = ["", ...old].map((word) => clauses += +ENDS_CLAUSE.test(word));
   const [moved] = removed;
   for (const h of sides[1]) {
     let { from, to } = h;
@@ -2094,21 +2032,11 @@ function follow(old, sides) {
     const [[target, at2]] = places[0];
     const [run, result, end] = [target.words, targets.get(target), at2 + to - from];
     const isThere = (i) => run[at2 + i - from] === old[i];
-    const neighbour = (i, between) =>
-      moved[i] && isContent(old[i]) && isThere(i) && isThere(between);
-    const isLikely =
-      phrase.slice(1).some(isContent) ||
-      neighbour(from - 2, from - 1) ||
-      neighbour(to + 1, to) ||
-      (clause[from] === clause[target.from] && !ENDS_CLAUSE.test(run.join("")));
-    if (
-      !isLikely ||
-      !phrase.every((word, n) => moved[from + n] && isThere(from + n) && result[at2 + n] === word)
-    )
+    const neighbour = (i, between) => moved[i] && isContent(old[i]) && isThere(i) && isThere(between);
+    const isLikely = phrase.slice(1).some(isContent) || neighbour(from - 2, from - 1) || neighbour(to + 1, to) || clause[from] === clause[target.from] && !ENDS_CLAUSE.test(run.join(""));
+    if (!isLikely || !phrase.every((word, n) => moved[from + n] && isThere(from + n) && result[at2 + n] === word))
       continue;
-    result.fill("", at2, end)[at2] = h.words
-      .join("")
-      .replace(/^[\t-\r ]+|(?<![\t-\r ])[\t-\r ]+$/g, "");
+    result.fill("", at2, end)[at2] = h.words.join("").replace(/^[\t-\r ]+|(?<![\t-\r ])[\t-\r ]+$/g, "");
     h.words = [];
     const space = [end, at2 - 1].find((i) => run[i] === " ");
     if (!result[at2] && space !== void 0) result[space] = "";
@@ -2122,9 +2050,8 @@ function words(value) {
   const text2 = value ?? "";
   const all = [];
   for (let start = 0, i = 1; i <= text2.length; i++) {
-    if (i < text2.length && !SPACE.test(text2[i - 1]) && !APART.test(text2.slice(i, i + 2)))
-      continue;
-    all.push(text2.slice(start, (start = i)));
+    if (i < text2.length && !SPACE.test(text2[i - 1]) && !APART.test(text2.slice(i, i + 2))) continue;
+    all.push(text2.slice(start, start = i));
   }
   return all;
 }
@@ -2151,11 +2078,7 @@ function diffWords(a, b) {
   for (let i = hunks.length - 1, limit = a.length; i >= 0; limit = hunks[i--].from - 1) {
     const h = hunks[i];
     let [from, to] = places[i];
-    for (
-      ;
-      (h.from === h.to || from === to) && h.to < limit && b[from] === a[h.from];
-      from++, to++
-    ) {
+    for (; (h.from === h.to || from === to) && h.to < limit && b[from] === a[h.from]; from++, to++) {
       [h.from, h.to] = [h.from + 1, h.to + 1];
     }
     h.words = recut(b.slice(from, to));
@@ -2164,8 +2087,8 @@ function diffWords(a, b) {
 }
 function matches2(a, b) {
   const reach = [];
-  const inserts = (d, i) => i === 0 || (i < d && reach[d - 1][i - 1] < reach[d - 1][i]);
-  const enter = (d, i) => (d === 0 ? 0 : inserts(d, i) ? reach[d - 1][i] : reach[d - 1][i - 1] + 1);
+  const inserts = (d, i) => i === 0 || i < d && reach[d - 1][i - 1] < reach[d - 1][i];
+  const enter = (d, i) => d === 0 ? 0 : inserts(d, i) ? reach[d - 1][i] : reach[d - 1][i - 1] + 1;
   for (let d = 0; d <= MAX_DIFF_STEPS && Math.min(a.length, b.length) > 0; d++) {
     reach.push([]);
     for (let i = 0; i <= d; i++) {
@@ -2191,7 +2114,7 @@ var RULES = [
   ["text", ["string"], (base, theirs, ours) => mergeText(base, theirs, ours)],
   ["sum", ["int", "number"], mergeSum],
   ["set", ["array"], mergeSet],
-  ["list", ["array"], mergeList],
+  ["list", ["array"], mergeList]
 ];
 function ruleFor(name, { kind }) {
   const rule = RULES.findIndex(([known, kinds]) => known === name && kinds?.includes(kind));
@@ -2203,12 +2126,8 @@ var ITEM_BYTES = 64;
 var MAX_MERGED_BYTES = 1e3 << 10;
 var affordable = (base, ours) => sizeOf(base) <= MERGE_SLACK_BYTES + 2 * sizeOf(ours);
 var ROUNDING_ERROR = 1e-12;
-var sameButForRounding = (was, is) =>
-  typeof was === "number" && typeof is === "number"
-    ? Math.abs(was - is) <= ROUNDING_ERROR * Math.abs(was)
-    : equal2(was, is);
-var itemsIn = (v) =>
-  v && typeof v === "object" ? Object.values(v).reduce((n, x) => n + 1 + itemsIn(x), 0) : 0;
+var sameButForRounding = (was, is) => typeof was === "number" && typeof is === "number" ? Math.abs(was - is) <= ROUNDING_ERROR * Math.abs(was) : equal2(was, is);
+var itemsIn = (v) => v && typeof v === "object" ? Object.values(v).reduce((n, x) => n + 1 + itemsIn(x), 0) : 0;
 var bulk = (v) => sizeOf(v) + ITEM_BYTES * itemsIn(v);
 function tooBulky(base, theirs, ours, index2) {
   return bulk(theirs) > roomFor(base, ours, index2);
@@ -2222,7 +2141,7 @@ function merge(rule, type, base, theirs, ours) {
   if (!combine) return void 0;
   if (equal2(theirs, base)) return [ours];
   const counts = rule === SUM || rule === LIST || type.keyed;
-  if (equal2(ours, base) || (!counts && equal2(ours, theirs))) return [theirs];
+  if (equal2(ours, base) || !counts && equal2(ours, theirs)) return [theirs];
   const merged2 = (type.keyed ? mergeItems : combine)(base, theirs, ours);
   const value = merged2?.[0] ?? null;
   return value === null || holds(type, value) ? merged2 : void 0;
@@ -2236,18 +2155,14 @@ function mergeItems(...sides) {
   for (const item of arrays[2]) {
     let id = item.id;
     const collides = id.startsWith(GUESSED) && !b.has(id) && t.has(id);
-    for (
-      const [stem] = id.split("-");
-      collides && [b, t, written, o].some((side) => side.has(id));
-    ) {
+    for (const [stem] = id.split("-"); collides && [b, t, written, o].some((side) => side.has(id)); ) {
       suffixes.set(stem, (suffixes.get(stem) ?? 0) + 1);
       id = `${stem}-${suffixes.get(stem)}`;
     }
     o.set(id, collides ? { ...item, id } : item);
   }
-  const at2 = (item, name) => (Object.hasOwn(item, name) ? item[name] : null);
-  const changes = (from, to = from) =>
-    Object.keys({ ...from, ...to }).filter((name) => !equal2(at2(from, name), at2(to, name)));
+  const at2 = (item, name) => Object.hasOwn(item, name) ? item[name] : null;
+  const changes = (from, to = from) => Object.keys({ ...from, ...to }).filter((name) => !equal2(at2(from, name), at2(to, name)));
   const isNew = (id) => t.has(id) && !b.has(id) && !o.has(id);
   const [renamed, taken, removed] = [/* @__PURE__ */ new Map(), /* @__PURE__ */ new Set(), []];
   const follow2 = (item, fits = (_their, _key) => true) => {
@@ -2259,7 +2174,7 @@ function mergeItems(...sides) {
     }
   };
   for (const [id, item] of b) {
-    if (t.has(id) || (o.has(id) && changes(item, o.get(id)).length === 0)) continue;
+    if (t.has(id) || o.has(id) && changes(item, o.get(id)).length === 0) continue;
     if (!follow2(item) && !o.has(id)) removed.push({ ...item, id: null });
   }
   let clashed = false;
@@ -2267,9 +2182,7 @@ function mergeItems(...sides) {
     if (b.has(id) || t.has(id)) continue;
     if (!follow2(item, (their, key) => equal2(at2(their, key), item[key]))) continue;
     const theirs = Object.entries(t.get(renamed.get(id)));
-    clashed ||=
-      !id.startsWith(GUESSED) ||
-      theirs.every(([name, value]) => value === null || at2(item, name) !== null);
+    clashed ||= !id.startsWith(GUESSED) || theirs.every(([name, value]) => value === null || at2(item, name) !== null);
   }
   for (const side of renamed.size > 0 ? [b, o] : []) {
     const items3 = [...side];
@@ -2283,7 +2196,7 @@ function mergeItems(...sides) {
   clashed ||= align([guessed.map((item) => ({ ...item, id: null })), removed]).some((i) => i >= 0);
   const old = [...b].filter(([id, item]) => {
     const revived = !t.has(id) && changes(item, o.get(id)).length > 0;
-    clashed ||= revived || (!o.has(id) && changes(item, t.get(id)).length > 0);
+    clashed ||= revived || !o.has(id) && changes(item, t.get(id)).length > 0;
     return !revived;
   });
   const [oldIds, theirIds, ourIds] = [new Map(old), t, o].map((side) => [...side.keys()]);
@@ -2309,23 +2222,21 @@ function mergeSet(base, theirs, ours) {
   const [b, t, o] = [base, theirs, ours].map(membersOf);
   const among = (some, other) => [...some.keys()].filter((key) => other.has(key));
   const [[first], [ourFirst]] = [b.keys(), o.keys()];
-  const weLead = (first && ourFirst && first !== ourFirst) || !equal2(among(b, o), among(o, b));
+  const weLead = first && ourFirst && first !== ourFirst || !equal2(among(b, o), among(o, b));
   const all = new Map(weLead ? [...o, ...t] : [...t, ...o]);
-  const merged2 = [...all].filter(([key]) => !b.has(key) || (t.has(key) && o.has(key)));
+  const merged2 = [...all].filter(([key]) => !b.has(key) || t.has(key) && o.has(key));
   return [merged2.length === 0 && ours === null ? null : merged2.map(([, item]) => item)];
 }
 function mergeList(...sides) {
   const counts = sides.map(() => /* @__PURE__ */ new Map());
   const count = (side, key) => counts[side].get(key) ?? 0;
   const [base, theirs, ours] = sides.map(
-    (array, side) =>
-      array &&
-      array.map((item) => {
-        const key = keyOf(item);
-        const nth = count(side, key);
-        counts[side].set(key, nth + 1);
-        return [item, nth, nth < count(0, key) ? 0 : side];
-      }),
+    (array, side) => array && array.map((item) => {
+      const key = keyOf(item);
+      const nth = count(side, key);
+      counts[side].set(key, nth + 1);
+      return [item, nth, nth < count(0, key) ? 0 : side];
+    })
   );
   const thins = (side, key) => count(side, key) > 0 && count(side, key) < count(0, key);
   const merged2 = mergeSet(base, theirs, ours)[0];
@@ -2348,10 +2259,7 @@ function splitter(lens, count) {
 function separators(lens, text2) {
   if (typeof text2 !== "string") return 0;
   const between = lens.pattern ? lens.literals.slice(1, -1) : [lens.separator];
-  return between.reduce(
-    (sum2, literal) => sum2 + (literal ? text2.split(literal).length - 1 : 0),
-    0,
-  );
+  return between.reduce((sum2, literal) => sum2 + (literal ? text2.split(literal).length - 1 : 0), 0);
 }
 var MAX_CUTS = 256;
 function recut2(lens, whole, like, onlyOdd) {
@@ -2359,7 +2267,7 @@ function recut2(lens, whole, like, onlyOdd) {
   let [best2, left] = [split3(whole), MAX_CUTS];
   const isOdd = present(like).length > 0 && !equal2(split3(join3(like)), like);
   if (onlyOdd && !isOdd) return best2;
-  const literal = (i) => (lens.pattern ? lens.literals[i] : i % like.length ? lens.separator : "");
+  const literal = (i) => lens.pattern ? lens.literals[i] : i % like.length ? lens.separator : "";
   const likeness = (part2, was) => {
     if (part2 === null || was === null) return 0;
     if (part2 === was) return like.length + 1;
@@ -2403,7 +2311,7 @@ function bySeparator({ separator = "", rest }, count) {
       }
       return parts;
     },
-    join: (parts) => present(parts).join(separator),
+    join: (parts) => present(parts).join(separator)
   };
 }
 function byPattern({ pattern: code, groups = [], literals = [], rest }) {
@@ -2415,7 +2323,7 @@ function byPattern({ pattern: code, groups = [], literals = [], rest }) {
     const match = pattern.match(whole);
     const parts = match && numbers.map((n) => whole.slice(match[2 * n], match[2 * n + 1]) || null);
     if (parts && keepsText(format2(parts), whole)) return parts;
-    return numbers.map((_, i) => (i === rest ? whole : null));
+    return numbers.map((_, i) => i === rest ? whole : null);
   }
   function join3(parts) {
     const shorter = parts.includes(null) ? [parts[rest] ?? "", prefix(present(parts))] : [];
@@ -2438,18 +2346,16 @@ function keepsText(joined, original) {
 var TRACKING = 5;
 var isTracked = (cell) => cell?.contested?.[0][1] === TRACKING;
 var remembers = (hop, horizon) => !!hop.items && hop.from.length > 1 && isPublished(hop, horizon);
-var isPublished = ({ from, to }, horizon) =>
-  Math.max(from[0].slot, to[0].slot) < (horizon + 1) * MAX_SLOTS;
-var converts = ({ route }, horizon) =>
-  route.some((hop) => remembers(hop, horizon) && hop.to.length > 1);
+var isPublished = ({ from, to }, horizon) => Math.max(from[0].slot, to[0].slot) < (horizon + 1) * MAX_SLOTS;
+var converts = ({ route }, horizon) => route.some((hop) => remembers(hop, horizon) && hop.to.length > 1);
 function track(cells, cell, node, horizon, base) {
   if (cell.contested || cell.with || !node.route.some((hop) => remembers(hop, horizon)))
     return cell;
   const met = cells.filter(({ slot }) => node.marks.has(slot));
   if (met.every(({ slot }) => slot === node.slot)) return cell;
   const [last, seen] = [met.at(-1), base && applyDiff(base, cell.value)];
-  if (!base || (seen !== null && !holds(node.def.type, seen))) {
-    if (last.slot !== node.slot || (last.contested && !isTracked(last))) return cell;
+  if (!base || seen !== null && !holds(node.def.type, seen)) {
+    if (last.slot !== node.slot || last.contested && !isTracked(last)) return cell;
     base = makeDiff(last.value, cell.value);
   }
   return { ...cell, base, contested: [[node.slot, TRACKING]], horizon };
@@ -2457,20 +2363,14 @@ function track(cells, cell, node, horizon, base) {
 function trackWhole(nodes, cells, cell, { texts, latest }) {
   const node = nodes.get(cell.slot);
   if (cell.contested || cell.with || cell.value === null) return cell;
-  const lastOf = (part2) =>
-    cells.findLast(
-      ({ slot }) => node.marks.has(slot) && (!part2 || nodes.get(slot).origin === part2.origin),
-    );
+  const lastOf = (part2) => cells.findLast(
+    ({ slot }) => node.marks.has(slot) && (!part2 || nodes.get(slot).origin === part2.origin)
+  );
   for (const { from, to, lens } of node.route) {
     const text2 = from.length === 1 && to.length > 1 && texts?.[lens];
     if (!text2) continue;
     const isRest = (i) => !text2.pattern && i === (text2.rest ?? 0);
-    const mayBeOdd =
-      to.some((part2, i) => !isRest(i) && separators(text2, lastOf(part2)?.value) > 0) ||
-      (text2.pattern &&
-        from[0].origin === node.origin &&
-        to.some((part2) => lastOf(part2)) &&
-        !new Pattern(text2.pattern).match(cell.value));
+    const mayBeOdd = to.some((part2, i) => !isRest(i) && separators(text2, lastOf(part2)?.value) > 0) || text2.pattern && from[0].origin === node.origin && to.some((part2) => lastOf(part2)) && !new Pattern(text2.pattern).match(cell.value);
     if (!mayBeOdd) continue;
     const last = lastOf();
     const isAlike = separators(text2, last.value) === separators(text2, cell.value);
@@ -2480,11 +2380,7 @@ function trackWhole(nodes, cells, cell, { texts, latest }) {
   }
   return cell;
 }
-var empties = (node, cell, horizon) =>
-  converts(node, horizon) &&
-  (isTracked(cell) || !(cell.contested || cell.with)) &&
-  Object.keys(cell.value ?? {}).length === 0 &&
-  !node.route.some((hop) => !hop.items && hop.from.length > 1 && isPublished(hop, horizon));
+var empties = (node, cell, horizon) => converts(node, horizon) && (isTracked(cell) || !(cell.contested || cell.with)) && Object.keys(cell.value ?? {}).length === 0 && !node.route.some((hop) => !hop.items && hop.from.length > 1 && isPublished(hop, horizon));
 function pushTracked(node, cells, cell, readsIt) {
   const earlier = cells.filter(({ slot }) => node.marks.has(slot)).at(-1);
   cells.push(cell);
@@ -2500,8 +2396,8 @@ function pushTracked(node, cells, cell, readsIt) {
   cells[cells.length - 1] = { ...cell, base: makeDiff(first, cell.value) };
   cells.splice(cells.indexOf(earlier), 1);
 }
-var itemsOf = (v) => (Array.isArray(v) ? v : []);
-var fieldsOf3 = (v) => (isPlain(v) ? v : {});
+var itemsOf = (v) => Array.isArray(v) ? v : [];
+var fieldsOf3 = (v) => isPlain(v) ? v : {};
 function composes(values, converts2, names) {
   if (equal2(values[0], values[1]) || equal2(values[1], values[2])) return true;
   if (isPlain(values[2])) {
@@ -2527,14 +2423,13 @@ function pair(items2, former) {
 }
 function rebase(base, present2, ours) {
   if (equal2(base, present2) || base === null) return ours;
-  const part2 = (base2, present3, ours2) =>
-    base2 !== null && equal2(base2, ours2) ? present3 : rebase(base2, present3, ours2);
+  const part2 = (base2, present3, ours2) => base2 !== null && equal2(base2, ours2) ? present3 : rebase(base2, present3, ours2);
   if (Array.isArray(ours)) {
     const was2 = itemsOf(base);
     const is = withDerivedIds(itemsOf(present2), was2);
-    const isInStep = (j, i) => j === i || (j < 0 && at(fieldsOf3(was2[i]), "id") === null);
+    const isInStep = (j, i) => j === i || j < 0 && at(fieldsOf3(was2[i]), "id") === null;
     if (was2.length !== is.length || !pair(was2, is).every(isInStep)) return ours;
-    return pair(ours, was2).map((j, i) => (j < 0 ? ours[i] : part2(was2[j], is[j], ours[i])));
+    return pair(ours, was2).map((j, i) => j < 0 ? ours[i] : part2(was2[j], is[j], ours[i]));
   }
   if (!isPlain(ours) || !isPlain(present2)) return ours;
   const was = fieldsOf3(base);
@@ -2551,20 +2446,15 @@ function withDerivedIds(present2, base) {
   const taken = new Set(present2.map(idOf2));
   return present2.map((item, i) => {
     const id = idOf2(base[i] ?? null);
-    return isDerived2(id) && isDerived2(idOf2(item)) && !taken.has(id)
-      ? { ...fieldsOf3(item), id }
-      : item;
+    return isDerived2(id) && isDerived2(idOf2(item)) && !taken.has(id) ? { ...fieldsOf3(item), id } : item;
   });
 }
 function mergeItemsLike(sides, keyed2) {
   if (sides.some((side, i) => itemsOf(side).length !== itemsOf(keyed2[i]).length)) return void 0;
-  const renamed = (item, rename) =>
-    Object.fromEntries(Object.entries(item).map(([name, v]) => [rename(name), v]));
-  const withIds = (side, i) =>
-    side &&
-    itemsOf(side).map((item, j) => {
-      return { ...renamed(item, (name) => `.${name}`), id: at(at(keyed2[i], j), "id") };
-    });
+  const renamed = (item, rename) => Object.fromEntries(Object.entries(item).map(([name, v]) => [rename(name), v]));
+  const withIds = (side, i) => side && itemsOf(side).map((item, j) => {
+    return { ...renamed(item, (name) => `.${name}`), id: at(at(keyed2[i], j), "id") };
+  });
   const merged2 = mergeItems(...sides.map(withIds));
   const items2 = merged2?.[0];
   for (const item of items2 ?? []) delete item.id;
@@ -2578,26 +2468,25 @@ function lacks(is, was, keyed2) {
     return items2.length !== was.length || was.some((v, i) => lacks(items2[i], v, keyed2));
   }
   if (!isPlain(was)) return !sameButForRounding(was, is);
-  const isLost = ([name, v]) =>
-    !(keyed2 && name === "id") && lacks(at(fieldsOf3(is), name), v, false);
+  const isLost = ([name, v]) => !(keyed2 && name === "id") && lacks(at(fieldsOf3(is), name), v, false);
   return Object.entries(was).some(isLost);
 }
 
 // lens/amended.ts
-var objectsOf = (v) => (Array.isArray(v) && v.every(isPlain) ? v : void 0);
+var objectsOf = (v) => Array.isArray(v) && v.every(isPlain) ? v : void 0;
 var idOf = (item) => at(item, "id");
 var isGuessed = (id) => typeof id === "string" && id.startsWith("~_");
-var anonymous = (item) => (isGuessed(idOf(item)) ? withMember(item, "id", null) : item);
+var anonymous = (item) => isGuessed(idOf(item)) ? withMember(item, "id", null) : item;
 var namesIn = (a, b) => Object.keys({ ...a, ...b });
 function withMember(item, name, value) {
   const others = Object.entries(item).filter(([other]) => other !== name);
   return Object.fromEntries(value === null ? others : [...others, [name, value]]);
 }
 function fit(base, present2, now, former) {
-  const changed = now.flatMap((item, i) =>
-    namesIn(item, former[i]).filter(
-      (name) => name !== "id" && !equal2(at(item, name), at(former[i], name)),
-    ),
+  const changed = now.flatMap(
+    (item, i) => namesIn(item, former[i]).filter(
+      (name) => name !== "id" && !equal2(at(item, name), at(former[i], name))
+    )
   );
   const fields = [...new Set(changed)];
   const values = (item) => toJson(fields.map((name) => at(item, name)));
@@ -2614,18 +2503,13 @@ function fit(base, present2, now, former) {
   const pairs = () => pair(base.map(anonymous), shown.map(anonymous));
   return { fields, values, inBase, inPresent, shown, pairs, evidence, isPossible };
 }
-var fitsInPlace = (base, present2, amendments) =>
-  base.length === present2.length &&
-  base.every((item, i) =>
-    namesIn(item, present2[i]).every((name) => {
-      if (name === "id") return equal2(idOf(anonymous(item)), idOf(anonymous(present2[i])));
-      const isIn2 = (items2) =>
-        Array.isArray(items2) &&
-        items2.length === base.length &&
-        equal2(at(items2[i], name), at(item, name));
-      return isIn2(present2) || amendments.some(([now, former]) => isIn2(former) && !isIn2(now));
-    }),
-  );
+var fitsInPlace = (base, present2, amendments) => base.length === present2.length && base.every(
+  (item, i) => namesIn(item, present2[i]).every((name) => {
+    if (name === "id") return equal2(idOf(anonymous(item)), idOf(anonymous(present2[i])));
+    const isIn2 = (items2) => Array.isArray(items2) && items2.length === base.length && equal2(at(items2[i], name), at(item, name));
+    return isIn2(present2) || amendments.some(([now, former]) => isIn2(former) && !isIn2(now));
+  })
+);
 function amend(base, present2, ours, amendments) {
   const [was = [], is = [], written] = [base, present2, ours].map(objectsOf);
   let best2;
@@ -2643,21 +2527,20 @@ function amend(base, present2, ours, amendments) {
   if (!best2?.fields.length || !written) return { base, ours, inDoubt: inDoubt2 };
   const { fields, values, inBase, inPresent, shown } = best2;
   const [fates, known, own] = [pair(was, written), was.map(idOf), is.map(idOf)];
-  const ids = own.map((id) => (isGuessed(id) && known.includes(id) ? `${id}~` : id));
+  const ids = own.map((id) => isGuessed(id) && known.includes(id) ? `${id}~` : id);
   const [newBase, newOurs] = [[...was], [...written]];
-  let misleads = (inDoubt2 = false);
+  let misleads = inDoubt2 = false;
   best2.pairs().forEach((j, n) => {
     const [i, seen] = [fates[n], inBase[n]];
     const isChanged = i < 0 || !equal2(was[n], written[i]);
     inDoubt2 ||= isChanged && others.some((other) => other[n] !== j);
     if (isChanged && (j < 0 || seen !== values(shown[j]))) {
-      inDoubt2 ||= inPresent.includes(seen) || (isGuessed(known[n]) && own.includes(known[n]));
+      inDoubt2 ||= inPresent.includes(seen) || isGuessed(known[n]) && own.includes(known[n]);
     }
     if (j < 0) return;
     if (isGuessed(known[n]) && isGuessed(own[j])) {
       const isSure = inBase.indexOf(seen) === inBase.lastIndexOf(seen) && seen === values(shown[j]);
-      misleads ||=
-        isSure && known[n] !== own[j] && (own.includes(known[n]) || known.includes(own[j]));
+      misleads ||= isSure && known[n] !== own[j] && (own.includes(known[n]) || known.includes(own[j]));
       ids[j] = known[n];
     }
     for (const name of fields) {
@@ -2679,7 +2562,9 @@ function sure(base, ours, keys = []) {
   if (equal2(base, ours)) return base;
   if (isPlain(base)) {
     const is2 = isPlain(ours) ? ours : {};
-    const members = entriesOf2(base).map(([name, v]) => [name, sure(v, at(is2, name), keys)]);
+    const members = entriesOf2(base).map(
+      ([name, v]) => [name, sure(v, at(is2, name), keys)]
+    );
     return members.every(([name, v]) => v === at(base, name)) ? base : Object.fromEntries(members);
   }
   const [was, is] = [objects(base), objects(ours)];
@@ -2697,10 +2582,8 @@ function sure(base, ours, keys = []) {
     else stranger ||= !hasKey(is[i]);
   }
   const corrected = new Set(keys.flatMap((key2) => rekeyed(was, is, key2)));
-  const items2 = was.flatMap((item, j) =>
-    corrected.has(j) || (stranger && !successors[j] && !hasKey(item))
-      ? []
-      : [sure(item, successors[j] ?? null, keys)],
+  const items2 = was.flatMap(
+    (item, j) => corrected.has(j) || stranger && !successors[j] && !hasKey(item) ? [] : [sure(item, successors[j] ?? null, keys)]
   );
   return was.every((item, j) => item === items2[j]) ? base : items2;
 }
@@ -2722,14 +2605,11 @@ function compare2(was, is) {
   const values = entriesOf2(was).filter(([, v]) => v !== null);
   return [values, values.filter(([name, v]) => equal2(v, at(is, name)))];
 }
-var hasStrangers = (v) =>
-  objects(v).some((item) => at(item, "id") === null) ||
-  (!!v && typeof v === "object" && Object.values(v).some(hasStrangers));
+var hasStrangers = (v) => objects(v).some((item) => at(item, "id") === null) || !!v && typeof v === "object" && Object.values(v).some(hasStrangers);
 var entriesOf2 = (item) => Object.entries(item);
 var entryOf = (name, v) => toJson([name, v]);
-var objects = (v) => (Array.isArray(v) && v.every(isPlain) ? v : []);
-var differ = (a, b) =>
-  [a, b].flatMap(entriesOf2).some(([name]) => !equal2(at(a, name), at(b, name)));
+var objects = (v) => Array.isArray(v) && v.every(isPlain) ? v : [];
+var differ = (a, b) => [a, b].flatMap(entriesOf2).some(([name]) => !equal2(at(a, name), at(b, name)));
 function countHolders(was, is, pairs) {
   const changed = [...was];
   for (const [i, j] of pairs.entries()) {
@@ -2746,7 +2626,7 @@ function resembles(was, is, inPlace, holders) {
   if (!differ(was, is)) return true;
   const [values, kept] = compare2(was, is);
   const isUnique = kept.some(([name, v]) => holders.get(entryOf(name, v)) === 2);
-  const keepsMost = 2 * kept.length > values.length || (kept.length === 1 && values.length === 2);
+  const keepsMost = 2 * kept.length > values.length || kept.length === 1 && values.length === 2;
   return keepsMost && (inPlace || isUnique);
 }
 function withFormerIds(present2, base, ignored = []) {
@@ -2754,15 +2634,14 @@ function withFormerIds(present2, base, ignored = []) {
   const strays2 = (items2, others) => {
     const taken = new Set(others.map((item) => at(item, "id")));
     return items2.filter(
-      (item) => `${at(item, "id")}`.startsWith("~_") && !taken.has(at(item, "id")),
+      (item) => `${at(item, "id")}`.startsWith("~_") && !taken.has(at(item, "id"))
     );
   };
   const [come, gone] = [strays2(is, was), strays2(was, is)];
   if (come.length === 0 || gone.length === 0) return present2;
-  const rest = (item) =>
-    Object.fromEntries(
-      Object.entries(item).filter(([name]) => name !== "id" && !ignored.includes(name)),
-    );
+  const rest = (item) => Object.fromEntries(
+    Object.entries(item).filter(([name]) => name !== "id" && !ignored.includes(name))
+  );
   const pairs = align([come.map(rest), gone.map(rest)]);
   const ids = /* @__PURE__ */ new Map();
   for (const [i, j] of pairs.entries()) {
@@ -2771,7 +2650,7 @@ function withFormerIds(present2, base, ignored = []) {
     const [former, item] = [gone[j], come[i]].map((each2) => [{ ...rest(each2), ...kept }]);
     if (sure(former, item) === former) ids.set(come[i], at(gone[j], "id"));
   }
-  return is.map((item) => (ids.has(item) ? { ...item, id: ids.get(item) } : item));
+  return is.map((item) => ids.has(item) ? { ...item, id: ids.get(item) } : item);
 }
 
 // lens/changes.ts
@@ -2815,11 +2694,11 @@ var Changes = class {
   mergeItems(base, theirs, ours) {
     const added = /* @__PURE__ */ new Map();
     const t = pair(theirs, base).map((n, i) => {
-      if (n < 0) entry(added, identity(theirs[i]), () => []).push((n = base.length + i));
+      if (n < 0) entry(added, identity(theirs[i]), () => []).push(n = base.length + i);
       return n;
     });
-    const o = pair(ours, base).map((n, i) =>
-      n >= 0 ? n : (added.get(identity(ours[i]))?.shift() ?? base.length + theirs.length + i),
+    const o = pair(ours, base).map(
+      (n, i) => n >= 0 ? n : added.get(identity(ours[i]))?.shift() ?? base.length + theirs.length + i
     );
     const theirItems = new Map(t.map((n, i) => [n, theirs[i]]));
     const ourItems = new Map(o.map((n, i) => [n, ours[i]]));
@@ -2848,7 +2727,7 @@ var Changes = class {
     const isInOrder = old.every((n, i) => i === 0 || old[i - 1] < n);
     const first = (!isInOrder || o[0] >= base.length) && items2.has(o[0]) ? [items2.get(o[0])] : [];
     if (first.length > 0) items2.delete(o[0]);
-    return [...first, ...(isInOrder ? weave(t, o, items2) : weave(o, t, items2))];
+    return [...first, ...isInOrder ? weave(t, o, items2) : weave(o, t, items2)];
   }
 };
 function identity(item) {
@@ -2884,11 +2763,11 @@ var NOBODY = {
   seq: 0,
   time: 0,
   seen: 0,
-  revision: 0,
+  revision: 0
 };
 function text(record, slot) {
   const cells = record?.cells ?? [];
-  for (let i = cells.length; i-- > 0;) {
+  for (let i = cells.length; i-- > 0; ) {
     if (cells[i].slot === slot) return cells[i].value ?? "";
   }
   return "";
@@ -2905,22 +2784,19 @@ function bornKey(born) {
 }
 var withoutBases = (op, drops = () => true) => ({
   ...op,
-  sets: op.sets.map((set2) => (drops(set2) ? { slot: set2.slot, value: set2.value } : set2)),
+  sets: op.sets.map((set2) => drops(set2) ? { slot: set2.slot, value: set2.value } : set2)
 });
 var repeated = ({ follows = [] }) => follows.filter(([, seq]) => !seq);
 var CURSOR_BASE = 2 ** 32;
-var atCursor = ({ follows = [] }) =>
-  follows.filter(([launch, seq]) => !launch && seq >= CURSOR_BASE);
+var atCursor = ({ follows = [] }) => follows.filter(([launch, seq]) => !launch && seq >= CURSOR_BASE);
 var DISPUTED_SEQ = CURSOR_BASE - 1;
-var disputes = ({ follows = [] }) =>
-  follows.filter(([slot, seq]) => slot && seq % CURSOR_BASE === DISPUTED_SEQ);
+var disputes = ({ follows = [] }) => follows.filter(([slot, seq]) => slot && seq % CURSOR_BASE === DISPUTED_SEQ);
 var isDisputed = (op, slot) => !!op.follows && disputes(op).some(([each2]) => each2 === slot);
 
 // lens/rebase.ts
 var REBASING = 6;
 var RETRY_LAUNCH = Number.MAX_SAFE_INTEGER;
-var isRebased = (cell) =>
-  !!cell.contested?.some(([slot, rule]) => slot === cell.slot && rule === REBASING);
+var isRebased = (cell) => !!cell.contested?.some(([slot, rule]) => slot === cell.slot && rule === REBASING);
 var hasPieces = ({ def: { type } }) => !!type.of || type.kind === "json";
 var followsPending = (op) => !!op.follows?.some(([, seq, shown]) => shown || !seq);
 function partsOf(own, horizon, ruleOf) {
@@ -2950,7 +2826,7 @@ function mergeChanges(node, ...sides) {
 }
 function carries(won, present2) {
   const { carried, clashed } = new Changes(applyDiff(won.base, won.value), present2, won.value);
-  return carried || (clashed && won.launch === RETRY_LAUNCH);
+  return carried || clashed && won.launch === RETRY_LAUNCH;
 }
 
 // lens/functions.ts
@@ -2971,7 +2847,7 @@ function allNull(values) {
 }
 function unlessAllNull(run, outputs) {
   const nulls = outputs.map(() => null);
-  return (inputs) => (allNull(inputs) ? nulls : run(inputs));
+  return (inputs) => allNull(inputs) ? nulls : run(inputs);
 }
 function builtInFunctions(lens) {
   switch (lens.kind) {
@@ -2997,7 +2873,10 @@ var cons = (inputs) => {
   const tail = inputs[1] ?? [];
   return [inputs[0] === null ? tail : [inputs[0], ...tail]];
 };
-var uncons = ([array]) => [array[0] ?? null, array.slice(1)];
+var uncons = ([array]) => [
+  array[0] ?? null,
+  array.slice(1)
+];
 function enumFunctions({ cases, loose, fallback }) {
   const normal = loose ? loosen : (text2) => text2;
   const newer = /* @__PURE__ */ new Map();
@@ -3047,7 +2926,7 @@ var stateOf = (node) => ({
   value: node.value,
   untranslated: node.untranslated,
   [CROSSING]: node[CROSSING],
-  [LOOSE]: node[LOOSE],
+  [LOOSE]: node[LOOSE]
 });
 function compileSlots(versions, forms2) {
   const nodes = /* @__PURE__ */ new Map();
@@ -3064,12 +2943,12 @@ function compileSlots(versions, forms2) {
       const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
       const items2 = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
       const [up, down] = items2?.map(({ run }) => run) ?? functions2(lens);
-      const history = ((items2 && forms2?.[lens.introduces[0]]) || [[0, lens]]).map(
+      const history = (items2 && forms2?.[lens.introduces[0]] || [[0, lens]]).map(
         ([since, was]) => {
           const isPresent = equal2([was.up, was.down], [lens.up, lens.down]);
           const former = isPresent ? [] : itemwise(was, older[0].def.type, newer[0].def.type);
           return { since, up: former[0]?.run ?? up, down: former[1]?.run ?? down };
-        },
+        }
       );
       newer[0].altered = lens.kind === "alter";
       newer[0].units = lens.units;
@@ -3084,7 +2963,7 @@ function compileSlots(versions, forms2) {
           backs: history.map((form) => [form.since, form.down]),
           lens: Math.min(...lens.introduces),
           cuts: lens.kind === "split" ? lens.text : void 0,
-          ...(items2 ? { items: items2[0] } : { expressions: lens.up }),
+          ...items2 ? { items: items2[0] } : { expressions: lens.up }
         },
         down: {
           from: newer,
@@ -3093,8 +2972,8 @@ function compileSlots(versions, forms2) {
           backs: history.map((form) => [form.since, form.up]),
           lens: Math.min(...lens.introduces),
           cuts: lens.kind === "merge" ? lens.text : void 0,
-          ...(items2 ? { items: items2[1] } : { expressions: lens.down }),
-        },
+          ...items2 ? { items: items2[1] } : { expressions: lens.down }
+        }
       });
     }
   }
@@ -3106,7 +2985,7 @@ function compileSlots(versions, forms2) {
   }
   const formulas = versions.flatMap((version) => version.formulas ?? []);
   for (const node of nodes.values()) {
-    const next = node.slot - (node.slot % MAX_SLOTS) + MAX_SLOTS;
+    const next = node.slot - node.slot % MAX_SLOTS + MAX_SLOTS;
     node.started = formulas.some(({ slot }) => slot < next && node.marks.has(slot));
     if (node.def.default !== void 0) findPart(node);
   }
@@ -3136,7 +3015,7 @@ function newNode(slot, def) {
     untranslated: false,
     [CROSSING]: void 0,
     [LOOSE]: void 0,
-    walk: 0,
+    walk: 0
   };
 }
 function plot({ route, marks }, edges) {
@@ -3145,13 +3024,12 @@ function plot({ route, marks }, edges) {
     route.push(hop);
     for (const node of hop.to) marks.add(node.slot);
   };
-  for (let i = edges.length; i-- > 0;) offer(edges[i].down);
+  for (let i = edges.length; i-- > 0; ) offer(edges[i].down);
   const descent = new Set(route);
   for (const { up, down } of edges) if (!descent.has(down)) offer(up);
 }
 function readsOf({ from, expressions }, output) {
-  const inputsOf = (node) =>
-    !Array.isArray(node) ? [] : node[0] === "input" ? [node[1]] : node.flatMap(inputsOf);
+  const inputsOf = (node) => !Array.isArray(node) ? [] : node[0] === "input" ? [node[1]] : node.flatMap(inputsOf);
   const inputs = expressions && inputsOf(expressions[output]);
   return inputs ? from.filter((_, i) => inputs.includes(i)) : from;
 }
@@ -3165,7 +3043,7 @@ function approaches(node, edges, leaving) {
     if (hop.to[0] !== node || back === leaving || !(hop.items || up.to[0].altered)) return [];
     const converts2 = hop.items?.compute && hop.from.length > 1;
     const earlier = approaches(hop.from[0], edges, hop);
-    return [...(converts2 ? [[]] : []), ...earlier].map((hops) => [...hops, hop]);
+    return [...converts2 ? [[]] : [], ...earlier].map((hops) => [...hops, hop]);
   });
 }
 function cross(hop) {
@@ -3216,22 +3094,19 @@ function fillOf(node) {
   return route.some(shows2) ? null : void 0;
 }
 function findPart(node) {
-  const first = node.slot - (node.slot % MAX_SLOTS);
+  const first = node.slot - node.slot % MAX_SLOTS;
   const older = node.route.flatMap(({ to }) => to.filter(({ slot }) => slot < first));
   const wholes = older.filter(({ origin }) => origin !== node.origin);
   node.part = wholes.length > 0;
-  node.idle =
-    wholes.some(({ initial }) => initial === null) && equal2(node.initial, node.def.default);
+  node.idle = wholes.some(({ initial }) => initial === null) && equal2(node.initial, node.def.default);
 }
 
 // lens/sums.ts
 var MAX_TOTAL = 2 ** 52;
 var LONG_SUM = 32;
-var unitsOf = (measured, node) =>
-  node.altered ? { scale: 1 } : (measured(node) ?? { rounds_down: true });
+var unitsOf = (measured, node) => node.altered ? { scale: 1 } : measured(node) ?? { rounds_down: true };
 var isInt = ({ def }) => def.type.kind === "int";
-var isFiner = (measured, other, node) =>
-  other?.origin === node.origin && isInt(node) && roundsBetween(measured, other, node);
+var isFiner = (measured, other, node) => other?.origin === node.origin && isInt(node) && roundsBetween(measured, other, node);
 function comesFromFiner(measured, node, slot) {
   let older = node.source;
   while (older && older.slot !== slot) older = older.source;
@@ -3240,7 +3115,7 @@ function comesFromFiner(measured, node, slot) {
 }
 function roundsBetween(measured, other, node) {
   const rounds = (from, to, does = false) => isInt(to) && (does || !isInt(from));
-  for (let [from, to] = [other, node]; from !== to;) {
+  for (let [from, to] = [other, node]; from !== to; ) {
     if (from.slot > to.slot) {
       if (rounds(from, from.source, unitsOf(measured, from).rounds_down)) return true;
       from = from.source;
@@ -3251,12 +3126,8 @@ function roundsBetween(measured, other, node) {
   }
   return false;
 }
-var finest = (measured, among, others) =>
-  among.find((node) => !others.some((other) => roundsBetween(measured, other, node)));
-var formsOf = (node, horizon) =>
-  [node, ...node.route.flatMap(({ to }) => to)]
-    .filter(({ origin, slot }) => origin === node.origin && slot < (horizon + 1) * MAX_SLOTS)
-    .sort((a, b) => a.slot - b.slot);
+var finest = (measured, among, others) => among.find((node) => !others.some((other) => roundsBetween(measured, other, node)));
+var formsOf = (node, horizon) => [node, ...node.route.flatMap(({ to }) => to)].filter(({ origin, slot }) => origin === node.origin && slot < (horizon + 1) * MAX_SLOTS).sort((a, b) => a.slot - b.slot);
 function scaleOf(measured, node, horizon) {
   let scale = 1;
   for (const { from, to } of node.route) {
@@ -3273,7 +3144,7 @@ function fractionsOf(measured, node, horizon) {
 }
 var sums2 = (cell) => !!cell?.contested?.some(([slot, rule]) => slot === cell.slot && rule === SUM);
 var adds = (cell) => sums2(cell) && cell.value !== null && !cell.current;
-var figure = (value) => (typeof value === "number" ? Math.abs(value) : 0);
+var figure = (value) => typeof value === "number" ? Math.abs(value) : 0;
 var figures = ({ base, value }) => figure(value) + figure(applyDiff(base, value));
 function addsUp(measured, node, cell, earlier, met, seen, raced) {
   const isOtherKind = ({ slot }) => isInt(marked(node, slot)) !== isInt(node);
@@ -3282,7 +3153,7 @@ function addsUp(measured, node, cell, earlier, met, seen, raced) {
     return isFinerSlot(node.slot) && !contested.some(([other]) => isFinerSlot(other));
   };
   const passed = met.slice(met.indexOf(earlier));
-  if ((!raced && passed.some(isOtherKind)) || passed.some(dropsRemainder)) return false;
+  if (!raced && passed.some(isOtherKind) || passed.some(dropsRemainder)) return false;
   const isAlone = earlier === met.at(-1) && [cell, earlier].every((c) => c.contested.length === 1);
   const least = isAlone && earlier.position > seen ? 1 : 0;
   const measuredScale = scaleOf(measured, node, cell.horizon);
@@ -3293,18 +3164,13 @@ function addsUp(measured, node, cell, earlier, met, seen, raced) {
   while (origin.source) origin = origin.source;
   const start = figure(under < 0 ? origin.def.default : met[under].value);
   const from = under < 0 ? origin : marked(node, met[under].slot);
-  const isLargest =
-    isInt(from) &&
-    from.origin === node.origin &&
-    measuredScale > 0 &&
-    finest(measured, [from], formsOf(node, cell.horizon));
+  const isLargest = isInt(from) && from.origin === node.origin && measuredScale > 0 && finest(measured, [from], formsOf(node, cell.horizon));
   const run = met.slice(under + 1);
   const firsts = [run[0], run.find(({ base, value }) => value !== (applyDiff(base, value) ?? 0))];
   const mayMove = isAlone || typeof met[under]?.value === "number" || !firsts.includes(earlier);
   return mayMove && (isLargest ? total * scale + start : (total + start) * scale) <= MAX_TOTAL;
 }
-var marked = (node, slot) =>
-  node.route.flatMap(({ to }) => to).find((other) => other.slot === slot) ?? node;
+var marked = (node, slot) => node.route.flatMap(({ to }) => to).find((other) => other.slot === slot) ?? node;
 function superseded(measured, node, met, isRead) {
   const found = [];
   for (let n = met.length - 1; met.length > LONG_SUM && n > 0 && met[n - 1].value !== null; n--) {
@@ -3326,8 +3192,7 @@ function keepsApart(measured, a, b) {
 
 // lens/contest.ts
 var presentUnits = (node) => node.units;
-var numberIn = ({ value, untranslated }) =>
-  typeof value === "number" && !untranslated ? value : NaN;
+var numberIn = ({ value, untranslated }) => typeof value === "number" && !untranslated ? value : NaN;
 var Contest = class {
   constructor(nodes, cell) {
     this.cell = cell;
@@ -3368,13 +3233,11 @@ var Contest = class {
     const base = applyDiff(cell.base, cell.value);
     if (this.ownRule === TRACKING) {
       const rebases = !this.before.get(own).untranslated && converts(own, cell.horizon);
-      const [change2, before] = (rebases && this.amend(base)) || [
+      const [change2, before] = rebases && this.amend(base) || [
         { base, ours: cell.value },
-        this.before,
+        this.before
       ];
-      const value = rebases
-        ? rebase(change2.base, before.get(own).value, change2.ours)
-        : cell.value;
+      const value = rebases ? rebase(change2.base, before.get(own).value, change2.ours) : cell.value;
       this.leave(this.write(before, own, value));
       return () => false;
     }
@@ -3397,14 +3260,9 @@ var Contest = class {
     const kept = (outcome, node) => {
       const was = this.before.get(node);
       const stays = (world) => equal2(was, world.get(node));
-      return (
-        !!added ||
-        this.keeps(outcome, node) ||
-        (was.untranslated && stays(outcome.theirs) && stays(outcome.after))
-      );
+      return !!added || this.keeps(outcome, node) || was.untranslated && stays(outcome.theirs) && stays(outcome.after);
     };
-    return (node) =>
-      this.before.has(node) && (best2 ? kept(best2, node) : !clashed) && !this.destroys(node);
+    return (node) => this.before.has(node) && (best2 ? kept(best2, node) : !clashed) && !this.destroys(node);
   }
   /**
    * Returns the world after an addition to an int that is held in fractions. They gain its difference, and then move by as little
@@ -3445,9 +3303,7 @@ var Contest = class {
     if (cancels && base.value !== null && before.value === null)
       return { after: this.ours, theirs: this.base };
     const best2 = this.mergeOwn();
-    const nulls = [...this.others.keys()]
-      .map((node) => this.before.get(node))
-      .filter(({ value }) => value === null);
+    const nulls = [...this.others.keys()].map((node) => this.before.get(node)).filter(({ value }) => value === null);
     if (best2 && this.keepsAll(best2) && !nulls.some((was) => was[LOOSE])) return best2;
     const other = this.mergeByParts();
     if (best2 && this.ownRule === SUM) {
@@ -3455,7 +3311,7 @@ var Contest = class {
       if (isWhole && !this.agrees(other, carried)) return carried;
       if (nulls.every((was) => was.untranslated || was[LOOSE])) best2.after = carried.after;
     }
-    return !best2 || (this.keepsAll(other) && !this.hidesAddition(other)) ? other : best2;
+    return !best2 || this.keepsAll(other) && !this.hidesAddition(other) ? other : best2;
   }
   /**
    * Returns the outcome of a write of some total that leaves each finer slot its remainder, and whether that
@@ -3465,8 +3321,7 @@ var Contest = class {
    */
   withRemainders(total) {
     const { own, before } = this;
-    const set2 = (world, node, value) =>
-      new Map(world).set(node, stateOf({ value, untranslated: false }));
+    const set2 = (world, node, value) => new Map(world).set(node, stateOf({ value, untranslated: false }));
     let [after2, isWhole] = [set2(before, own, total), true];
     for (const hop of own.route.filter((hop2) => this.within(hop2))) {
       const across = (world) => (this.load(world), this.cross(hop), this.save());
@@ -3490,7 +3345,7 @@ var Contest = class {
         const fits = holds(node.def.type, sum2);
         if (fits) next.value = sum2;
         if (fits || total !== null) next[LOOSE] = [hop, rest];
-        isWhole &&= fits || (total !== null && isNaN(sum2));
+        isWhole &&= fits || total !== null && isNaN(sum2);
       }
     }
     return [{ after: after2, theirs: before }, isWhole];
@@ -3506,7 +3361,7 @@ var Contest = class {
       return false;
     const total = carried.after.get(own);
     const reachesZero = numberIn(this.before.get(own)) * numberIn(total) <= 0;
-    return equal2(byParts.after.get(own), total) || (reachesZero && !this.hidesAddition(byParts));
+    return equal2(byParts.after.get(own), total) || reachesZero && !this.hidesAddition(byParts);
   }
   /**
    * Merges at the other slots. A sum may be held in several units, and only the finest can take the
@@ -3572,12 +3427,9 @@ var Contest = class {
     const values = (node) => sides(node).map(({ value }) => value);
     const objects2 = family.filter(({ def }) => def.type.of.kind === "object");
     let after2 = new Map(ours);
-    let clashed =
-      isGuess && !!mergeItems(...[base, before, ours].map((world) => world.get(keyed2).value))?.[1];
+    let clashed = isGuess && !!mergeItems(...[base, before, ours].map((world) => world.get(keyed2).value))?.[1];
     for (const node of objects2) {
-      const merged2 = node.def.type.keyed
-        ? mergeItems(...values(node))
-        : mergeItemsLike(values(node), values(keyed2));
+      const merged2 = node.def.type.keyed ? mergeItems(...values(node)) : mergeItemsLike(values(node), values(keyed2));
       if (merged2 && !sides(node).some((side) => side.untranslated)) {
         after2.set(node, { value: merged2[0], untranslated: false });
         clashed ||= !!merged2[1];
@@ -3596,8 +3448,7 @@ var Contest = class {
   amend(base) {
     const { own, cell } = this;
     const hops = this.family();
-    const wayBack = ({ backs }, entry2) =>
-      backs.filter(([since], i) => i === 0 || since < entry2).at(-1)[1];
+    const wayBack = ({ backs }, entry2) => backs.filter(([since], i) => i === 0 || since < entry2).at(-1)[1];
     const bringBack = (hop, entry2) => {
       let value = this.before.get(hop.to[0]).value;
       while (hop && Array.isArray(value)) {
@@ -3608,11 +3459,8 @@ var Contest = class {
       return value;
     };
     const entries = new Set(hops.flatMap(({ backs }) => backs.slice(1).map(([since]) => since)));
-    const amendments = hops.flatMap((hop) =>
-      [...entries]
-        .sort((a, b) => a - b)
-        .filter((entry2) => wayBack(hop, entry2) !== wayBack(hop, Infinity))
-        .map((entry2) => [bringBack(hop, Infinity), bringBack(hop, entry2)]),
+    const amendments = hops.flatMap(
+      (hop) => [...entries].sort((a, b) => a - b).filter((entry2) => wayBack(hop, entry2) !== wayBack(hop, Infinity)).map((entry2) => [bringBack(hop, Infinity), bringBack(hop, entry2)])
     );
     if (amendments.length === 0) return void 0;
     const before = new Map(this.before);
@@ -3623,7 +3471,7 @@ var Contest = class {
       if (!node.def.type.keyed || !change2.ids || items2?.length !== change2.ids.length) continue;
       before.set(node, {
         ...state,
-        value: items2.map((item, i) => ({ ...item, id: change2.ids[i] })),
+        value: items2.map((item, i) => ({ ...item, id: change2.ids[i] }))
       });
     }
     return [change2, before];
@@ -3636,9 +3484,7 @@ var Contest = class {
     for (const node of family) {
       const [items2, ids] = [before, other].map((w) => w.get(node).value);
       if (!Array.isArray(items2) || items2.length !== (ids?.length ?? 0)) continue;
-      const value = node.def.type.keyed
-        ? items2.map((item, i) => ({ ...item, id: ids[i].id ?? null }))
-        : items2;
+      const value = node.def.type.keyed ? items2.map((item, i) => ({ ...item, id: ids[i].id ?? null })) : items2;
       other.set(node, { ...other.get(node), value });
     }
     return other;
@@ -3665,7 +3511,7 @@ var Contest = class {
     const { own, cell } = this;
     if (own.def.type.keyed || !rows.def.type.keyed) return false;
     if (!this.family().some(({ to }) => to[0] === rows)) return false;
-    const list = (array) => (Array.isArray(array) ? array : []);
+    const list = (array) => Array.isArray(array) ? array : [];
     const byId = (array) => new Map(list(array).map((item) => [item.id, item]));
     const before = this.save();
     const items2 = [...list(before.get(rows).value)];
@@ -3682,11 +3528,11 @@ var Contest = class {
     if (items2.length === present2) return false;
     const seen = applyDiff(cell.base, cell.value);
     const base = this.write(this.write(before, rows, items2), own, seen);
-    const [was, is] = [base, this.write(base, own, cell.value)].map((w) => byId(w.get(rows).value));
+    const [was, is] = [base, this.write(base, own, cell.value)].map(
+      (w) => byId(w.get(rows).value)
+    );
     this.load(before);
-    return items2
-      .slice(present2)
-      .some(({ id }) => was.has(id) && is.has(id) && !equal2(was.get(id), is.get(id)));
+    return items2.slice(present2).some(({ id }) => was.has(id) && is.has(id) && !equal2(was.get(id), is.get(id)));
   }
   /**
    * Reports whether a lens had to guess at an item that held something which the cell's author could not
@@ -3741,9 +3587,7 @@ var Contest = class {
    * it may change the hidden rest of an array whose first item is all that the author can see.
    */
   mayChange(at2, node) {
-    return (
-      this.own.marks.has(node.slot) || ((this.others.get(at2) ?? LAST) !== LAST && !node.shown)
-    );
+    return this.own.marks.has(node.slot) || (this.others.get(at2) ?? LAST) !== LAST && !node.shown;
   }
   sides(node) {
     return [this.base, this.before, this.ours].map((world) => world.get(node));
@@ -3756,19 +3600,11 @@ var Contest = class {
   hidesAddition({ after: after2 }) {
     const { own, cell } = this;
     const [base, before, ours] = this.sides(own);
-    if (this.ownRule !== SUM || !equal2(before, base) || equal2(after2.get(own), ours))
-      return false;
+    if (this.ownRule !== SUM || !equal2(before, base) || equal2(after2.get(own), ours)) return false;
     const [was, is, read] = [base, ours, after2.get(own)].map(({ value }) => Number(value));
-    return (
-      (was * is > 0 ||
-        is === 0 ||
-        read !== is - Math.sign(is) ||
-        scaleOf(presentUnits, own, cell.horizon) === 0) &&
-      (!!cell.current ||
-        [...this.others.keys()].some(
-          (other) => other.slot > own.slot || isFiner(presentUnits, other, own),
-        ))
-    );
+    return (was * is > 0 || is === 0 || read !== is - Math.sign(is) || scaleOf(presentUnits, own, cell.horizon) === 0) && (!!cell.current || [...this.others.keys()].some(
+      (other) => other.slot > own.slot || isFiner(presentUnits, other, own)
+    ));
   }
   /** Merges by the rule of the cell's own slot. */
   mergeOwn() {
@@ -3776,15 +3612,12 @@ var Contest = class {
     const [base, theirs, ours] = this.sides(own);
     const isAlone = this.ownRule === SUM && this.others.size === 0 && base.value !== null;
     const onto = theirs.value ?? (isAlone ? 0 : null);
-    const merged2 =
-      this.ownRule === REBASING
-        ? mergeChanges(own, base.value, onto, ours.value)
-        : merge(this.ownRule, own.def.type, base.value, onto, ours.value);
+    const merged2 = this.ownRule === REBASING ? mergeChanges(own, base.value, onto, ours.value) : merge(this.ownRule, own.def.type, base.value, onto, ours.value);
     if (!merged2 || theirs.untranslated) return void 0;
     const [value, clashed] = merged2;
     return {
       after: this.write(this.before, own, value),
-      theirs: this.write(this.base, own, (clashed ? base : theirs).value),
+      theirs: this.write(this.base, own, (clashed ? base : theirs).value)
     };
   }
   /**
@@ -3799,8 +3632,7 @@ var Contest = class {
       const [base, theirs, ours] = sides.map(({ value: value2 }) => value2);
       if (sides.some((side) => side.untranslated) || equal2(theirs, base)) continue;
       const unchanged = equal2(ours, base) || equal2(ours, theirs) ? [theirs] : [];
-      const [value, clashed] =
-        rule === LAST ? unchanged : (merge(rule, node.def.type, base, theirs, ours) ?? []);
+      const [value, clashed] = rule === LAST ? unchanged : merge(rule, node.def.type, base, theirs, ours) ?? [];
       if (value === void 0) continue;
       if (!equal2(outcome.after.get(node), { value, untranslated: false })) {
         const next = this.write(outcome.after, node, value);
@@ -3835,8 +3667,7 @@ var Contest = class {
    * value would drop that change.
    */
   erases(last, next) {
-    const shows2 = ({ after: after2, theirs }, node) =>
-      !equal2(after2.get(node).value, theirs.get(node).value);
+    const shows2 = ({ after: after2, theirs }, node) => !equal2(after2.get(node).value, theirs.get(node).value);
     return this.from.some((node) => shows2(last, node) && !shows2(next, node));
   }
   keeps(outcome, node) {
@@ -3892,7 +3723,7 @@ var Walk = class {
   }
   /** Reports whether the slot was wanted. */
   remove(node) {
-    const wanted = (node.walk === this.id) !== this.full;
+    const wanted = node.walk === this.id !== this.full;
     node.walk = this.full ? this.id : 0;
     return wanted;
   }
@@ -3908,7 +3739,7 @@ var Walk = class {
   rewindCell(nodes, node, cell) {
     const contest = cell.contested && this.contestLike(nodes, node, cell);
     const route = contest ? contest.later : node.route;
-    for (let i = route.length; i-- > 0;) this.rewind(route[i]);
+    for (let i = route.length; i-- > 0; ) this.rewind(route[i]);
     return contest ? this.rewind(contest) : this.remove(node);
   }
   contestLike(nodes, node, cell) {
@@ -3932,17 +3763,17 @@ function fold(nodes, shown, cells) {
     reset(node);
   }
   const steps = [];
-  for (let i = cells.length; i-- > 0;) {
+  for (let i = cells.length; i-- > 0; ) {
     const node = nodes.get(cells[i].slot);
     if (!node && cells[i].states) {
       for (const [slot, state] of cells[i].states)
         if (wanted.remove(slot)) Object.assign(slot, state);
       break;
     }
-    if (!node || (node.idle && isPlainFill(cells[i]))) continue;
+    if (!node || node.idle && isPlainFill(cells[i])) continue;
     const contest = cells[i].contested && new Contest(nodes, cells[i]);
     const route = contest ? [contest, ...contest.later] : node.route;
-    for (let j = route.length; j-- > 0;) {
+    for (let j = route.length; j-- > 0; ) {
       const hop = route[j];
       if (!wanted.rewind(hop)) continue;
       steps.push(hop);
@@ -3952,19 +3783,18 @@ function fold(nodes, shown, cells) {
     if (node.route.length > 0) steps.push(cells[i]);
     else reset(node, cells[i].value);
   }
-  for (let i = steps.length; i-- > 0;) {
+  for (let i = steps.length; i-- > 0; ) {
     const step = steps[i];
     if ("run" in step) cross(step);
     else if ("slot" in step) reset(nodes.get(step.slot), step.value);
     else step.resolve();
   }
 }
-var slotsOf = (nodes, table) =>
-  entry(
-    entry(tables, nodes, () => /* @__PURE__ */ new Map()),
-    table,
-    () => [...nodes.values()].filter(({ def }) => def.table === table),
-  );
+var slotsOf = (nodes, table) => entry(
+  entry(tables, nodes, () => /* @__PURE__ */ new Map()),
+  table,
+  () => [...nodes.values()].filter(({ def }) => def.table === table)
+);
 var tables = /* @__PURE__ */ new WeakMap();
 function summarize(nodes, slots, cells) {
   const shown = slots.map((node) => ({ node }));
@@ -4005,7 +3835,7 @@ function shortened(nodes, all) {
 }
 function prune(nodes, cells) {
   let wanted = new Walk(true);
-  for (let i = cells.length; i-- > 0;) {
+  for (let i = cells.length; i-- > 0; ) {
     const node = nodes.get(cells[i].slot);
     if (!node) {
       wanted = new Walk(true);
@@ -4036,7 +3866,7 @@ function dependencies(nodes, targets, cells, most = cells.length) {
   const wanted = new Walk(false);
   for (const target of targets) wanted.add(target);
   const found = [];
-  for (let i = cells.length; i-- > 0 && found.length < most;) {
+  for (let i = cells.length; i-- > 0 && found.length < most; ) {
     const node = nodes.get(cells[i].slot);
     if (node && wanted.rewindCell(nodes, node, cells[i])) found.push(cells[i]);
   }
@@ -4081,11 +3911,10 @@ function newShares(from, [base, ours], node, rule, index2, met) {
     if (rule === SET && unaltered(node) === unaltered(other)) continue;
     let both = [...added.keys()];
     const t = ++compared <= MAX_COMPARED && (room -= sizeOf(theirs, room)) >= 0 && counter(theirs);
-    const isAlike = (piece) =>
-      other.def.type.kind === node.def.type.kind && t && t(keyOf(piece)) > 0;
+    const isAlike = (piece) => other.def.type.kind === node.def.type.kind && t && t(keyOf(piece)) > 0;
     if (t && (unaltered(node) === unaltered(other) || piecesOf(base).some(isAlike))) {
       both = both.filter((key) => t(key) > b(key));
-      const m = counter((both[0] && merge(rule, node.def.type, base, theirs, ours)?.[0]) || null);
+      const m = counter(both[0] && merge(rule, node.def.type, base, theirs, ours)?.[0] || null);
       both = both.filter((key) => m(key) < t(key) + o(key) - b(key));
     } else if (mayRespell(from, node, other)) continue;
     const pieces = both.map((key) => added.get(key));
@@ -4098,14 +3927,11 @@ function newShares(from, [base, ours], node, rule, index2, met) {
     shares.push({ ...stampOf(from), slot: node.slot, pieces: [...added.values()] });
   return shares;
 }
-var mayRespell = (from, node, other) =>
-  !!from.launch &&
-  unaltered(other) !== unaltered(node) &&
-  other.def.type.kind === node.def.type.kind;
-var unaltered = (node) => (node.altered ? unaltered(node.source) : node);
+var mayRespell = (from, node, other) => !!from.launch && unaltered(other) !== unaltered(node) && other.def.type.kind === node.def.type.kind;
+var unaltered = (node) => node.altered ? unaltered(node.source) : node;
 function takeShares(cells, { slot, marks }) {
   const taken = [];
-  for (let i = cells.length; i-- > 0;) {
+  for (let i = cells.length; i-- > 0; ) {
     if (cells[i].shares && marks.has(cells[i].slot)) {
       const { shares, ...cell } = cells[i];
       const left = shares.filter((share) => !marks.has(share.slot));
@@ -4118,22 +3944,15 @@ function takeShares(cells, { slot, marks }) {
 }
 function sharesLeft(cell, set2, fresh, old, isOwn) {
   const [ended, undone] = [takenBack(cell, set2), merges(cell) ? removedBy(set2) : void 0];
-  const withNames = (item) => [item, ...(isPlain(item) ? Object.values(item) : [])];
+  const withNames = (item) => [item, ...isPlain(item) ? Object.values(item) : []];
   const { value } = cell;
-  const has2 = merges(cell)
-    ? void 0
-    : counter(Array.isArray(value) ? value.flatMap(withNames) : value);
+  const has2 = merges(cell) ? void 0 : counter(Array.isArray(value) ? value.flatMap(withNames) : value);
   for (const { pieces } of typeof cell.value === "string" ? fresh : [])
     for (const piece of piecesOf(pieces)) ended.add(keyOf(piece));
   const left = [...fresh];
   for (const share of old) {
-    const isGone = (key) =>
-      ended.has(key) ||
-      (undone?.has(key) && isOwn(share)) ||
-      (share.slot === cell.slot && has2?.(key) === 0);
-    const pieces = share.pieces
-      ? piecesOf(share.pieces).filter((piece) => !isGone(keyOf(piece)))
-      : null;
+    const isGone = (key) => ended.has(key) || undone?.has(key) && isOwn(share) || share.slot === cell.slot && has2?.(key) === 0;
+    const pieces = share.pieces ? piecesOf(share.pieces).filter((piece) => !isGone(keyOf(piece))) : null;
     if (pieces?.length !== 0) left.push({ ...share, pieces });
   }
   const named = left.length > MAX_SHARES ? MAX_SHARES - 2 : MAX_SHARES;
@@ -4153,12 +3972,10 @@ function removedBy({ base, value }) {
   const was = applyDiff(base, value);
   const [had, has2] = [was, value].map(counter);
   return new Set(
-    piecesOf(was)
-      .map(keyOf)
-      .filter((key) => has2(key) < had(key)),
+    piecesOf(was).map(keyOf).filter((key) => has2(key) < had(key))
   );
 }
-var piecesOf = (v) => (Array.isArray(v) ? v : typeof v === "string" ? contentWords(v) : []);
+var piecesOf = (v) => Array.isArray(v) ? v : typeof v === "string" ? contentWords(v) : [];
 function counter(v) {
   const counts = /* @__PURE__ */ new Map();
   for (const key of piecesOf(v).map(keyOf)) counts.set(key, (counts.get(key) ?? 0) + 1);
@@ -4173,7 +3990,7 @@ var MAX_GAP = 2 ** 32;
 var isAddition = (share) => typeof share.pieces === "string";
 var isCut = (share) => share.pieces === true;
 function reword(base, value) {
-  const [a, b] = [base, value].map((v) => (typeof v === "string" ? v : ""));
+  const [a, b] = [base, value].map((v) => typeof v === "string" ? v : "");
   const shortest = Math.min(a.length, b.length);
   let [start, end] = [0, 0];
   for (let i = 0; i < shortest && a[i] === b[i]; i++) if (a[i] === " ") start = i + 1;
@@ -4202,7 +4019,7 @@ function takenAdditions(write, old, keys) {
   const byCell = /* @__PURE__ */ new Map();
   for (const share of missed) {
     const holder = cells.find((c) => c.position >= share.position && node.marks.has(c.slot));
-    if (holder && holder !== cell) byCell.set(holder, [...(byCell.get(holder) ?? []), share]);
+    if (holder && holder !== cell) byCell.set(holder, [...byCell.get(holder) ?? [], share]);
   }
   const base = applyDiff(change2.base, change2.value);
   const [b, taken] = [counter(base), []];
@@ -4213,26 +4030,21 @@ function takenAdditions(write, old, keys) {
     const unnamed2 = shares.findIndex((share) => share.pieces === "");
     const mayRespell2 = unaltered(nodes.get(slot)) !== unaltered(node);
     const suspects = doubted.filter(
-      ([key, mayBeRejected]) =>
-        (rule === TEXT && added(key)) || (mayBeRejected && (mayRespell2 || unnamed2 >= 0)),
+      ([key, mayBeRejected]) => rule === TEXT && added(key) || mayBeRejected && (mayRespell2 || unnamed2 >= 0)
     );
     if (suspects.length === 0) continue;
     const isPaid = (room -= sizeOf(theirs, room)) >= 0;
     const isText2 = isPaid && rule === TEXT && typeof theirs === "string";
     const t = counter(isPaid ? theirs : null);
     const m = counter(
-      (isText2 && merge(rule, node.def.type, base, theirs, change2.value)?.[0]) || "",
+      isText2 && merge(rule, node.def.type, base, theirs, change2.value)?.[0] || ""
     );
     const hasLess = !isPaid || piecesOf(theirs).length < piecesOf(base).length + pieces.length;
-    const [told, counts] = [
-      /* @__PURE__ */ new Set(),
-      shares.map((share) => counter(share.pieces)),
-    ];
+    const [told, counts] = [/* @__PURE__ */ new Set(), shares.map((share) => counter(share.pieces))];
     for (const [key, mayBeRejected] of suspects) {
       const i = rule === TEXT && added(key) ? counts.findIndex((has2) => has2(key)) : unnamed2;
       const copies = added(key) || 1;
-      const isTaken =
-        m(key) < t(key) && t(key) < b(key) + copies && (mayBeRejected || m(key) < copies);
+      const isTaken = m(key) < t(key) && t(key) < b(key) + copies && (mayBeRejected || m(key) < copies);
       if (i >= 0 && (isTaken || !isPaid)) {
         told.add(i);
         keys.add(key);
@@ -4242,23 +4054,19 @@ function takenAdditions(write, old, keys) {
   }
   const mayBeAnew = write.hasMissedCut && removed.some(([, isOlder]) => isOlder);
   const cutsOwn = cell.contested && removed.some(([, , isOwn]) => isOwn);
-  const mayBeShared = ({ slot }) =>
-    cutsOwn && (write.hasStray || unaltered(nodes.get(slot)) !== unaltered(node));
+  const mayBeShared = ({ slot }) => cutsOwn && (write.hasStray || unaltered(nodes.get(slot)) !== unaltered(node));
   const forgotten = missed.find((s) => s.pieces === "" && (mayBeAnew || mayBeShared(s)));
   return forgotten ? [...taken, forgotten] : taken;
 }
 function removedPieces(write, change2, old) {
   const { set: set2, rule, seen } = write;
-  const among = (isMeant) =>
-    counter(old.filter(isMeant).flatMap((share) => piecesOf(share.pieces)));
+  const among = (isMeant) => counter(old.filter(isMeant).flatMap((share) => piecesOf(share.pieces)));
   const isAgreed = (share) => rule === TEXT && !isAddition(share);
   const agreed = among((share) => isAgreed(share) && !write.saw(share));
   const isOwn = (share) => !isAgreed(share) && share.position > seen && write.saw(share);
   const [own, forgetsOwn] = [among(isOwn), old.some((s) => s.pieces === "" && isOwn(s))];
   const [had, has2] = [applyDiff(set2.base, set2.value), set2.value].map(counter);
-  return [...removedBy(change2)]
-    .filter((key) => !agreed(key) && had(key) > has2(key))
-    .map((key) => [key, had(key) > has2(key) + own(key), own(key) > 0 || forgetsOwn]);
+  return [...removedBy(change2)].filter((key) => !agreed(key) && had(key) > has2(key)).map((key) => [key, had(key) > has2(key) + own(key), own(key) > 0 || forgetsOwn]);
 }
 function additionsLeft(cell, change2, fresh, old, ends, saw2) {
   const agreed = counter(fresh.flatMap((share) => piecesOf(share.pieces)));
@@ -4266,10 +4074,7 @@ function additionsLeft(cell, change2, fresh, old, ends, saw2) {
   const left = added ? [{ ...stampOf(cell), slot: cell.slot, pieces: added }] : [];
   const has2 = counter(change2 || old.length === 0 ? null : cell.value);
   for (const share of old) {
-    const isGone = (word) =>
-      change2
-        ? change2[1].has(word) && ends(share, keyOf(word)) && takeOne(change2[1], word)
-        : share.slot === cell.slot && !has2(keyOf(word));
+    const isGone = (word) => change2 ? change2[1].has(word) && ends(share, keyOf(word)) && takeOne(change2[1], word) : share.slot === cell.slot && !has2(keyOf(word));
     if (!share.pieces || change2?.[1].size === 0) left.push(share);
     else {
       const kept = share.pieces.split(" ").filter((word) => !isGone(word));
@@ -4309,7 +4114,7 @@ var isNote = (share) => isPlain(share.pieces);
 var changesOf = ({ pieces }) => pieces.changed;
 var split2 = (change2) => change2.match(/(\S*) ?(.*)/s).slice(1);
 function itemName(item, key = "") {
-  const by = isPlain(item) ? (at(item, key) ?? at(item, "id")) : null;
+  const by = isPlain(item) ? at(item, key) ?? at(item, "id") : null;
   return by === null ? "" : identify([[{ by }], "by"])[0].id;
 }
 function nameItems(array, key) {
@@ -4321,11 +4126,9 @@ function nameItems(array, key) {
   }
   return { items: items2, others, get: (name) => items2.get(name) ?? null };
 }
-var keyedForm = (node, horizon) =>
-  node.def.type.of &&
-  [node, ...node.route.filter((hop) => remembers(hop, horizon)).map(({ to }) => to[0])].find(
-    ({ def }) => def.type.keyed,
-  );
+var keyedForm = (node, horizon) => node.def.type.of && [node, ...node.route.filter((hop) => remembers(hop, horizon)).map(({ to }) => to[0])].find(
+  ({ def }) => def.type.keyed
+);
 var ArrayChange = class {
   /** `last` is the last cell that the write overwrites, and `base` is unset if it is not known. */
   constructor(nodes, era, node, op, from, last, base, value) {
@@ -4359,21 +4162,12 @@ var ArrayChange = class {
   notesLeft(old) {
     const { slot } = this.node;
     const unknownUpTo = ({ position: position2, version }) => {
-      return {
-        ...stampOf(NOBODY),
-        position: position2,
-        version,
-        slot,
-        pieces: { changed: [UNKNOWN] },
-      };
+      return { ...stampOf(NOBODY), position: position2, version, slot, pieces: { changed: [UNKNOWN] } };
     };
     const own = this.changes.length > MAX_NOTE_CHANGES ? [UNKNOWN] : this.changes;
     const notes = [{ ...stampOf(this.from), slot, pieces: { changed: own } }];
     for (const note of old[0] ? old : [unknownUpTo(this.last)]) {
-      const ends = (c) =>
-        c !== UNKNOWN &&
-        (this.saw(note) || this.replaced.includes(c)) &&
-        (own.includes(c) || own.includes(split2(c)[0]));
+      const ends = (c) => c !== UNKNOWN && (this.saw(note) || this.replaced.includes(c)) && (own.includes(c) || own.includes(split2(c)[0]));
       notes.push({ ...note, pieces: { changed: changesOf(note).filter((c) => !ends(c)) } });
     }
     const left = notes.filter((note) => changesOf(note).length > 0);
@@ -4420,7 +4214,7 @@ var ArrayChange = class {
     if (!isExact) this.replaced = [];
     const mayDrop = isExact && notes[0] && (clashed.size > 0 || isAdrift);
     const kept = all.filter(({ lost }) => !mayDrop || clashed.has(lost.position));
-    return [...named, ...(kept.length === all.length ? listed : kept)];
+    return [...named, ...kept.length === all.length ? listed : kept];
   }
   /**
    * Reports whether the write changes what a note names, to something else than a lost value has there.
@@ -4453,7 +4247,7 @@ var ArrayChange = class {
 // lens/stray.ts
 var isStray = (share) => share.pieces === false;
 function strays(cells, node, set2, seen) {
-  for (let i = cells.length; i-- > 0;) {
+  for (let i = cells.length; i-- > 0; ) {
     const { slot, value, position: position2 } = cells[i];
     if (slot === set2.slot) return value !== applyDiff(set2.base, set2.value);
     if (node.marks.has(slot) && position2 <= seen) break;
@@ -4462,17 +4256,14 @@ function strays(cells, node, set2, seen) {
 }
 function retriedSides(set2, index2, since) {
   const written = [applyDiff(set2.base, set2.value), set2.value];
-  const [base, ours] = written.map((side) => (typeof side === "string" ? side : ""));
+  const [base, ours] = written.map((side) => typeof side === "string" ? side : "");
   if (base === ours) return;
   if (!since) return written;
   let [theirs, room] = [base, roomFor(base, ours, index2)];
   for (const cell of since) {
     const { value, contested } = cell;
     if ((room -= sizeOf(value, room)) < 0) return written;
-    theirs =
-      contested && !isTracked(cell)
-        ? mergeText(applyDiff(cell.base, value), theirs, value)[0]
-        : value;
+    theirs = contested && !isTracked(cell) ? mergeText(applyDiff(cell.base, value), theirs, value)[0] : value;
   }
   const sides = [true, false].map((isOther) => mergeText(base, theirs, ours, isOther)[0]);
   if (sides[0] !== sides[1]) return sides;
@@ -4529,8 +4320,7 @@ function takesBack(nodes, { slot, value, contested = [] }, first, middle) {
   const own = contested.filter(([other]) => other === slot);
   const ruling = own.length > 0 ? own : contested;
   const isRuled = ruling.every(
-    ([s, rule]) =>
-      rule !== LAST && rule !== REBASING && nodes.has(s) && !nodes.get(s).def.type.keyed,
+    ([s, rule]) => rule !== LAST && rule !== REBASING && nodes.has(s) && !nodes.get(s).def.type.keyed
   );
   const isSet = ruling.some(([, rule]) => rule === SET || rule === LIST);
   const isWords = isRuled && ruling.some(([, rule]) => rule === TEXT);
@@ -4545,9 +4335,7 @@ function cutsAddition(earlier, cell, mayBeColleagues) {
   return piecesOf(middle).some((piece) => {
     const [key, cut] = [keyOf(piece), String(piece)];
     const isTyping2 = (word) => word.startsWith(cut) || cut.startsWith(word);
-    return (
-      m(key) > Math.max(f(key), l(key)) && !added.some(isTyping2) && !mayBeColleagues(key, f(key))
-    );
+    return m(key) > Math.max(f(key), l(key)) && !added.some(isTyping2) && !mayBeColleagues(key, f(key));
   });
 }
 function replacesItem(...values) {
@@ -4556,7 +4344,7 @@ function replacesItem(...values) {
   const turns = (b.length - a.length) * (c.length - b.length) < 0;
   return turns && without(a, c).some(lacksId) && without(c, a).some(lacksId);
 }
-var itemsOf2 = (v) => (Array.isArray(v) ? v : []);
+var itemsOf2 = (v) => Array.isArray(v) ? v : [];
 function putsBack(first, middle, last) {
   const [[, removed], [added]] = [reword(first, middle), reword(middle, last)];
   return added.some((word) => removed.has(word));
@@ -4593,8 +4381,8 @@ function restores(earlier, was, now) {
   if (earlier.length === 0 || equal2(was, now)) return false;
   if (without([now], earlier).length === 0) return true;
   if (isPlain(was)) {
-    const member = (v, key) => (isPlain(v) && Object.hasOwn(v, key) ? v[key] : null);
-    return Object.keys({ ...was, ...(isPlain(now) && now) }).some((key) => {
+    const member = (v, key) => isPlain(v) && Object.hasOwn(v, key) ? v[key] : null;
+    return Object.keys({ ...was, ...isPlain(now) && now }).some((key) => {
       const [before, after2] = [member(was, key), member(now, key)];
       const members = () => earlier.map((v) => member(v, key));
       return !equal2(before, after2) && restores(members(), before, after2);
@@ -4627,14 +4415,11 @@ function join2(rules, cells, set2, op, index2, from, conflicts) {
   const cell = makeCell(from, set2.slot, set2.value);
   const node = rules.nodes.get(set2.slot);
   if (node?.condition) return void cells.push(cell);
-  const fillsPart =
-    node?.part && op.kind === CREATE && equal2(set2.value, node.def.default) && isFill(set2);
+  const fillsPart = node?.part && op.kind === CREATE && equal2(set2.value, node.def.default) && isFill(set2);
   if (fillsPart && lastOverwritten(cells, node) < 0)
     return void cells.push({ ...cell, base: set2.base });
-  if (node && isStale(cells, node, set2, op, from))
-    op = { ...op, follows: [[0, STALE_SEQ, false]] };
-  const mayMeetAny =
-    set2.base || (conflicts && (node?.def.type.of || (cells.at(-1)?.position ?? 0) > from.seen));
+  if (node && isStale(cells, node, set2, op, from)) op = { ...op, follows: [[0, STALE_SEQ, false]] };
+  const mayMeetAny = set2.base || conflicts && (node?.def.type.of || (cells.at(-1)?.position ?? 0) > from.seen);
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
   const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
   const last = write && conflicts && horizon && cells[lastOverwritten(cells, node)];
@@ -4645,7 +4430,7 @@ function join2(rules, cells, set2, op, index2, from, conflicts) {
   const isAdrift = write && set2.base && write.isAdrift(set2.base);
   if (isAdrift) conflicts?.push(...write.findCarried(set2.base, conflicts));
   const earlier = conflicts?.length;
-  const isMet = !write || (isAdrift && write.rebase(set2.base, index2));
+  const isMet = !write || isAdrift && write.rebase(set2.base, index2);
   const base = !isMet && write.meet(set2, index2, conflicts) ? set2.base : void 0;
   let kept = horizon ? track(cells, cell, node, horizon, base) : cell;
   if (node?.route[0] && node.def.type.kind === "string")
@@ -4653,18 +4438,18 @@ function join2(rules, cells, set2, op, index2, from, conflicts) {
   const isTold = conflicts?.length !== earlier && (!kept.contested || isTracked(kept));
   if (conflicts && horizon && !isTold && (kept.contested || !set2.base)) {
     conflicts.push(
-      ...doubt(rules.nodes, rules.era(from), cells, kept, kept.horizon ?? horizon, op),
+      ...doubt(rules.nodes, rules.era(from), cells, kept, kept.horizon ?? horizon, op)
     );
   }
   if (!node) return void cells.push(kept);
-  if (conflicts && (isDisputed(op, set2.slot) || (write && write.refills(set2, kept))))
+  if (conflicts && (isDisputed(op, set2.slot) || write && write.refills(set2, kept)))
     new Write(rules, cells, node, cell, op, from).listDisputes(set2, conflicts, earlier);
   const fresh = write && conflicts ? write.newShares(set2, index2, merges(kept)) : [];
   const names = write && conflicts && write.namer(kept);
   if (write && names) fresh.push(...write.twinShares(set2, index2, names));
   const inherited = takeShares(cells, node);
   const passed = inherited.filter((share) => !isNote(share));
-  const notes = (write && write.items?.notesLeft(inherited.filter(isNote))) || [];
+  const notes = write && write.items?.notesLeft(inherited.filter(isNote)) || [];
   const isSeen = (stamp) => saw(from, stamp, op.follows);
   const [old, cuts] = [passed.filter((s) => !isCut(s) && !isStray(s)), passed.filter(isCut)];
   let stray = passed.find(isStray);
@@ -4686,7 +4471,7 @@ function join2(rules, cells, set2, op, index2, from, conflicts) {
     const last2 = new Map(spared.map(({ author, position: position2 }) => [author, position2]));
     last2.delete(from.author);
     const others2 = cells.filter(
-      (c) => !node.marks.has(c.slot) || last2.get(c.author) === c.position,
+      (c) => !node.marks.has(c.slot) || last2.get(c.author) === c.position
     );
     cells.splice(0, cells.length, ...others2, makeCell(from, set2.slot, kept.value));
   } else if (write && sums2(kept)) write.pushSum();
@@ -4759,8 +4544,7 @@ function inDoubt(nodes, cells, other, won, { table, id }) {
   const left = limit - sizeOf(other.value, limit);
   const lost = makeCell(other, other.slot, left < 0 ? null : other.value);
   if (left < 0) lost.omitted = true;
-  const fits = (some) =>
-    some.length <= LISTED_CELLS && some.reduce((sum2, c) => sum2 + cellBytes(c, limit), 0) <= left;
+  const fits = (some) => some.length <= LISTED_CELLS && some.reduce((sum2, c) => sum2 + cellBytes(c, limit), 0) <= left;
   let before = dependencies(nodes, new Contest(nodes, won).from, cells, LISTED_CELLS + 1);
   if (!fits(before)) before = recent(cells, nodes.get(won.slot));
   const context = before.length > 0 && fits(before) && { before: unmarked(before) };
@@ -4772,14 +4556,10 @@ function recent(cells, { marks }) {
   const rest = met.slice(Math.min(...lasts.values()));
   const firsts = [...lasts.keys()].map((slot) => rest.find((c) => c.slot === slot));
   if (firsts.some((c) => c.contested && !isTracked(c))) return [];
-  return rest.map((c) => (firsts.includes(c) ? makeCell(c, c.slot, c.value) : c));
+  return rest.map((c) => firsts.includes(c) ? makeCell(c, c.slot, c.value) : c);
 }
-var cellBytes = (c, limit) =>
-  STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
-var bytesOf = (conflicts) =>
-  conflicts
-    .flatMap(({ before = [], lost, won }) => [...before, lost, won])
-    .reduce((sum2, cell) => sum2 + cellBytes(cell, Infinity), 0);
+var cellBytes = (c, limit) => STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
+var bytesOf = (conflicts) => conflicts.flatMap(({ before = [], lost, won }) => [...before, lost, won]).reduce((sum2, cell) => sum2 + cellBytes(cell, Infinity), 0);
 function merging(rules, cells, set2, from) {
   const cell = makeCell(from, set2.slot, set2.value);
   const op = { kind: UPDATE, table: 0, id: "", sets: [set2] };
@@ -4835,7 +4615,7 @@ var Write = class {
   newShares(set2, index2, isMerged) {
     const { rules, cells, node, from } = this;
     const rule = rules.rule(node.slot, from);
-    if ((rule !== SET && (rule !== TEXT || !isMerged)) || node.def.type.keyed) return [];
+    if (rule !== SET && (rule !== TEXT || !isMerged) || node.def.type.keyed) return [];
     const base = knownBase(cells, node, set2);
     if (base === void 0) return [];
     return newShares(
@@ -4844,7 +4624,7 @@ var Write = class {
       node,
       rule,
       index2,
-      isMerged ? this.unseenValues() : [],
+      isMerged ? this.unseenValues() : []
     );
   }
   /**
@@ -4857,18 +4637,12 @@ var Write = class {
     const keyed2 = [node.slot, ...(cell.contested ?? []).map(([slot]) => slot)].find(isKeyed);
     if (!keyed2 || !merges(cell)) return void 0;
     const key = rules.era(from).keys?.[keyed2];
-    return (array) =>
-      new Map(
-        piecesOf(array)
-          .filter((item) => !`${at(item, "id")}`.startsWith(GUESSED))
-          .map((item) => {
-            const [id, name] = [at(item, "id"), key ? at(item, key) : null];
-            return id === null || (name !== null && id === identify([[{ name }], "name"])[0].id)
-              ? name
-              : id;
-          })
-          .flatMap((name) => (name === null ? [] : [[keyOf(name), name]])),
-      );
+    return (array) => new Map(
+      piecesOf(array).filter((item) => !`${at(item, "id")}`.startsWith(GUESSED)).map((item) => {
+        const [id, name] = [at(item, "id"), key ? at(item, key) : null];
+        return id === null || name !== null && id === identify([[{ name }], "name"])[0].id ? name : id;
+      }).flatMap((name) => name === null ? [] : [[keyOf(name), name]])
+    );
   }
   /** Returns the shares of the items that the write adds, and that an unseen cell has too. */
   twinShares({ slot, base: diff, value }, index2, names) {
@@ -4886,7 +4660,7 @@ var Write = class {
     for (const [stamp, , theirs] of added.size > 0 ? this.unseenValues(passOwn) : []) {
       if (++compared > LISTED_CELLS || (room -= sizeOf(theirs, room)) < 0) break;
       const has2 = names(theirs);
-      const pieces = [...added].flatMap(([key, name]) => (has2.has(key) ? [name] : []));
+      const pieces = [...added].flatMap(([key, name]) => has2.has(key) ? [name] : []);
       for (const who of pieces.length > 0 ? [this.from, stamp] : [])
         shares.push({ ...stampOf(who), slot, pieces });
       for (const key of has2.keys()) added.delete(key);
@@ -4896,8 +4670,8 @@ var Write = class {
   /** Returns the shares of the items that the write's author has removed unseen. `cell` is the write's, after absorbing. */
   takenTwins(shares, cell, set2, names) {
     if (this.from.launch === 0) return [];
-    const [had, began] = [set2, cell.contested ? cell : set2].map(({ base, value }) =>
-      names(applyDiff(base, value)),
+    const [had, began] = [set2, cell.contested ? cell : set2].map(
+      ({ base, value }) => names(applyDiff(base, value))
     );
     const has2 = names(set2.value);
     const isRemoved = (key) => had.has(key) && began.has(key) && !has2.has(key);
@@ -4906,7 +4680,7 @@ var Write = class {
   /** Ranges over the values that the write meets unseen, the latest first. `passOwn` is given its author's contested cells among them. */
   *unseenValues(passOwn) {
     const { rules, cells, node } = this;
-    for (let i = cells.length; (i = lastOverwritten(cells, node, i)) >= 0;) {
+    for (let i = cells.length; (i = lastOverwritten(cells, node, i)) >= 0; ) {
       const [cell, stamp] = [cells[i], this.unseen(cells[i]).at(-1)];
       if (stamp) yield [stamp, rules.nodes.get(cell.slot), cell.value];
       if (!cell.contested || cell.position <= this.from.seen) return;
@@ -4916,8 +4690,8 @@ var Write = class {
   /** Names in the write's cell the writes, other than its `with`, that it includes because it has taken the place of a merged one. */
   nameEarlier(cell, replaced) {
     const { subject, author } = cell.with;
-    const earlier = [...(replaced.earlier ?? []), replaced.with].filter(
-      (s) => !this.saw(s) && (s.subject !== subject || s.author !== author),
+    const earlier = [...replaced.earlier ?? [], replaced.with].filter(
+      (s) => !this.saw(s) && (s.subject !== subject || s.author !== author)
     );
     if (earlier[0]) cell.earlier = earlier.slice(-MAX_EARLIER);
   }
@@ -4925,41 +4699,26 @@ var Write = class {
   takenShares(shares, removed) {
     const { rules, node, from } = this;
     if (removed.size === 0) return [];
-    const taken = shares.map(({ pieces }) =>
-      piecesOf(pieces)
-        .map(keyOf)
-        .filter((key) => removed.has(key)),
+    const taken = shares.map(
+      ({ pieces }) => piecesOf(pieces).map(keyOf).filter((key) => removed.has(key))
     );
     const holders = /* @__PURE__ */ new Map();
     for (const key of taken.flat()) holders.set(key, (holders.get(key) ?? 0) + 1);
     const takesBack2 = shares.some(
-      (share, i) => taken[i][0] && share.position > from.seen && this.saw(share),
+      (share, i) => taken[i][0] && share.position > from.seen && this.saw(share)
     );
     const isMissed = (key) => from.launch !== 0 || holders.get(key) > 1;
     return shares.filter((share, i) => {
-      const isRespelled =
-        takesBack2 &&
-        node.def.type.kind === "array" &&
-        unaltered(rules.nodes.get(share.slot)) !== unaltered(node) &&
-        !this.mayRespell(share);
+      const isRespelled = takesBack2 && node.def.type.kind === "array" && unaltered(rules.nodes.get(share.slot)) !== unaltered(node) && !this.mayRespell(share);
       return (!share.pieces || isRespelled || taken[i].some(isMissed)) && !this.saw(share);
     });
   }
   takenAdditions(old, set2, index2, words2, hasMissedCut) {
     const [{ rules, cells, from }, isOnTop] = [this, this.isOnTop()];
     const rule = rules.rule(set2.slot, from);
-    if (from.launch === 0 || (rule !== TEXT && (rule !== SET || !isOnTop))) return [];
+    if (from.launch === 0 || rule !== TEXT && (rule !== SET || !isOnTop)) return [];
     const saw2 = (stamp) => this.saw(stamp);
-    const write = {
-      nodes: rules.nodes,
-      cells,
-      set: set2,
-      index: index2,
-      rule,
-      seen: from.seen,
-      isOnTop,
-      saw: saw2,
-    };
+    const write = { nodes: rules.nodes, cells, set: set2, index: index2, rule, seen: from.seen, isOnTop, saw: saw2 };
     return takenAdditions({ ...write, hasMissedCut, hasStray: !!this.stray }, old, words2);
   }
   /**
@@ -4977,8 +4736,7 @@ var Write = class {
   findRetried(set2, index2, conflicts, first) {
     const { rules, cells, node, from, stray } = this;
     if (!stray || !repeated(this.op)[0] || from.launch === RETRY_LAUNCH) return;
-    const isAlike = ({ slot }) =>
-      node.marks.has(slot) && unaltered(rules.nodes.get(slot)) === unaltered(node);
+    const isAlike = ({ slot }) => node.marks.has(slot) && unaltered(rules.nodes.get(slot)) === unaltered(node);
     const since = cells.filter((c) => c.position > from.seen && isAlike(c));
     const sides = retriedSides(set2, index2, isAlike(stray) ? since : void 0);
     if (!sides || tellsOf(conflicts.slice(first), stray)) return;
@@ -5011,11 +4769,7 @@ var Write = class {
       if (kindOf(share.slot) === "array") found.push([share]);
       else if (holder && words2[0] && [holder, node].every((c) => kindOf(c.slot) === "string")) {
         const same = found.find(
-          ([s, h]) =>
-            h === holder &&
-            s.slot === share.slot &&
-            s.subject === share.subject &&
-            s.author === share.author,
+          ([s, h]) => h === holder && s.slot === share.slot && s.subject === share.subject && s.author === share.author
         );
         if (!same) found.push([{ ...share, pieces: words2 }, holder]);
         else {
@@ -5069,22 +4823,16 @@ var Write = class {
    */
   unaccounted(shares, set2, told, room) {
     const { cells, node } = this;
-    const holder = cells
-      .slice(0, -1)
-      .filter((c) => node.marks.has(c.slot) && !c.contested)
-      .at(-1);
+    const holder = cells.slice(0, -1).filter((c) => node.marks.has(c.slot) && !c.contested).at(-1);
     if (!holder || this.saw(holder) || !this.mayRespell(holder)) return [];
     const removed = takenBack(cells.at(-1), set2);
-    const pieces = shares
-      .filter((share2) => share2.position > holder.position && this.saw(share2))
-      .flatMap((share2) => piecesOf(share2.pieces))
-      .filter((piece) => removed.has(keyOf(piece)));
+    const pieces = shares.filter((share2) => share2.position > holder.position && this.saw(share2)).flatMap((share2) => piecesOf(share2.pieces)).filter((piece) => removed.has(keyOf(piece)));
     const share = { ...stampOf(holder), slot: holder.slot, pieces: holder.value };
     const hadBase = shares.some((s) => s.position === holder.position && s.slot === holder.slot);
-    if (pieces.length === 0 || tellsOf(told, share) || (hadBase && 2 * sizeOf(holder.value) > room))
+    if (pieces.length === 0 || tellsOf(told, share) || hadBase && 2 * sizeOf(holder.value) > room)
       return [];
     return [
-      node.def.type.kind === "array" ? [share] : [{ ...share, slot: node.slot, pieces }, holder],
+      node.def.type.kind === "array" ? [share] : [{ ...share, slot: node.slot, pieces }, holder]
     ];
   }
   mayRespell({ slot }) {
@@ -5114,9 +4862,7 @@ var Write = class {
     const { rules, cells, cell, node, from } = this;
     if (node.def.type.kind !== "int" || rules.rule(node.slot, from) !== SUM) return [];
     if (cell.value === null || applyDiff(base, cell.value) === null) return [];
-    const finer = (slot) =>
-      isFiner(this.measured, rules.nodes.get(slot), node) &&
-      (rules.rule(slot, from) === SUM || comesFromFiner(this.measured, node, slot));
+    const finer = (slot) => isFiner(this.measured, rules.nodes.get(slot), node) && (rules.rule(slot, from) === SUM || comesFromFiner(this.measured, node, slot));
     const last = cells[lastOverwritten(cells, node)];
     if (last?.value === null && !last.contested && !last.with) return [];
     const holdsFiner = sums2(last) && last.contested.some(([slot]) => finer(slot));
@@ -5139,19 +4885,13 @@ var Write = class {
     let at2 = met.length - 1;
     while (adds(met[at2]) && met[at2].slot !== cell.slot) at2--;
     const [earlier, i] = [met[at2], cells.lastIndexOf(met[at2])];
-    const isRead = (old) =>
-      cells.slice(cells.lastIndexOf(old) + 1).some((c) => isReadBy(rules.nodes, node, c));
+    const isRead = (old) => cells.slice(cells.lastIndexOf(old) + 1).some((c) => isReadBy(rules.nodes, node, c));
     if (sums2(earlier) && earlier.slot === cell.slot && cell.value !== null && !isRead(earlier)) {
       const base = applyDiff(cell.base, cell.value);
       const extend = cell.current && this.extends();
       const total = merge(SUM, node.def.type, base, earlier.value, cell.value);
       const areDifferences = adds(earlier) && adds(cell);
-      if (
-        total &&
-        (extend ||
-          (areDifferences &&
-            addsUp(this.measured, node, cell, earlier, met, this.from.seen, this.raced)))
-      ) {
+      if (total && (extend || areDifferences && addsUp(this.measured, node, cell, earlier, met, this.from.seen, this.raced))) {
         return this.joinSums(i, total[0]);
       }
     }
@@ -5189,26 +4929,19 @@ var Write = class {
   append(shares) {
     const { rules, cells, cell, node } = this;
     const [rule, last] = [ownRuleOf(cell), cells[lastOverwritten(cells, node)]];
-    const isAdded = (key) =>
-      shares.some(
-        (s) =>
-          !this.saw(s) &&
-          isAddition(s) === (rule === TEXT) &&
-          ((!s.pieces && !this.stray) || counter(s.pieces)(key) > 0) &&
-          !cells.some(
-            (c) => c.position === s.position && c.slot !== s.slot && node.marks.has(c.slot),
-          ),
-      );
+    const isAdded = (key) => shares.some(
+      (s) => !this.saw(s) && isAddition(s) === (rule === TEXT) && (!s.pieces && !this.stray || counter(s.pieces)(key) > 0) && !cells.some(
+        (c) => c.position === s.position && c.slot !== s.slot && node.marks.has(c.slot)
+      )
+    );
     const mayBeColleagues = (key, copies) => {
       const missed = cells.filter((c) => this.misses(c)).at(-1);
       const room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(cell.value);
       if (!missed) return false;
-      const isTelling =
-        !missed.contested && !this.mayRespell(missed) && sizeOf(missed.value, room) <= room;
-      return (isTelling && counter(missed.value)(key) <= copies) || isAdded(key);
+      const isTelling = !missed.contested && !this.mayRespell(missed) && sizeOf(missed.value, room) <= room;
+      return isTelling && counter(missed.value)(key) <= copies || isAdded(key);
     };
-    const mayCut =
-      (rule === TEXT || rule === SET) && !node.def.type.keyed && last?.slot === cell.slot;
+    const mayCut = (rule === TEXT || rule === SET) && !node.def.type.keyed && last?.slot === cell.slot;
     const isApart = mayCut && !!last.contested && cutsAddition(last, cell, mayBeColleagues);
     if (this.raced && !isApart) push(rules.nodes, cells, cell);
     else cells.push(cell);
@@ -5217,7 +4950,7 @@ var Write = class {
   /** Whether the write has a rival. */
   get raced() {
     const { cells, from } = this;
-    for (let i = cells.length; i-- > 0 && cells[i].position > from.seen;) {
+    for (let i = cells.length; i-- > 0 && cells[i].position > from.seen; ) {
       if (this.rivals(cells[i])) return true;
     }
     return false;
@@ -5244,9 +4977,7 @@ var Write = class {
     if (!this.isOnTop() || this.endsFormula()) return false;
     const { cells, cell, node } = this;
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff)];
-    const isEmpty = last
-      ? last.slot === node.slot && last.value === null && !last.contested && !last.with
-      : !node.altered && !node.amendable;
+    const isEmpty = last ? last.slot === node.slot && last.value === null && !last.contested && !last.with : !node.altered && !node.amendable;
     if (!isEmpty || !this.saw(last) || base === void 0) return false;
     const rule = this.rules.rule(node.slot, this.from);
     const none = rule === SUM && base !== null ? 0 : null;
@@ -5266,7 +4997,7 @@ var Write = class {
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff) ?? null];
     if (last && (last.value !== null || last.contested || last.with || last.slot === node.slot))
       return false;
-    if (!last && ((!node.altered && !node.amendable) || this.finerSum(diff)[0])) return false;
+    if (!last && (!node.altered && !node.amendable || this.finerSum(diff)[0])) return false;
     if (base === null || cell.value === null || equal2(base, cell.value)) return false;
     cell.base = diff;
     cell.contested = [[node.slot, rules.rule(node.slot, from)]];
@@ -5277,9 +5008,9 @@ var Write = class {
   isAdrift(diff) {
     const { cells, node, from } = this;
     const isHeld = from.launch === RETRY_LAUNCH && hasPieces(node);
-    if ((!isHeld && !followsPending(this.op)) || this.endsFormula()) return false;
+    if (!isHeld && !followsPending(this.op) || this.endsFormula()) return false;
     const isMissed = (s) => !isHeld || s.subject !== from.subject || s.author !== from.author;
-    for (let i = cells.length; i-- > 0 && cells[i].position > from.seen;) {
+    for (let i = cells.length; i-- > 0 && cells[i].position > from.seen; ) {
       if (node.marks.has(cells[i].slot) && this.unseen(cells[i]).some(isMissed)) return false;
     }
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff)];
@@ -5291,7 +5022,7 @@ var Write = class {
     const { cells, node } = this;
     const last = cells[lastOverwritten(cells, node)];
     if (last) return last.slot === node.slot && !last.contested ? last.value : void 0;
-    return node.altered || node.amendable ? void 0 : (node.def.default ?? null);
+    return node.altered || node.amendable ? void 0 : node.def.default ?? null;
   }
   horizon() {
     return Math.max(this.rules.era(this.from).latest, this.from.version);
@@ -5350,12 +5081,10 @@ var Write = class {
     }
     const isMissed = (c) => writersOf(c).some((stamp) => !this.saw(stamp));
     if (!sources.some(isMissed)) return false;
-    const byName = (array) =>
-      new Map(
-        piecesOf(array).flatMap((item) => [...names([item]).keys()].map((key) => [key, item])),
-      );
-    const fieldsOf4 = (slot) =>
-      Object.keys(rules.nodes.get(slot).def.type.of?.fields ?? {}).filter((name) => name !== "id");
+    const byName = (array) => new Map(
+      piecesOf(array).flatMap((item) => [...names([item]).keys()].map((key) => [key, item]))
+    );
+    const fieldsOf4 = (slot) => Object.keys(rules.nodes.get(slot).def.type.of?.fields ?? {}).filter((name) => name !== "id");
     const [added, own] = [byName(value), fieldsOf4(kept.slot)];
     for (const key of byName(applyDiff(base, value)).keys()) added.delete(key);
     return sources.some((c) => {
@@ -5367,7 +5096,7 @@ var Write = class {
         const filled = own.filter((name) => at(item, name) !== null);
         const cleared = other.filter((name) => at(theirs.get(key), name) === null);
         const hasOwn = filled.some((name) => !other.includes(name));
-        return cleared.some((name) => filled.includes(name) || (hasOwn && !own.includes(name)));
+        return cleared.some((name) => filled.includes(name) || hasOwn && !own.includes(name));
       });
     });
   }
@@ -5379,8 +5108,8 @@ var Write = class {
   listDisputes({ slot, value }, conflicts, first) {
     const [{ cell, node }, { table, id }] = [this, this.op];
     const met = this.cells.filter((c) => node.marks.has(c.slot));
-    const unseen = met.flatMap((c) =>
-      writersOf(c).flatMap((stamp) => (this.saw(stamp) ? [] : makeCell(stamp, c.slot, c.value))),
+    const unseen = met.flatMap(
+      (c) => writersOf(c).flatMap((stamp) => this.saw(stamp) ? [] : makeCell(stamp, c.slot, c.value))
     );
     const room = SMALL_VALUE_BYTES + 2 * sizeOf(value);
     const won = makeCell(cell, slot, sizeOf(cell.value, room) > room ? value : cell.value);
@@ -5390,7 +5119,7 @@ var Write = class {
         table,
         id,
         lost: makeCell(cell, slot, value),
-        won,
+        won
       });
     for (const c of unseen[0] ? unseen.slice(-MAX_DISPUTES) : met.slice(-1)) {
       const lost = makeCell(c, c.slot, c.value);
@@ -5402,8 +5131,10 @@ var Write = class {
   parts() {
     const { rules, node, from } = this;
     const tables2 = rules.shape(rules.era(from).head, node.def.table)?.siblings ?? [];
-    return partsOf(node, this.horizon(), ({ slot }) =>
-      this.sharesRule(tables2, slot) ? rules.rule(slot, from) : LAST,
+    return partsOf(
+      node,
+      this.horizon(),
+      ({ slot }) => this.sharesRule(tables2, slot) ? rules.rule(slot, from) : LAST
     );
   }
   /** Returns the value that the author saw, if it is one that the slot could have held. */
@@ -5422,15 +5153,14 @@ var Write = class {
     const last = cells[lastOverwritten(cells, node)];
     const base = last?.slot === node.slot && !last.contested ? this.baseOf(diff) : void 0;
     if (base === void 0) return false;
-    const hasShares = rule === TEXT || (rule === SET && !node.def.type.keyed);
+    const hasShares = rule === TEXT || rule === SET && !node.def.type.keyed;
     const isVouched = !from.launch && (!hasShares || !from.seen) && equal2(last.value, base);
     if (isVouched && (rule === LAST || !equal2(cell.value, base))) return true;
     const changed = rule !== LAST && !equal2(cell.value, base) && !equal2(last.value, base);
-    if ((this.deferred = changed && tooBulky(base, last.value, cell.value, index2))) return false;
+    if (this.deferred = changed && tooBulky(base, last.value, cell.value, index2)) return false;
     const merged2 = merge(rule, node.def.type, base, last.value, cell.value);
-    if (!merged2 || (this.deferred = changed && sizeOf(merged2[0]) > MAX_MERGED_BYTES))
-      return false;
-    if ((this.deferred = !!merged2[1] && this.isLargeClash(merged2[0], index2))) return false;
+    if (!merged2 || (this.deferred = changed && sizeOf(merged2[0]) > MAX_MERGED_BYTES)) return false;
+    if (this.deferred = !!merged2[1] && this.isLargeClash(merged2[0], index2)) return false;
     [cell.value, this.clashed = false] = merged2;
     const missed = this.unseen(last).at(-1);
     if (missed) cell.with = stampOf(missed);
@@ -5442,8 +5172,7 @@ var Write = class {
    */
   isLargeClash(merged2, index2) {
     const losers = this.losers().map((i) => this.cells[i]);
-    let allowance =
-      Math.floor(CLASH_ALLOWANCE_BYTES / (index2 + 1)) + ALLOWANCE_FACTOR * sizeOf(this.cell.value);
+    let allowance = Math.floor(CLASH_ALLOWANCE_BYTES / (index2 + 1)) + ALLOWANCE_FACTOR * sizeOf(this.cell.value);
     for (const loser of losers) {
       for (const side of [loser.value, merged2].map((value) => sizeOf(value))) {
         if (side > SMALL_VALUE_BYTES) allowance -= side * this.unseen(loser).length;
@@ -5492,12 +5221,7 @@ var Write = class {
   extends(kind = "current") {
     const { cells, cell, node } = this;
     const last = cells[lastOverwritten(cells, node)];
-    return (
-      !!last?.[kind] &&
-      last.value !== null &&
-      last.slot === cell.slot &&
-      equal2(last.value, applyDiff(cell.base, cell.value))
-    );
+    return !!last?.[kind] && last.value !== null && last.slot === cell.slot && equal2(last.value, applyDiff(cell.base, cell.value));
   }
   /**
    * Says whether a sum is current or informed, and contests a slot in which its contested ones can all be added. Boxes
@@ -5508,7 +5232,7 @@ var Write = class {
     const [contested, horizon] = [cell.contested, cell.horizon];
     const kind = scaleOf(measured, node, horizon) ? "informed" : "current";
     const addsToInt = node.def.type.kind === "int" && cell.value !== null;
-    const isApt = kind === "current" || (addsToInt && fractionsOf(measured, node, horizon));
+    const isApt = kind === "current" || addsToInt && fractionsOf(measured, node, horizon);
     if (isApt && !this.raced && (!this.isOnTop() || this.extends(kind))) cell[kind] = true;
     const [rules, forms2] = [new Map(contested), formsOf(node, horizon)];
     const starts = forms2.filter(({ slot }) => rules.get(slot) === SUM);
@@ -5523,7 +5247,7 @@ var Write = class {
   sharesRule(tables2, slot) {
     const { rules, from } = this;
     const [rule, { def, marks }] = [rules.rule(slot, from), rules.nodes.get(slot)];
-    const sides = tables2.flatMap((t) => (t.bySlot.get(slot)?.hidden === false && t.where) || []);
+    const sides = tables2.flatMap((t) => t.bySlot.get(slot)?.hidden === false && t.where || []);
     const lacksRule = ({ where = [], fields }) => {
       const isOther = where.some((a) => sides.some((b) => a.slot === b.slot && a.is !== b.is));
       const marked2 = isOther ? fields.filter((field) => marks.has(field.slot)) : [];
@@ -5537,9 +5261,7 @@ var Write = class {
     const losers = this.losers();
     if (losers.length === 0) return;
     const own = ALLOWANCE_FACTOR * sizeOf(written);
-    const listed = this.clashed
-      ? losers.flatMap((i) => this.unseen(cells[i]).map((s) => this.overwrite(cells[i], s)))
-      : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
+    const listed = this.clashed ? losers.flatMap((i) => this.unseen(cells[i]).map((s) => this.overwrite(cells[i], s))) : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
     if (this.clashed) this.addBase(listed);
     else this.nameItems(listed);
@@ -5547,7 +5269,7 @@ var Write = class {
     const named = this.items?.nameAuthors(found, this.cell) ?? found;
     const fits = named === found || bytesOf(named) - bytesOf(found) <= ALLOWANCE_BYTES + own;
     if (!fits) this.items.replaced = [];
-    conflicts.push(...(fits ? named : found));
+    conflicts.push(...fits ? named : found);
     for (const i of losers) if (!cells[i].reported) cells[i] = { ...cells[i], reported: true };
   }
   /** Gives the winner of some clashes over items its base, so that to keep the lost side leaves the winner's other changes. */
@@ -5564,19 +5286,16 @@ var Write = class {
   nameItems(overwrites) {
     const { rules, cells, cell, node, op } = this;
     const hasBase = op.sets.some(({ slot, base }) => slot === node.slot && base);
-    const showsRows = ({ source, fields }) =>
-      source?.kind === "items" && fields[0].slot === node.slot;
+    const showsRows = ({ source, fields }) => source?.kind === "items" && fields[0].slot === node.slot;
     if (hasBase || cell.contested) return;
     const { keyed: hasIds2, kind } = node.def.type;
     const horizon = Math.max(rules.era(this.from).latest, cell.version);
     const givesIds = (hop) => hop.to[0].def.type.keyed && isPublished(hop, horizon);
-    const isWanted = hasIds2
-      ? rules.shape(cell.version, node.def.table)?.siblings.some(showsRows)
-      : kind === "array" && op.kind === UPDATE && cell.launch > 0 && node.route.some(givesIds);
+    const isWanted = hasIds2 ? rules.shape(cell.version, node.def.table)?.siblings.some(showsRows) : kind === "array" && op.kind === UPDATE && cell.launch > 0 && node.route.some(givesIds);
     if (!isWanted) return;
     fold(rules.nodes, [{ node }], cells);
     const ours = new Map((hasIds2 ? keyed(cell.value) : []).map((item) => [item.id, item]));
-    const stub = (item) => (equal2(item, ours.get(item.id)) ? item : { id: item.id });
+    const stub = (item) => equal2(item, ours.get(item.id)) ? item : { id: item.id };
     const diff = makeDiff(hasIds2 ? keyed(node.value).map(stub) : node.value, cell.value);
     const limit = SMALL_VALUE_BYTES + (hasIds2 ? 0 : sizeOf(cell.value));
     if (diffSize(diff) <= limit) for (const { won } of overwrites) won.base = diff;
@@ -5590,9 +5309,7 @@ var Write = class {
     const read = reads ? dependencies(rules.nodes, reads, cells, LISTED_CELLS + 1) : [];
     if (read.length > LISTED_CELLS) return void 0;
     const needed = reads ? [...losers, ...this.lastReader()] : [];
-    const before = needed.some((i) => !read.includes(cells[i]))
-      ? cells.filter((c, i) => needed.includes(i) || read.includes(c))
-      : read;
+    const before = needed.some((i) => !read.includes(cells[i])) ? cells.filter((c, i) => needed.includes(i) || read.includes(c)) : read;
     if (before.length > LISTED_CELLS) return void 0;
     const beforeBytes = before.reduce((sum2, c) => sum2 + bytes(c), diffSize(cell.base));
     const listed = [];
@@ -5630,15 +5347,11 @@ var Write = class {
     const known = (hop) => Math.max(hop.from[0].slot, hop.to[0].slot) < (horizon + 1) * MAX_SLOTS;
     const survey = surveyOf(this.cells);
     const tail = this.cells.slice(survey.length);
-    const matters = (slot) =>
-      node.marks.has(slot) ||
-      survey.waiting.has(slot) ||
-      rules.nodes.get(slot)?.route.some(known) ||
-      tail.some((cell) => cell.contested && cell.slot === slot);
+    const matters = (slot) => node.marks.has(slot) || survey.waiting.has(slot) || rules.nodes.get(slot)?.route.some(known) || tail.some((cell) => cell.contested && cell.slot === slot);
     const slots = new Set([...survey.slots].filter(matters));
     const early = survey.answer(
       () => `cells of ${[...slots]}`,
-      () => this.cells.slice(0, survey.length).filter(({ slot }) => slots.has(slot)),
+      () => this.cells.slice(0, survey.length).filter(({ slot }) => slots.has(slot))
     );
     const lost = { ...makeCell(NOBODY, 0, null), omitted: true };
     const conflict = { kind: CHAINED, table, id, lost, won, seen: from.seen, follows };
@@ -5646,7 +5359,7 @@ var Write = class {
     return entry(chains, `${table} ${id}`, () => new Chain()).writeAfter(
       conflict,
       early,
-      tail.filter(({ slot }) => matters(slot)),
+      tail.filter(({ slot }) => matters(slot))
     );
   }
   /** Returns the conflict of the write with one that a cell includes. */
@@ -5672,15 +5385,17 @@ var Write = class {
     const { cells } = this;
     const survey = surveyOf(cells);
     const [found, replaced] = [[], /* @__PURE__ */ new Set()];
-    for (let i = cells.length; i-- > survey.length && found.length <= LISTED_CELLS;) {
+    for (let i = cells.length; i-- > survey.length && found.length <= LISTED_CELLS; ) {
       const { slot, reported, contested } = cells[i];
       if (!(reported && replaced.has(slot)) && this.misses(cells[i])) found.push(i);
       if (!contested) replaced.add(slot);
     }
-    const early = this.ask(survey, "unseen", () =>
-      cells.slice(0, survey.length).flatMap((cell, i) => (this.misses(cell) ? i : [])),
+    const early = this.ask(
+      survey,
+      "unseen",
+      () => cells.slice(0, survey.length).flatMap((cell, i) => this.misses(cell) ? i : [])
     );
-    for (let n = early.length; n-- > 0 && found.length <= LISTED_CELLS;) {
+    for (let n = early.length; n-- > 0 && found.length <= LISTED_CELLS; ) {
       const { slot, reported } = cells[early[n]];
       if (!reported || !(replaced.has(slot) || survey.lastPlain.get(slot) > early[n]))
         found.push(early[n]);
@@ -5701,7 +5416,7 @@ function push(nodes, cells, cell) {
       node2,
       cells,
       cell,
-      (later) => !isTracked(later) && contestReads(nodes, node2, later),
+      (later) => !isTracked(later) && contestReads(nodes, node2, later)
     );
     return false;
   }
@@ -5716,15 +5431,12 @@ function push(nodes, cells, cell) {
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   const known = new Map(earlier.contested);
   const hasRule = ownRuleOf(cell) !== LAST && !isRebased(cell);
-  const isAlike =
-    isRebased(cell) === isRebased(earlier) &&
-    (hasRule || cell.contested.every(([slot]) => known.has(slot)));
+  const isAlike = isRebased(cell) === isRebased(earlier) && (hasRule || cell.contested.every(([slot]) => known.has(slot)));
   const raced = known.size > 1 || ownRuleOf(earlier) === LAST;
   const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && raced;
   const isLate = cell.launch === RETRY_LAUNCH && earlier.launch !== RETRY_LAUNCH;
   const follows = own && !isLate && isAlike && !knows && equal2(earlier.value, base);
-  const continued =
-    follows && !takesBack(nodes, cell, first, base) && affordable(first, cell.value);
+  const continued = follows && !takesBack(nodes, cell, first, base) && affordable(first, cell.value);
   if (continued) absorb(cells, i, cell.value);
   return continued;
 }
@@ -5738,8 +5450,8 @@ function absorb(cells, i, value) {
     base: makeDiff(applyDiff(earlier.base, earlier.value), value),
     contested: contested.sort(([a], [b]) => a - b),
     horizon: Math.max(cell.horizon, earlier.horizon),
-    ...(earlier.current && { current: true }),
-    ...(included && { with: included }),
+    ...earlier.current && { current: true },
+    ...included && { with: included }
   };
   cells.splice(i, 1);
 }
@@ -5778,15 +5490,9 @@ function merged(nodes, { lost, won, before }) {
   const continued = push(nodes, cells, won);
   if (keeps(cells)) return true;
   const earlier = lastOverwritten(before, wonNode);
-  return (
-    continued &&
-    lost.position < before[earlier].position &&
-    !keeps(before.slice(0, earlier + 1)) &&
-    keeps([...before, won])
-  );
+  return continued && lost.position < before[earlier].position && !keeps(before.slice(0, earlier + 1)) && keeps([...before, won]);
 }
-var tellsOf = (conflicts, share) =>
-  conflicts.some(({ lost, won }) => lost.position === share.position && !won.contested);
+var tellsOf = (conflicts, share) => conflicts.some(({ lost, won }) => lost.position === share.position && !won.contested);
 function removesRespelled(nodes, from, to, { slot, value }, holder) {
   const node = nodes.get(slot);
   if (!node || !Array.isArray(value)) return false;
@@ -5794,32 +5500,27 @@ function removesRespelled(nodes, from, to, { slot, value }, holder) {
   const isText2 = holder && node.def.type.kind === "string" && !Array.isArray(holder.value);
   const [base, ours] = [read(from), read(to)];
   const theirs = isText2 ? read(holder) : null;
-  const result = isText2 ? (merge(TEXT, node.def.type, base, theirs, ours)?.[0] ?? null) : null;
+  const result = isText2 ? merge(TEXT, node.def.type, base, theirs, ours)?.[0] ?? null : null;
   const [had, has2, held, left, added] = [base, ours, theirs, result, value].map(counter);
-  const isTaken = (key) =>
-    left(key) < Math.min(held(key), added(key)) && held(key) < had(key) + added(key);
-  return piecesOf(value)
-    .map(keyOf)
-    .some((key) =>
-      isText2 ? has2(key) < had(key) && isTaken(key) : had(key) - has2(key) >= added(key),
-    );
+  const isTaken = (key) => left(key) < Math.min(held(key), added(key)) && held(key) < had(key) + added(key);
+  return piecesOf(value).map(keyOf).some(
+    (key) => isText2 ? has2(key) < had(key) && isTaken(key) : had(key) - has2(key) >= added(key)
+  );
 }
 function stands(nodes, lost, cells) {
   const won = cells.at(-1);
-  const i = cells
-    .slice(0, -1)
-    .findIndex(
-      (c) => c.position === lost.position && c.slot === lost.slot && equal2(c.value, lost.value),
-    );
+  const i = cells.slice(0, -1).findIndex(
+    (c) => c.position === lost.position && c.slot === lost.slot && equal2(c.value, lost.value)
+  );
   let again = cells[i];
   const isWhole = isTracked(again) && !nodes.get(lost.slot).def.type.of;
   const hasRules = (c) => c.contested?.some(([, rule]) => rule);
-  if (!again || lost.omitted || hasRules(won) || (hasRules(again) && !isWhole)) return false;
+  if (!again || lost.omitted || hasRules(won) || hasRules(again) && !isWhole) return false;
   const states = (slots, ...all) => {
     fold(
       nodes,
       slots.map((node) => ({ node })),
-      all,
+      all
     );
     return slots.map((node) => [node.value, node.untranslated]);
   };
@@ -5833,10 +5534,7 @@ function stands(nodes, lost, cells) {
   }
   const twice = states(from, ...cells, again);
   const isIdle = equal2(applyDiff(won.base, won.value), won.value);
-  return (
-    equal2(twice, states(from, ...cells)) ||
-    (!isIdle && equal2(twice, states(from, ...cells.slice(0, -1), again, won)))
-  );
+  return equal2(twice, states(from, ...cells)) || !isIdle && equal2(twice, states(from, ...cells.slice(0, -1), again, won));
 }
 
 // lens/keep.ts
@@ -5860,8 +5558,7 @@ function keeping(rules, cells, c, which, locate = ({ from }) => !exists(from)) {
   const marked2 = [...nodes.get(slot).marks];
   let after2 = rewritten(cells, side);
   const isInDoubt = isTracked(won) || isRebased(won);
-  const items2 =
-    !isInDoubt && !lost.omitted && !won.omitted && keepingItems(rules, cells, c, side, locate);
+  const items2 = !isInDoubt && !lost.omitted && !won.omitted && keepingItems(rules, cells, c, side, locate);
   if (items2) return items2;
   if (isInDoubt && !lost.omitted) {
     const undone = c.before ?? rewritten(cells, lost);
@@ -5875,9 +5572,7 @@ function keeping(rules, cells, c, which, locate = ({ from }) => !exists(from)) {
     if (which === "won") after2 = after2 === cells ? change2(won.slot, undone, done) : cells;
   } else if (
     // A sum's difference would count twice.
-    !lost.omitted &&
-    !won.omitted &&
-    !marked2.some((s) => rules.rule(s, strangerAt(side)) === SUM)
+    !lost.omitted && !won.omitted && !marked2.some((s) => rules.rule(s, strangerAt(side)) === SUM)
   ) {
     let outcomes2 = [rewritten(cells, lost, won), rewritten(cells, won, lost)];
     if (won.base) {
@@ -5902,7 +5597,7 @@ function itemsIn2(rules, record, cells, slot, rows) {
   if (!Array.isArray(values) || values.length !== ids.length) return void 0;
   const items2 = /* @__PURE__ */ new Map();
   ids.forEach(({ id }, i) => {
-    for (id = isDerived(id) ? record + id : id; items2.has(id);) id += "+";
+    for (id = isDerived(id) ? record + id : id; items2.has(id); ) id += "+";
     items2.set(id, values[i]);
   });
   return items2;
@@ -5917,25 +5612,22 @@ function keepingItems(rules, cells, c, side, locate) {
     const [present2, fight, whole] = [
       itemsIn2(rules, c.id, cells, slot, rows),
       fightIn(rules, ground, c, slot, rows),
-      fightIn(rules, ground, c, rows, rows),
+      fightIn(rules, ground, c, rows, rows)
     ];
     if (!present2 || !fight || !whole) return void 0;
     const items2 = [...present2];
     const isNew = (id) => !fight.lost.has(id) && !fight.won.has(id);
-    const newcomers = new Map(
-      items2.filter(([id]) => isNew(id) || (fight.isExact && side === won)),
-    );
+    const newcomers = new Map(items2.filter(([id]) => isNew(id) || fight.isExact && side === won));
     const others = fight.isExact ? fight.won : fight.base;
-    for (const id of /* @__PURE__ */ new Set([...fight.lost.keys(), ...(others?.keys() ?? [])])) {
+    for (const id of /* @__PURE__ */ new Set([...fight.lost.keys(), ...others?.keys() ?? []])) {
       const both = [fight.lost.get(id), fight.won.get(id)];
       const [loses, wins] = both.every(exists) ? outcomes(fight, id) : both;
-      if (equal2(loses, wins) || !(both.every(exists) || outcomes(whole, id).some(exists)))
-        continue;
+      if (equal2(loses, wins) || !(both.every(exists) || outcomes(whole, id).some(exists))) continue;
       const [from, to] = side === won ? [loses, wins] : [wins, loses];
       const i = items2.findIndex(([other]) => other === id);
       const mayLack = !exists(from) && side === lost && !isStub(whole.base?.get(id));
       const was = mayLack ? fight.base?.get(id) : from;
-      const changed = (now) => (exists(was) ? new Changes(was, now, to).value : now);
+      const changed = (now) => exists(was) ? new Changes(was, now, to).value : now;
       const item = {
         id,
         slot,
@@ -5944,12 +5636,12 @@ function keepingItems(rules, cells, c, side, locate) {
         seen: fight.base?.get(id),
         written: both[0],
         present: items2[i]?.[1],
-        newcomers,
+        newcomers
       };
       if (i >= 0) {
         const value = exists(to) ? changed(item.present) : to;
         if (!exists(was) || !equal2(value, item.present)) locate(item);
-        items2.splice(i, 1, ...(exists(value) ? [[id, value]] : []));
+        items2.splice(i, 1, ...exists(value) ? [[id, value]] : []);
       }
       const back = i < 0 && locate(item);
       if (!back || !exists(to)) continue;
@@ -5965,20 +5657,19 @@ function keepingItems(rules, cells, c, side, locate) {
 }
 var hasIds = (rules, { slot }) => rules.nodes.get(slot)?.def.type.keyed;
 var baseOf = (cell) => cell?.base && { ...cell, value: applyDiff(cell.base, cell.value) };
-var losersCell = ({ before, lost }) =>
-  before?.find((c) => c.position === lost.position && c.slot === lost.slot && !isTracked(c));
+var losersCell = ({ before, lost }) => before?.find((c) => c.position === lost.position && c.slot === lost.slot && !isTracked(c));
 function withAllItems(rules, cells, c, rows) {
   const { lost, won, before = cells } = c;
   const idsLast = before.some((cell) => hasIds(rules, cell) || cell.contested);
-  const sides = [baseOf(losersCell(c)), won, baseOf(won), lost].flatMap((cell) =>
-    cell && hasIds(rules, cell) ? [rewrite(rules, cells, cell)] : [],
+  const sides = [baseOf(losersCell(c)), won, baseOf(won), lost].flatMap(
+    (cell) => cell && hasIds(rules, cell) ? [rewrite(rules, cells, cell)] : []
   );
   const since = (c.before ?? []).filter((cell) => cell.position > lost.position && cell.base);
-  const removed = since.flatMap((cell) =>
-    hasIds(rules, cell) ? [rewrite(rules, [], baseOf(cell))] : [],
+  const removed = since.flatMap(
+    (cell) => hasIds(rules, cell) ? [rewrite(rules, [], baseOf(cell))] : []
   );
   const sources = idsLast || !sides[0] ? [before, ...removed, ...sides, c.before ?? []] : sides;
-  const read = (all) => [...(itemsIn2(rules, c.id, all, rows, rows) ?? [])];
+  const read = (all) => [...itemsIn2(rules, c.id, all, rows, rows) ?? []];
   const known = new Map(sources.flatMap(read));
   if (c.before && won.contested && hasIds(rules, won)) {
     const lasting = new Map([[...c.before, won], ...sides].flatMap(read));
@@ -5989,8 +5680,7 @@ function withAllItems(rules, cells, c, rows) {
 }
 var isStub = (item) => Object.keys(item ?? {}).every((name) => name === "id");
 function fightIn(rules, ground, c, slot, rows) {
-  const read = (set2, cells = ground) =>
-    set2 && itemsIn2(rules, c.id, rewrite(rules, cells, set2), slot, rows);
+  const read = (set2, cells = ground) => set2 && itemsIn2(rules, c.id, rewrite(rules, cells, set2), slot, rows);
   const sides = (cell, base2) => {
     const seen = base2 && itemsIn2(rules, c.id, rewrite(rules, ground, base2), rows, rows);
     const over = seen && rewrite(rules, ground, { slot: rows, value: [...seen.values()] });
@@ -6002,10 +5692,10 @@ function fightIn(rules, ground, c, slot, rows) {
   if (base && !c.won.contested && !hasIds(rules, c.won)) return { lost: base, won, isExact: true };
   const hasMerged = c.before?.some((cell) => cell.contested && cell.position > c.lost.position);
   const met = hasMerged ? itemsIn2(rules, c.id, c.before, slot, rows) : void 0;
-  const visible2 = [...((slot === rows && read(baseOf(c.won), [])?.values()) || [])];
+  const visible2 = [...slot === rows && read(baseOf(c.won), [])?.values() || []];
   if (base?.size === visible2.length)
     [...base.keys()].forEach(
-      (id, i) => won.has(id) || base.set(id, { ...visible2[i], id: base.get(id).id }),
+      (id, i) => won.has(id) || base.set(id, { ...visible2[i], id: base.get(id).id })
     );
   const takesAway = !base && c.won.launch > 0 && [...lost.keys()].some((id) => !won.has(id));
   return { lost, won, base, losersBase, met, takesAway };
@@ -6027,7 +5717,7 @@ function whereChanged(was, stood, ours) {
   const names = Object.keys({ ...was, ...ours });
   const pick = (name) => at(equal2(at(was, name), at(stood, name)) ? was : ours, name);
   return Object.fromEntries(
-    names.flatMap((name) => (pick(name) === null ? [] : [[name, pick(name)]])),
+    names.flatMap((name) => pick(name) === null ? [] : [[name, pick(name)]])
   );
 }
 var strangerAt = ({ version }) => ({ ...NOBODY, version, launch: 1, revision: Infinity });
@@ -6043,8 +5733,7 @@ function rewrite(rules, cells, ...sets) {
 
 // platform.ts
 var encoder = typeof TextEncoder === "undefined" ? void 0 : new TextEncoder();
-var decoder =
-  typeof TextDecoder === "undefined" ? void 0 : new TextDecoder("utf-8", { ignoreBOM: true });
+var decoder = typeof TextDecoder === "undefined" ? void 0 : new TextDecoder("utf-8", { ignoreBOM: true });
 var MAX_ARGUMENTS = 4096;
 function encodeUtf8(text2) {
   if (encoder) return encoder.encode(text2);
@@ -6078,10 +5767,7 @@ function shows(shape, id, record, source) {
 }
 function meets(shape, id, cells, source) {
   const { conditions, tests } = shape;
-  return (
-    conditions.length === 0 ||
-    tests.values(id, cells, source).every((value, i) => value === conditions[i].is)
-  );
+  return conditions.length === 0 || tests.values(id, cells, source).every((value, i) => value === conditions[i].is);
 }
 function anyDeleted(first, start, source, most = Infinity) {
   const queue = [{ ties: first, record: start }];
@@ -6134,10 +5820,10 @@ var Formulas = class {
     this.all = [];
     for (const formula of versions.flatMap((v) => v.formulas ?? [])) {
       const { inputs } = formula;
-      const own = inputs.flatMap(({ from, slot, via, key }) =>
-        from === "record" ? slot : from === "referenced" ? via : (key ?? []),
+      const own = inputs.flatMap(
+        ({ from, slot, via, key }) => from === "record" ? slot : from === "referenced" ? via : key ?? []
       );
-      const others = inputs.map(({ slot, via }) => (via ? new Reading(this, [slot]) : void 0));
+      const others = inputs.map(({ slot, via }) => via ? new Reading(this, [slot]) : void 0);
       this.all.push({ ...formula, own: new Reading(this, own), others });
     }
   }
@@ -6153,8 +5839,7 @@ var Formulas = class {
    */
   createAgain(cells, sets) {
     const isWritten = (slot) => sets.some((set2) => set2.slot === slot && !isFill(set2));
-    const isInDoubt = (slot) =>
-      !isWritten(slot) && [...sets, ...cells].some((c) => this.nodes.get(c.slot)?.marks.has(slot));
+    const isInDoubt = (slot) => !isWritten(slot) && [...sets, ...cells].some((c) => this.nodes.get(c.slot)?.marks.has(slot));
     return sets.filter((set2) => {
       if (!isFill(set2)) return true;
       const read = this.nodes.get(set2.slot)?.condition ? this.cellsRead(set2.slot) : void 0;
@@ -6176,7 +5861,7 @@ var Reading = class {
     [this.nodes, this.all] = [nodes, all];
     this.shown = slots.map((slot) => ({ node: nodes.get(slot) }));
     const linked = new Set(slots);
-    for (let i = all.length; i-- > 0;) {
+    for (let i = all.length; i-- > 0; ) {
       for (const slot of linked) for (const other of nodes.get(slot).marks) linked.add(other);
       const formula = all[i];
       if (!linked.has(formula.slot)) continue;
@@ -6196,15 +5881,8 @@ var Reading = class {
     const informed = [];
     for (const formula of this.formulas) {
       const judged = this.pins.has(formula.slot) ? this.asAmended(formula, cells, own) : cells;
-      const inputs = this.inputs(
-        formula,
-        id,
-        judged,
-        source,
-        (recall ??= /* @__PURE__ */ new Map()),
-      );
-      const informs = ({ from }, i) =>
-        from === "children" ? inputs[i].length > 0 : from === "referenced" && inputs[i] !== null;
+      const inputs = this.inputs(formula, id, judged, source, recall ??= /* @__PURE__ */ new Map());
+      const informs = ({ from }, i) => from === "children" ? inputs[i].length > 0 : from === "referenced" && inputs[i] !== null;
       if (formula.inputs.some(informs)) informed.push(formula);
       if (this.pins.has(formula.slot)) cells = this.withoutLapsedPin(formula, cells, informed);
       const value = this.compute(formula, inputs);
@@ -6225,12 +5903,9 @@ var Reading = class {
     const pin = cells.map(({ slot }) => slot).lastIndexOf(condition.slot);
     if (pin < 0) return cells;
     const read = this.pins.get(condition.slot);
-    const ends = ({ slot }, i) =>
-      i > pin && read.some((input) => this.nodes.get(slot)?.marks.has(input));
+    const ends = ({ slot }, i) => i > pin && read.some((input) => this.nodes.get(slot)?.marks.has(input));
     const stands2 = read && !basisOf(condition).some((f) => informed.includes(f));
-    return stands2 && !cells.some(ends)
-      ? cells
-      : cells.filter(({ slot }) => slot !== condition.slot);
+    return stands2 && !cells.some(ends) ? cells : cells.filter(({ slot }) => slot !== condition.slot);
   }
   /**
    * A create that pinned a condition also wrote what that asked for. If an amendment has since asked for
@@ -6244,13 +5919,11 @@ var Reading = class {
       const wanted = constants.find(({ slot }) => slot === cell.slot);
       if (!wanted || i > pin || cell.position !== cells[pin].position || cell.contested)
         return cell;
-      const asked = this.all.flatMap((other) => [...(other.then ?? []), ...(other.else ?? [])]);
+      const asked = this.all.flatMap((other) => [...other.then ?? [], ...other.else ?? []]);
       const isAsked = asked.some((k) => k.slot === cell.slot && equal2(k.value, cell.value));
       return isAsked ? cell : { ...cell, value: wanted.value };
     });
-    const added = constants
-      .filter(({ slot }) => !own.some((cell) => this.nodes.get(cell.slot)?.marks.has(slot)))
-      .map(({ slot, value }) => makeCell(NOBODY, slot, value));
+    const added = constants.filter(({ slot }) => !own.some((cell) => this.nodes.get(cell.slot)?.marks.has(slot))).map(({ slot, value }) => makeCell(NOBODY, slot, value));
     amended.splice(pin, 0, ...added);
     return amended;
   }
@@ -6270,10 +5943,7 @@ var Reading = class {
       if (!target) return from === "children" ? [] : null;
       const known = entry(recall, other, () => /* @__PURE__ */ new Map());
       if (known.has(target)) return known.get(target);
-      const value =
-        from === "children"
-          ? other.ofChildren(via, target, source, recall)
-          : other.ofRecord(target, source, recall);
+      const value = from === "children" ? other.ofChildren(via, target, source, recall) : other.ofRecord(target, source, recall);
       known.set(target, value);
       return value;
     });
@@ -6288,17 +5958,10 @@ var Reading = class {
   }
   ofRecord(id, source, recall) {
     const record = source.record(this.table, id);
-    return record?.born && !record.deleted
-      ? this.values(id, record.cells, source, recall)[0]
-      : null;
+    return record?.born && !record.deleted ? this.values(id, record.cells, source, recall)[0] : null;
   }
   ofChildren(link, parent, source, recall) {
-    return source
-      .children(this.table, link, parent)
-      .filter(({ record }) => record.born && !record.deleted && text(record, link) === parent)
-      .sort((a, b) => a.record.born - b.record.born)
-      .map(({ id, record }) => this.values(id, record.cells, source, recall)[0])
-      .filter((value) => value !== null);
+    return source.children(this.table, link, parent).filter(({ record }) => record.born && !record.deleted && text(record, link) === parent).sort((a, b) => a.record.born - b.record.born).map(({ id, record }) => this.values(id, record.cells, source, recall)[0]).filter((value) => value !== null);
   }
 };
 
@@ -6308,9 +5971,7 @@ function compileShapes(version, formulas, narrows) {
   const siblings = /* @__PURE__ */ new Map();
   for (const table of version.tables) {
     const { slot, name, link, list } = table;
-    const parent = list
-      ? shapes.find((other) => `${other.name}.${list.path}` === name)
-      : link && siblings.get(link.table)[0];
+    const parent = list ? shapes.find((other) => `${other.name}.${list.path}` === name) : link && siblings.get(link.table)[0];
     const shape = {
       ...table,
       ...compileFields(version.number, table, formulas, narrows),
@@ -6319,7 +5980,7 @@ function compileShapes(version, formulas, narrows) {
       lists: [],
       ties: [],
       siblings: entry(siblings, slot, () => []),
-      readsOthers: false,
+      readsOthers: false
     };
     const wholes = version.tables.filter((other) => other.slot === slot && !other.part);
     const whole = wholes.find((other) => !other.shape) ?? wholes[0];
@@ -6336,7 +5997,7 @@ function compileShapes(version, formulas, narrows) {
   return shapes;
 }
 function parentsOf({ link, refs = [] }) {
-  return [...(link ? [link] : []), ...refs.filter((ref) => ref.cascade)];
+  return [...link ? [link] : [], ...refs.filter((ref) => ref.cascade)];
 }
 function compileFields(version, table, formulas, narrows) {
   const { nodes } = formulas;
@@ -6368,15 +6029,12 @@ function compileFields(version, table, formulas, narrows) {
   }
   const own = narrows.filter((slot) => nodes.get(slot).def.table === table.slot);
   const conditions = [...where, ...own.map((slot) => ({ slot, is: true }))];
-  const read = (all) =>
-    new Reading(
-      formulas,
-      all.map(({ slot }) => slot),
-    );
+  const read = (all) => new Reading(
+    formulas,
+    all.map(({ slot }) => slot)
+  );
   const pins = /* @__PURE__ */ new Map();
-  const filled = [...fills2.values()]
-    .sort((a, b) => a.slot - b.slot)
-    .map((set2) => ({ ...NOBODY, ...set2 }));
+  const filled = [...fills2.values()].sort((a, b) => a.slot - b.slot).map((set2) => ({ ...NOBODY, ...set2 }));
   for (const { slot, is } of table.part ? [] : where) {
     const inputs = formulas.cellsRead(slot);
     if (!inputs || read([{ slot }]).values("", filled, NO_RECORDS)[0] !== is) continue;
@@ -6392,19 +6050,13 @@ function compileFields(version, table, formulas, narrows) {
     conditions,
     reading: read(fields),
     tests: read(conditions),
-    blank,
+    blank
   };
 }
 function readsOthers(shape) {
   const { reading, tests, part: part2, siblings, lists } = shape;
-  const cascades = ({ refs, parent }) =>
-    !!refs?.some((ref) => ref.cascade) || (!!parent && cascades(parent));
-  return (
-    reading.tables.size + tests.tables.size > 0 ||
-    cascades(shape) ||
-    (!!part2 && siblings[0].ties.length > 0) ||
-    lists.some(readsOthers)
-  );
+  const cascades = ({ refs, parent }) => !!refs?.some((ref) => ref.cascade) || !!parent && cascades(parent);
+  return reading.tables.size + tests.tables.size > 0 || cascades(shape) || !!part2 && siblings[0].ties.length > 0 || lists.some(readsOthers);
 }
 function checkOp(shape, { kind, id, sets }) {
   if (shape.part && kind !== UPDATE) {
@@ -6424,8 +6076,7 @@ function checkOp(shape, { kind, id, sets }) {
   if (kind !== CREATE) return void 0;
   for (const field of shape.bySlot.values()) {
     const needed = !field.hidden && !isNullable(shape, field) && field.def.default === void 0;
-    if (needed && !sets.some((set2) => set2.slot === field.slot))
-      return `${field.path} is required`;
+    if (needed && !sets.some((set2) => set2.slot === field.slot)) return `${field.path} is required`;
   }
   return void 0;
 }
@@ -6458,7 +6109,7 @@ var DESCRIPTIONS = {
   bytes: "base 64 text, with padding",
   file: "a file, as `await db.files.add(blob)` returns it",
   json: "plain JSON",
-  object: "an object with the declared fields",
+  object: "an object with the declared fields"
 };
 function describe({ kind, values, of }) {
   if (values) return `one of ${values.join(", ")}`;
@@ -6469,10 +6120,8 @@ function describe({ kind, values, of }) {
 // lens/deletion.ts
 var stampOnly = (stamp) => ({ ...makeCell(stamp, 0, null), omitted: true });
 function writesIn(cells) {
-  const included = cells.flatMap((c) =>
-    writersOf(c)
-      .slice(0, -1)
-      .map((stamp) => makeCell(stamp, c.slot, c.value)),
+  const included = cells.flatMap(
+    (c) => writersOf(c).slice(0, -1).map((stamp) => makeCell(stamp, c.slot, c.value))
   );
   return [...cells, ...included].sort((a, b) => a.position - b.position);
 }
@@ -6506,14 +6155,14 @@ var Deletions = class {
   }
   /** Returns the records that any version puts just below one, even if they are deleted. */
   children(table, id, source) {
-    return [...(this.below.get(table) ?? [])].flatMap(([slot, { table: own }]) =>
-      source.children(own, slot, id).map((child) => [own, child.id]),
+    return [...this.below.get(table) ?? []].flatMap(
+      ([slot, { table: own }]) => source.children(own, slot, id).map((child) => [own, child.id])
     );
   }
   /** Returns a DELETION, unless the delete is sure to have hidden nothing that was unseen. */
   deletion(record, op, from, latest) {
     const { table, id, follows = [] } = op;
-    const links = [...(this.below.get(table)?.values() ?? [])];
+    const links = [...this.below.get(table)?.values() ?? []];
     const hasChildren = links.some(({ since }) => since <= Math.max(latest, from.version));
     const unseen = writesIn(record.cells).some((cell) => !saw(from, cell, follows));
     if (!unseen && (!hasChildren || from.seen + 1 >= from.position)) return [];
@@ -6559,15 +6208,13 @@ var Deletions = class {
           kind,
           table,
           id,
-          sets: written.map(({ slot, value }) => ({ slot, value })),
+          sets: written.map(({ slot, value }) => ({ slot, value }))
         };
         const place = { table: conflict.table, id: conflict.id };
         found.push({ kind: BURIAL, ...place, lost: stampOnly(written[0]), won, work: [op] });
       }
-      for (const [slot, link] of [...(this.below.get(table) ?? [])].reverse()) {
-        const children = source
-          .children(link.table, slot, id)
-          .sort((a, b) => compareText(b.id, a.id));
+      for (const [slot, link] of [...this.below.get(table) ?? []].reverse()) {
+        const children = source.children(link.table, slot, id).sort((a, b) => compareText(b.id, a.id));
         for (const { id: child, record } of children) {
           const live = record.born && !record.deleted && text(record, slot) === id;
           if (live) left.push([link.table, child, record]);
@@ -6620,22 +6267,21 @@ var Translator = class {
     const oldestFirst = [...versions].sort((a, b) => a.number - b.number);
     this.nodes = compileSlots(oldestFirst, eras.at(-1).forms);
     this.deletions = new Deletions(oldestFirst);
-    const formulas = (this.formulas = new Formulas(this.nodes, oldestFirst));
+    const formulas = this.formulas = new Formulas(this.nodes, oldestFirst);
     const all = oldestFirst.flatMap((v) => v.narrows ?? []);
     const inherited = /* @__PURE__ */ new Map();
     for (const v of oldestFirst) {
       const used = [
         ...v.tables.flatMap((t) => t.fields.map((f) => f.slot)),
         ...v.lenses.flatMap((l) => l.consumes),
-        ...(v.formulas ?? []).flatMap((f) => f.inputs.flatMap((i) => i.slot ?? [])),
+        ...(v.formulas ?? []).flatMap((f) => f.inputs.flatMap((i) => i.slot ?? []))
       ];
-      const knows = (slot) =>
-        formulas.all.find((f) => f.slot === slot).inputs.some((i) => used.includes(i.slot));
-      const own = [...(inherited.get(v.parent) ?? []), ...(v.narrows ?? []), ...all.filter(knows)];
+      const knows = (slot) => formulas.all.find((f) => f.slot === slot).inputs.some((i) => used.includes(i.slot));
+      const own = [...inherited.get(v.parent) ?? [], ...v.narrows ?? [], ...all.filter(knows)];
       const shapes = compileShapes(
         v,
         formulas,
-        all.filter((slot) => !own.includes(slot)),
+        all.filter((slot) => !own.includes(slot))
       );
       const index2 = /* @__PURE__ */ new Map();
       for (const shape of shapes) index2.set(shape.name, shape).set(shape.slot, shape.siblings[0]);
@@ -6693,8 +6339,7 @@ var Translator = class {
    * rule if the nearest disagree.
    */
   nearestRule(node, fields) {
-    const comesFrom = (later, source) =>
-      later === source || (!!later && comesFrom(later.source, source));
+    const comesFrom = (later, source) => later === source || !!later && comesFrom(later.source, source);
     let nearest = fields.filter(({ slot }) => slot === node.slot);
     for (let source = node; nearest.length === 0; source = source.source) {
       nearest = fields.filter(({ slot }) => comesFrom(this.nodes.get(slot), source));
@@ -6718,8 +6363,7 @@ var Translator = class {
    */
   again(ops, version, ticket) {
     const isSum = (slot) => this.rule(slot, { version, revision: Infinity }) === SUM;
-    const adds2 = ({ slot, value }) =>
-      typeof value === "number" || [...(this.nodes.get(slot)?.marks ?? [])].some(isSum);
+    const adds2 = ({ slot, value }) => typeof value === "number" || [...this.nodes.get(slot)?.marks ?? []].some(isSum);
     return ops.map((op) => {
       const follows = repeated(op);
       if (ticket && !follows[0]) follows.push([ticket, 0, false]);
@@ -6735,11 +6379,11 @@ var Translator = class {
   /** Returns ops without the bases that the catalog has no use for. On top of a pending edit, a write to any array or map may be rebased. */
   trim(ops) {
     const mayRebase = (op, slot) => hasPieces(this.nodes.get(slot)) && followsPending(op);
-    return ops.map((op) =>
-      withoutBases(
+    return ops.map(
+      (op) => withoutBases(
         op,
-        (set2) => this.isBare(set2.slot) && !mayRebase(op, set2.slot) && !fills(op, set2),
-      ),
+        (set2) => this.isBare(set2.slot) && !mayRebase(op, set2.slot) && !fills(op, set2)
+      )
     );
   }
   /**
@@ -6748,8 +6392,8 @@ var Translator = class {
    */
   lighten(ops) {
     const clears = ({ value }) => value === null || value === "" || equal2(value, []);
-    return ops.map((op) =>
-      withoutBases(op, (set2) => (clears(set2) || this.isBare(set2.slot)) && !fills(op, set2)),
+    return ops.map(
+      (op) => withoutBases(op, (set2) => (clears(set2) || this.isBare(set2.slot)) && !fills(op, set2))
     );
   }
   /** Returns the tables of a version, parents before their children. */
@@ -6764,10 +6408,7 @@ var Translator = class {
   writerOf(version, { table, sets }) {
     return best(this.shape(version, table), ({ bySlot, fills: fills2 }) => {
       const shown = sets.filter(({ slot }) => bySlot.get(slot)?.hidden === false);
-      return (
-        shown.length +
-        sets.filter(({ slot, value }) => equal2(fills2.get(slot)?.value, value)).length
-      );
+      return shown.length + sets.filter(({ slot, value }) => equal2(fills2.get(slot)?.value, value)).length;
     });
   }
   /** Returns the table that best shows a record, given its cells and a slot that was written. */
@@ -6820,7 +6461,7 @@ var Translator = class {
         ...UNNAMED,
         deleted: false,
         deletion: void 0,
-        cells: [],
+        cells: []
       });
     if (op.kind === RESTORE) Object.assign(record, { deleted: false, deletion: void 0 });
     if (op.kind === REFUSE) conflicts?.push(...this.deletions.refusal(record, op, from));
@@ -6853,20 +6494,13 @@ var Translator = class {
     });
   }
   /** Returns the fields of one record, with its id but without its lists. */
-  view(
-    shape,
-    id,
-    cells,
-    source = NO_RECORDS,
-    born = shape.position && source.record(shape.slot, id)?.born,
-  ) {
+  view(shape, id, cells, source = NO_RECORDS, born = shape.position && source.record(shape.slot, id)?.born) {
     const fields = {};
     fields.id = id;
     const view = this.read(shape.fields, shape.reading.started(id, cells, source), fields);
     if (shape.part?.owner) fields[shape.part.owner] = id;
     const position2 = shape.position && shape.bySlot.get(shape.position);
-    if (position2 && !text({ cells }, position2.slot))
-      put(fields, position2.keys, bornKey(born ?? 0));
+    if (position2 && !text({ cells }, position2.slot)) put(fields, position2.keys, bornKey(born ?? 0));
     return view;
   }
   /** Returns a record with its lists, if it is visible. */
@@ -6893,7 +6527,7 @@ var Translator = class {
    */
   holdsMore(isLive, slot, cells, index2) {
     const { route } = this.nodes.get(slot);
-    const shapes = [...this.ordered].flatMap(([version, all]) => (isLive(version) ? all : []));
+    const shapes = [...this.ordered].flatMap(([version, all]) => isLive(version) ? all : []);
     const used = new Set(shapes.flatMap(({ fields }) => fields.map(({ node }) => node)));
     for (const { from, to } of [...route].reverse()) {
       if (to.some((node) => used.has(node))) for (const node of from) used.add(node);
@@ -6928,10 +6562,9 @@ var Translator = class {
   /** Names a cell as its writer did. */
   write({ position: position2, version, subject, author, time, slot, value }) {
     const table = this.nodes.get(slot)?.def.table ?? 0;
-    const pathIn = (number) =>
-      best(this.shape(number, table), ({ bySlot }) => {
-        return bySlot.has(slot) ? (bySlot.get(slot).hidden ? 1 : 2) : 0;
-      })?.bySlot.get(slot)?.path;
+    const pathIn = (number) => best(this.shape(number, table), ({ bySlot }) => {
+      return bySlot.has(slot) ? bySlot.get(slot).hidden ? 1 : 2 : 0;
+    })?.bySlot.get(slot)?.path;
     const field = pathIn(version) || pathIn(Math.floor(slot / MAX_SLOTS)) || "";
     return { position: position2, version, subject, author, time, field, value };
   }
@@ -6946,7 +6579,7 @@ var Translator = class {
     if (!shape || c.kind === DELETION || merged(this.nodes, c)) return void 0;
     const overwrite = c.kind === OVERWRITE;
     if (overwrite && this.isWithRestatement(c)) return void 0;
-    const own = work.flatMap((op) => (op.table === table && op.id === id ? op.sets : []));
+    const own = work.flatMap((op) => op.table === table && op.id === id ? op.sets : []);
     const contested = shape.fields.filter(({ slot }) => {
       if (overwrite) return this.marks(lost.slot, slot) && this.marks(won.slot, slot);
       return own.some((set2) => this.marks(set2.slot, slot));
@@ -6973,8 +6606,7 @@ var Translator = class {
   }
   read(shown, cells, fields) {
     const view = { fields, untranslated: [], standIns: [] };
-    const sides = ({ node }) =>
-      (node.approaches ?? []).flatMap(([{ from, to }]) => [{ node: from[0] }, { node: to[0] }]);
+    const sides = ({ node }) => (node.approaches ?? []).flatMap(([{ from, to }]) => [{ node: from[0] }, { node: to[0] }]);
     const hasSides = shown.some(({ node }) => node.approaches?.length);
     fold(this.nodes, hasSides ? [...shown, ...shown.flatMap(sides)] : shown, cells);
     for (const { path, keys, slot, def, node } of shown) {
@@ -7004,8 +6636,7 @@ var Translator = class {
         return { ...write, field: [write.field, ...path, name2].join("."), value };
       });
       let paths = [[...path, name]];
-      for (const { items: items2 } of rest)
-        if (items2) paths = paths.flatMap((each2) => items2.follow(each2));
+      for (const { items: items2 } of rest) if (items2) paths = paths.flatMap((each2) => items2.follow(each2));
       for (const each2 of paths)
         view.untranslated.push({ field: [field, ...each2].join("."), written });
     }
@@ -7023,13 +6654,13 @@ var Translator = class {
         }
         return scalar ? fields[child.fields[0].path] : fields;
       });
-      put(view.fields, child.keys, first ? (values[0] ?? null) : values);
+      put(view.fields, child.keys, first ? values[0] ?? null : values);
     }
     return view;
   }
 };
 function best(first, score) {
-  return first?.siblings.reduce((a, b) => (score(b) > score(a) ? b : a));
+  return first?.siblings.reduce((a, b) => score(b) > score(a) ? b : a);
 }
 var fills = (op, set2) => op.kind === CREATE && isFill(set2);
 
@@ -7040,7 +6671,17 @@ var ProtocolError = class extends Error {
     this.name = "ProtocolError";
   }
 };
-var [NULL, FALSE, TRUE, UINT, NEGATIVE, FLOAT, STRING, ARRAY, OBJECT] = [0, 1, 2, 3, 4, 5, 6, 7, 8];
+var [NULL, FALSE, TRUE, UINT, NEGATIVE, FLOAT, STRING, ARRAY, OBJECT] = [
+  0,
+  1,
+  2,
+  3,
+  4,
+  5,
+  6,
+  7,
+  8
+];
 var MAX_DEPTH2 = 32;
 var SHORT_TEXT_BYTES = 64;
 var shortTexts = Array.from({ length: SHORT_TEXT_BYTES + 1 }, (_, n) => Array(n).fill(0));
@@ -7075,7 +6716,7 @@ var Reader = class {
     if (data[at2] < 128) return data[this.at++];
     if (data[at2 + 1] < 128) {
       this.at += 2;
-      return (data[at2] & 127) | (data[at2 + 1] << 7);
+      return data[at2] & 127 | data[at2 + 1] << 7;
     }
     return this.longNumber();
   }
@@ -7085,7 +6726,7 @@ var Reader = class {
   /** Returns a view of the data, not a copy. */
   bytes(length2 = this.count()) {
     if (length2 > this.data.length - this.at) throw new ProtocolError("the data is cut short");
-    return this.data.subarray(this.at, (this.at += length2));
+    return this.data.subarray(this.at, this.at += length2);
   }
   text() {
     const length2 = this.count();
@@ -7184,7 +6825,7 @@ var Writer = class {
   }
   number(n) {
     this.reserve(8);
-    for (; n >= 128; n = Math.floor(n / 128)) this.data[this.length++] = (n % 128) | 128;
+    for (; n >= 128; n = Math.floor(n / 128)) this.data[this.length++] = n % 128 | 128;
     this.data[this.length++] = n;
     return this;
   }
@@ -7254,7 +6895,7 @@ var Chunk = class _Chunk {
     this.key = key;
     this.bytes = bytes;
     this.words = words2;
-    const count = (this.count = words2[2]);
+    const count = this.count = words2[2];
     const column = (n) => words2.subarray(FIXED_WORDS + n * count).subarray(0, count);
     this.table = words2[1];
     this.hashes = column(0);
@@ -7271,8 +6912,7 @@ var Chunk = class _Chunk {
     const bytes = byteOffset % 4 === 0 ? unaligned : unaligned.slice();
     const words2 = new Int32Array(bytes.buffer, bytes.byteOffset, byteLength >> 2);
     const end = FIXED_WORDS + 3 * words2[2];
-    const sound =
-      end >= FIXED_WORDS && end <= words2.length && checksum(words2, 1, end) === words2[0];
+    const sound = end >= FIXED_WORDS && end <= words2.length && checksum(words2, 1, end) === words2[0];
     const chunk = sound ? new _Chunk(key, bytes, words2) : void 0;
     if (madeHere.has(stored)) chunk?.sound.fill(1);
     return chunk;
@@ -7300,9 +6940,7 @@ var Chunk = class _Chunk {
   }
   check(row) {
     const { words: words2, ends, sums: sums3, sound } = this;
-    return (sound[row] ||= +(
-      checksum(words2, this.start(row), wordsFor(ends[row])) === sums3[row]
-    ));
+    return sound[row] ||= +(checksum(words2, this.start(row), wordsFor(ends[row])) === sums3[row]);
   }
   start(row) {
     return row === 0 ? FIXED_WORDS + 3 * this.count : wordsFor(this.ends[row - 1]);
@@ -7316,10 +6954,10 @@ function hashText(text2) {
 function checksum(words2, start, end) {
   let sum2 = end - start;
   for (let i = start; i < end; i++)
-    sum2 = Math.imul((sum2 << 5) | (sum2 >>> 27), 2654435761) ^ words2[i];
+    sum2 = Math.imul(sum2 << 5 | sum2 >>> 27, 2654435761) ^ words2[i];
   return sum2;
 }
-var wordsFor = (bytes) => (bytes + 3) >> 2;
+var wordsFor = (bytes) => bytes + 3 >> 2;
 
 // lens/chain.ts
 var MAX_CLAIMED_ITEMS = 64;
@@ -7330,7 +6968,7 @@ function outlasting(claim, items2) {
     const rest = claim.items?.filter((id) => !items2.includes(id));
     if (rest?.length) kept.push({ cell: claim.cell, items: rest });
   }
-  kept.forEach((each2, i) => (each2.earlier = kept[i + 1]));
+  kept.forEach((each2, i) => each2.earlier = kept[i + 1]);
   return kept[0];
 }
 function changedItems({ def }, was, is) {
@@ -7352,9 +6990,7 @@ var Pass = class {
     /** How many of those two are known to be the same. */
     this.agreed = 0;
     this.slots = slotsOf(nodes, table);
-    this.points = [
-      { summary: summarize(nodes, this.slots, []), claims: /* @__PURE__ */ new Map(), broken: [] },
-    ];
+    this.points = [{ summary: summarize(nodes, this.slots, []), claims: /* @__PURE__ */ new Map(), broken: [] }];
   }
   /** Takes in the next conflict, and returns false if it leaves out cells that no earlier one had. */
   read(conflict) {
@@ -7379,11 +7015,7 @@ var Pass = class {
     for (let [node, claim] of before.claims) {
       const isBroken = after2.broken.includes(node) && !told.includes(node);
       const [was, is] = [before, after2].map(({ summary }) => summary.states.get(node));
-      if (
-        claim?.direct !== void 0 &&
-        (claim.direct === claim.cell || !isBroken) &&
-        !equal2(was, is)
-      )
+      if (claim?.direct !== void 0 && (claim.direct === claim.cell || !isBroken) && !equal2(was, is))
         suspect(claim.direct);
       for (; isBroken && claim && folded[claim.cell].position > seen; claim = claim.earlier) {
         if (overlap(claim.items, after2.items?.get(node))) suspect(claim.cell);
@@ -7398,21 +7030,15 @@ var Pass = class {
       return [blameAuthor({ kind: OVERWRITE, table, id, lost, won }, own, follows)];
     }
     const hasRules = won.contested?.some(([, rule]) => rule);
-    const shown = [...suspects]
-      .sort((a, b) => a - b)
-      .flatMap((i) => {
-        const { slot, value } = cells[i];
-        const early = () => (isTracked(cells[i]) ? [this.at(i).summary, cells[i]] : [cells[i]]);
-        const before2 = i < first && !hasRules ? [...early(), ...context] : context;
-        const missed = (s) => own.marks.has(slot) && !saw({ ...won, seen }, s, follows);
-        return stampsLostTo(cells[i], won, missed)
-          .map((stamp) => {
-            return { kind: OVERWRITE, table, id, lost: makeCell(stamp, slot, value), won };
-          })
-          .filter(
-            (overwrite) => !won.contested || !merged(nodes, { ...overwrite, before: before2 }),
-          );
-      });
+    const shown = [...suspects].sort((a, b) => a - b).flatMap((i) => {
+      const { slot, value } = cells[i];
+      const early = () => isTracked(cells[i]) ? [this.at(i).summary, cells[i]] : [cells[i]];
+      const before2 = i < first && !hasRules ? [...early(), ...context] : context;
+      const missed = (s) => own.marks.has(slot) && !saw({ ...won, seen }, s, follows);
+      return stampsLostTo(cells[i], won, missed).map((stamp) => {
+        return { kind: OVERWRITE, table, id, lost: makeCell(stamp, slot, value), won };
+      }).filter((overwrite) => !won.contested || !merged(nodes, { ...overwrite, before: before2 }));
+    });
     return lastOfEachEdit(shown);
   }
   /**
@@ -7423,7 +7049,7 @@ var Pass = class {
     const { cells, folded, points } = this;
     let n = this.agreed;
     while (n < cells.length && n < folded.length && sameCell(cells[n], folded[n])) n++;
-    for (folded.length = n; folded.length < cells.length;) folded.push(cells[folded.length]);
+    for (folded.length = n; folded.length < cells.length; ) folded.push(cells[folded.length]);
     const continued = push(this.nodes, folded, won);
     let absorbed = folded.length === cells.length ? cells.length - 1 : -1;
     while (absorbed >= 0 && cells[absorbed].slot !== won.slot) absorbed--;
@@ -7455,7 +7081,7 @@ var Pass = class {
     const items2 = /* @__PURE__ */ new Map();
     if (cell.contested) {
       const [base, ours] = [applyDiff(cell.base, cell.value), cell.value].map(
-        (value) => after2(makeCell(cell, cell.slot, value)).states,
+        (value) => after2(makeCell(cell, cell.slot, value)).states
       );
       changed = slots.filter((node) => node === own || !equal2(base.get(node), ours.get(node)));
       const contest = new Contest(nodes, cell);
@@ -7486,19 +7112,18 @@ var STAGED = "staged";
 var chunks = (space) => `chunks ${space}`;
 
 // store/conflicts.ts
-var partOf = ({ lost, work }) =>
-  `${lost.position} ${work ? `${work[0].table} ${work[0].id}` : lost.slot}`;
+var partOf = ({ lost, work }) => `${lost.position} ${work ? `${work[0].table} ${work[0].id}` : lost.slot}`;
 function lastingName({ kind, table, id, lost, won, work }, orders) {
   const writes = [lost, won].map(({ launch, seq, time, slot }) => [
     launch,
     launch && seq % SEQ_SPAN,
     time,
-    slot,
+    slot
   ]);
-  const written = (lost.launch ? [] : (work ?? [])).map((op) => [
+  const written = (lost.launch ? [] : work ?? []).map((op) => [
     op.table,
     op.id,
-    op.sets.flatMap(({ slot, value }) => (orders.has(slot) ? [] : [slot, value])),
+    op.sets.flatMap(({ slot, value }) => orders.has(slot) ? [] : [slot, value])
   ]);
   const values = JSON.stringify([id, lost.value, won.value, ...written]);
   return [kind, table, writes, hashText(values)].join(" ");
@@ -7516,9 +7141,7 @@ var ChainedReader = class {
   losses(rows, key, row) {
     const open = this.passes.get(row.first);
     const goesOn = open && open.last === row.after;
-    const pass = goesOn
-      ? open.pass
-      : new Pass(this.translator.nodes, row.table, (c) => this.translator.restates(c));
+    const pass = goesOn ? open.pass : new Pass(this.translator.nodes, row.table, (c) => this.translator.restates(c));
     if (!goesOn) for (const earlier of sequenceTo(rows, row.after)) pass.read(earlier);
     this.passes.set(row.first, { last: key, pass });
     return pass.losses(row);
@@ -7538,7 +7161,7 @@ var HashIndex = class {
   reserve(more) {
     let capacity = this.heads.length;
     if (this.size + more <= capacity) return;
-    for (capacity ||= 16; capacity < this.size + more;) capacity *= 2;
+    for (capacity ||= 16; capacity < this.size + more; ) capacity *= 2;
     const { entries, size: size2 } = this;
     this.heads = new Int32Array(capacity);
     this.entries = new Int32Array(3 * (capacity + 1));
@@ -7548,7 +7171,7 @@ var HashIndex = class {
   /** There must be room. */
   add(hash, value) {
     const { heads, entries } = this;
-    const bucket = (hash ^ (hash >>> 16)) & (heads.length - 1);
+    const bucket = (hash ^ hash >>> 16) & heads.length - 1;
     const at2 = 3 * ++this.size;
     entries[at2] = hash;
     entries[at2 + 1] = value;
@@ -7559,9 +7182,7 @@ var HashIndex = class {
   find(hash, after2 = 0) {
     const { heads, entries } = this;
     if (this.size === 0) return 0;
-    let entry2 = after2
-      ? entries[3 * after2 + 2]
-      : heads[(hash ^ (hash >>> 16)) & (heads.length - 1)];
+    let entry2 = after2 ? entries[3 * after2 + 2] : heads[(hash ^ hash >>> 16) & heads.length - 1];
     while (entry2 && entries[3 * entry2] !== hash) entry2 = entries[3 * entry2 + 2];
     return entry2;
   }
@@ -7575,7 +7196,8 @@ var HashIndex = class {
 
 // store/table.ts
 var Table = class {
-  constructor(onDamage = () => {}) {
+  constructor(onDamage = () => {
+  }) {
     this.onDamage = onDamage;
     /** Oldest first, each with how many of its records no later chunk has replaced. */
     this.chunks = /* @__PURE__ */ new Map();
@@ -7700,9 +7322,9 @@ var Copy = class {
     if (this.fresh.has(slot)) return;
     const installed = new Set(this.installed.filter((chunk) => chunk.table === slot));
     let table = this.tables.get(slot);
-    const gone = [...(table?.chunks.keys() ?? [])].filter((chunk) => !installed.has(chunk));
-    if (!table || (gone.length > 0 && gone.length === table.chunks.size)) {
-      this.tables.set(slot, (table = new Table(this.onDamage)));
+    const gone = [...table?.chunks.keys() ?? []].filter((chunk) => !installed.has(chunk));
+    if (!table || gone.length > 0 && gone.length === table.chunks.size) {
+      this.tables.set(slot, table = new Table(this.onDamage));
       gone.length = 0;
     }
     const missing = [...installed].filter((chunk) => !table.chunks.has(chunk));
@@ -7728,7 +7350,7 @@ var MAX_EDIT_BYTES = 1 << 20;
 var NO_ORIGIN = 2;
 var recordWriter = new Writer();
 function readStart(r, identities) {
-  for (;;) {
+  for (; ; ) {
     const [born, state] = [r.number(), r.number()];
     if (born || state < 2) return [born, state];
     identities?.push(state);
@@ -7793,7 +7415,7 @@ function readMarks(r, flags, cell) {
   const shares = r.list(() => ({
     ...readStamp(r),
     slot: r.number(),
-    pieces: r.value(),
+    pieces: r.value()
   }));
   if (earlier.length > 0) cell.earlier = earlier;
   if (shares.length > 0) cell.shares = shares;
@@ -7806,28 +7428,27 @@ function readStamp(r) {
     author: r.text(),
     launch: r.number(),
     seq: r.number(),
-    time: r.number(),
+    time: r.number()
   };
 }
 
 // wire/pages.ts
 var MAX_UNPACKED_BYTES = 1 << 30;
 var CRC_TABLE = Int32Array.from({ length: 256 }, (_, n) => {
-  for (let bit = 0; bit < 8; bit++) n = n & 1 ? 3988292384 ^ (n >>> 1) : n >>> 1;
+  for (let bit = 0; bit < 8; bit++) n = n & 1 ? 3988292384 ^ n >>> 1 : n >>> 1;
   return n;
 });
 function checksum2(bytes) {
   let crc = -1;
-  for (let i = 0; i < bytes.length; i++) crc = CRC_TABLE[(crc ^ bytes[i]) & 255] ^ (crc >>> 8);
+  for (let i = 0; i < bytes.length; i++) crc = CRC_TABLE[(crc ^ bytes[i]) & 255] ^ crc >>> 8;
   return ~crc >>> 0;
 }
 
 // edit/follows.ts
-var tagOf = (space) => 1 + (checksum2(encodeUtf8(space)) % (2 ** 20 - 1));
+var tagOf = (space) => 1 + checksum2(encodeUtf8(space)) % (2 ** 20 - 1);
 
 // sync/arrivals.ts
-var identityOf = (space, { born, origin }) =>
-  born && (origin ?? tagOf(space) * SEQ_SPAN + (born % SEQ_SPAN));
+var identityOf = (space, { born, origin }) => born && (origin ?? tagOf(space) * SEQ_SPAN + born % SEQ_SPAN);
 export {
   CROSSING,
   Catalog,
@@ -7842,5 +7463,5 @@ export {
   keeping,
   lastingName,
   partOf,
-  prune,
+  prune
 };
