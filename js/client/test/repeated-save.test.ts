@@ -22,3 +22,11 @@ test("a write that repeats one which is still being saved waits for that, and fa
   await expect(tapTwice("Burst")).rejects.toMatchObject({ code: "storage" });
   await inspections.update("a", { notes: "Leaks" });
 });
+
+// This is a known issue.
+test.fails("a write that repeats a pending one is not called applied before that is", async () => {
+  const { inspections } = await launch(1);
+  await inspections.create({ id: "a", title: "Valve" });
+  const { verdict } = await inspections.update("a", { title: "Valve" });
+  expect(await Promise.race([verdict, setImmediate("pending")])).toBe("pending");
+});
