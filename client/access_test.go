@@ -78,3 +78,28 @@ func TestSyncReportsARetryThatCouldNotBeSavedAndMakesItLater(t *testing.T) {
 	must.Do(t, c.Sync(t.Context()))
 	counts(t, c, "0 pending, 0 rejected, 0 aside, 0 conflicts")
 }
+
+func TestOnlyAnEditToTheSameFieldKeepsAForbiddenOneFromBeingRetried(t *testing.T) {
+	versions := []string{
+		"{create: inspections, fields: {title: string, status: string, used: {type: int, merge: sum}}}",
+		"{split: inspections.status, into: [state, cause], separator: '/'}",
+	}
+	storage := NewMemory()
+	c := offline(t, storage, bundleOf(t, 1, versions...), here)
+	echo(t, c, create(t, c.Space(here), fields{"used": 0.0}))
+	for _, e := range []*Edit{
+		must.Get(c.Space(here).Update("inspections", "i1", fields{"title": "Friday"})),
+		must.Get(c.Space(here).Increment("inspections", "i1", "used", 2)),
+		must.Get(c.Space(here).Update("inspections", "i1", fields{"status": "open"})),
+	} {
+		must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
+	}
+	c = offline(t, storage, bundleOf(t, 2, versions...), here)
+	must.Get(c.Space(here).Increment("inspections", "i1", "used", 3))
+	must.Get(c.Space(here).Update("inspections", "i1", fields{"state": "done"}))
+	c.writable = []string{"*"}
+	c.retryAllowed()
+	counts(t, c, "4 pending, 1 rejected, 0 aside, 0 conflicts")
+	shows(t, c.Space(here), "used", 5.0)
+	shows(t, c.Space(here), "state", "done")
+}
