@@ -69,9 +69,13 @@ function cutsLike(whole, text, parts) {
   const byLens = cut(whole, text);
   if (!whole.between || !text) return [byLens];
   const piecesOf = (part) => (part ?? "").split(whole.between);
-  const inPlace = (cut) =>
-    cut.flatMap((part, i) => piecesOf(part).filter((p) => part && piecesOf(parts[i]).includes(p)))
-      .length;
+  const shared = (part, former) => {
+    const left = former ? piecesOf(former) : [];
+    return piecesOf(part).filter(
+      (p) => part && left.includes(p) && left.splice(left.indexOf(p), 1),
+    );
+  };
+  const inPlace = (cut) => cut.flatMap((part, i) => shared(part, parts[i])).length;
   const all = everyCut(piecesOf(text), parts.length)
     .map((groups) => groups.map((group) => group.join(whole.between) || null))
     .filter((each) => join(whole, each) === text);
