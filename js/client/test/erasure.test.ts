@@ -246,7 +246,6 @@ test("a device forgets what is erased in a space that it keeps and does not foll
   const storage = sqlite(join(before.dir, "device.db"));
   const { db } = await launch(1, { url: cluster.url, storage, spaces: ["north:other"] });
   const { inspections } = db.space(SPACE);
-  await new Promise((resolve) => inspections.watchOne("gone", (job) => job ?? resolve(job)));
   await db.synced();
   expect([inspections.count(), before.marks()]).toEqual([1, ["kept-name"]]);
 });

@@ -14,7 +14,7 @@ export class Questions {
 
   /** They are asked from the end. */
   private unasked: Erased[] = [];
-  /** The one that has no answer yet, unless it is a visit's, for which no tab waits. */
+  /** The one that has no answer yet, unless it is a visit's. */
   private open?: Erased;
 
   constructor(

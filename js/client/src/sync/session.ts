@@ -203,6 +203,7 @@ export class Session {
       ...this.wanted,
       ...this.questions.visits.next((space) => this.denied.has(space)),
     ]);
+    if (this.starved) this.tell();
     if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
     const { inbox, goals } = this.carried;
@@ -211,6 +212,7 @@ export class Session {
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
     if (this.welcomed) this.checkGoals();
     frames.push(...this.questions.plan());
+    this.tell(); // the visits may have ended
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
     if (!this.waiting) inbox.settled();
     if (this.blocked && this.isDelivered()) this.blocked = false;
@@ -360,7 +362,9 @@ export class Session {
   }
 
   private tell(): void {
-    if (!this.passed || !this.questions.areAnswered) return;
+    const { areAnswered, waiting, visits } = this.questions;
+    if (!this.passed || this.told === this.passed || !areAnswered) return;
+    if (!this.starved && (waiting || !visits.areOver)) return;
     this.told = this.passed;
     this.carried.goals.drop();
   }

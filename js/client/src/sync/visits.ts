@@ -1,7 +1,7 @@
 // Erasures in the spaces of which a device keeps a copy that no tab follows.
 //
 // After each barrier the device asks where each had its last erasure. If that is past its copy, it follows the space
-// until it has got there. `synced()` does not wait for this, since the app has not asked for those spaces.
+// until it has got there. `synced()` waits for that.
 
 import type { Readable } from "../store/buckets.js";
 import { SPACES } from "../store/layout.js";
@@ -17,6 +17,10 @@ export class Visits {
     private readonly rows: Readable,
     private readonly user: string,
   ) {}
+
+  get areOver(): boolean {
+    return this.unasked.size + this.due.size === 0;
+  }
 
   /** Has each space asked about again. */
   renew(): void {
