@@ -392,3 +392,18 @@ test("a photo that is erased just as its upload ends leaves the device", async (
   await db.files.uploaded();
   await vi.waitFor(() => expect(marks()).toEqual([]), { timeout: 60_000 });
 });
+
+// The copy may have the only trace of an unsent edit that the repair could not read.
+test.fails("an erased record leaves the damaged copy of a device's file", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const before = await device(1);
+  await before.inspections.create({ id: "x", title: "gone-name" });
+  await before.db.synced();
+  await before.db.close();
+  const file = join(before.dir, "device.db");
+  writeFileSync(file, readFileSync(file).fill(0, 0, 100));
+  const { db, marks } = await device(1, before.dir);
+  await erase("record", SPACE, "inspections", "x", "--version", "1");
+  await db.synced();
+  expect(marks()).toEqual([]);
+});
