@@ -74,6 +74,10 @@ func (r *rule) readsValues() bool {
 	return slices.ContainsFunc(r.Inputs, func(in schema.RuleInput) bool { return in.Slot != 0 })
 }
 
+// seesRelinks reports whether a change of parent is a delete and a create to the rule. The record's own values stay, and so does its
+// place in a collection of its own.
+func (r *rule) seesRelinks() bool { return r.usesParent || r.collection.List != nil && !r.Valid }
+
 // New compiles the rules of t's catalog. The book is empty if it has none.
 func New(t *lens.Translator) (*Book, error) {
 	b := &Book{t: t, catalog: t.Catalog(), tables: map[schema.Slot]*table{}}

@@ -76,8 +76,8 @@ type change struct {
 	moves bool
 	// unborn says that the record does not exist yet, so that a rule has none of its values to read.
 	unborn bool
-	// belowParent says that the record stays in its collection, and comes or goes only for the rules that read its parent.
-	belowParent bool
+	// isRelink says that the record only leaves or enters a parent.
+	isRelink bool
 }
 
 // An orphan is an item whose parent does not exist. An app that shows the list as a collection can make one.
@@ -167,7 +167,7 @@ func (j *Judge) judgeRelink(c change) {
 	if !c.before.live || !c.after.live || c.before.parent == c.after.parent {
 		return
 	}
-	c.belowParent = c.table.list == nil
+	c.isRelink = true
 	if left := c; j.current(c.table.parent, c.before.parent).live {
 		left.after.live, left.after.parent = false, c.before.parent // a delete has only the one parent
 		j.judge(&left)

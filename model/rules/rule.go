@@ -26,7 +26,7 @@ func isFailure(v any) bool {
 
 func (j *Judge) judge(c *change) {
 	for _, r := range c.table.rules {
-		if j.steps -= ruleSteps; j.Admin && !r.Valid || c.belowParent && !r.usesParent || j.verdict.Code == lens.RuleRefused {
+		if j.steps -= ruleSteps; j.Admin && !r.Valid || c.isRelink && !r.seesRelinks() || j.verdict.Code == lens.RuleRefused {
 			continue
 		}
 		action, was, is := schema.OnUpdate, j.shows(r, c.table, c.before), j.shows(r, c.table, c.after)

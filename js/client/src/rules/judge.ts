@@ -47,8 +47,8 @@ interface Change {
   list?: Slot;
   /** The record does not exist yet, so that a rule has none of its values to read. */
   unborn?: boolean;
-  /** The record stays in its collection, and comes or goes only for the rules that read its parent. */
-  belowParent?: boolean;
+  /** The record only leaves or enters a parent. */
+  isRelink?: boolean;
 }
 
 const NOUNS = { create: "creation", update: "update", delete: "deletion" };
@@ -132,7 +132,7 @@ export class Judge {
     const shape = this.shape(table);
     if (!shape?.link || !before.live || !after.live) return;
     const [left, entered] = this.parents(change, shape);
-    const relink = { ...change, belowParent: !shape.list };
+    const relink = { ...change, isRelink: true };
     // A delete has only the one parent.
     if (entered && left.live) this.judge({ ...relink, after: { ...before, live: false } });
     if (entered?.live) this.judge({ ...relink, before: { ...before, live: false } });
@@ -188,7 +188,7 @@ export class Judge {
 
   private apply(rule: CompiledRule, change: Change, action: Action): void {
     const usesParent = rule.inputs.some(({ from }) => from === "parent");
-    if (change.belowParent && !usesParent) return;
+    if (change.isRelink && !usesParent && (rule.valid || !rule.collection.list)) return;
     if (!rule.on.includes(action) || !this.concerns(rule, change, action)) return;
     if (rule.misfit) {
       const why = `it does not fit the schema, since ${rule.misfit}`;

@@ -137,3 +137,15 @@ func TestOneChangeGetsOneVerdictInEveryVersionAndSpelling(t *testing.T) {
 		t.Errorf("the changes are too dull: %v", allowed)
 	}
 }
+
+func TestAnItemThatIsOlderThanARuleOnItsValuesMayChangeParents(t *testing.T) {
+	s, d := newScript("older"), dialect(1)
+	s.migrate(jobsCatalog().Entries()[0])
+	check(s.publish("{version: 1, rules: []}"))
+	site := func(id string) lens.NamedOp { return lens.NamedOp{Op: "create", Collection: "sites", ID: id} }
+	s.edit("tom", 1, []lens.NamedOp{site("a"), site("b"), d.visit("create", "v", "a", map[string]any{"hours": 50.0})}, false)
+	check(s.publish("{version: 1, rules: [{name: hours, collection: sites.visits, valid: hours < 10}]}"))
+	if got := s.edit("tom", 1, []lens.NamedOp{d.visit("update", "v", "b", map[string]any{})}, false); got != "allowed" {
+		t.Error(got)
+	}
+}
