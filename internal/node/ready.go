@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -27,6 +28,9 @@ func (n *Node) Ready() error {
 	}
 	if !n.published.Load() {
 		return errors.New("the node is publishing its migrations")
+	}
+	if _, hasNoAuth := n.api.Verifier.(auth.Open); !hasNoAuth {
+		return n.api.Lasting.Ready()
 	}
 	return nil
 }

@@ -93,27 +93,36 @@ func (s *Service) Directory() (path string) {
 	return path
 }
 
+// ErrDamagedNote comes with all the notes that are whole.
+var ErrDamagedNote = errors.New("it is damaged")
+
 // Noted returns all that a cluster has noted in a store, which may be nil. There are no notes unless it has been that cluster's store.
 func Noted(ctx context.Context, store filestore.Store, cluster uint64) ([]model.Note, error) {
 	if store == nil {
 		return nil, nil
 	}
 	names, err := store.List(ctx, listsFolder(cluster))
-	notes := make([]model.Note, len(names))
+	notes, damage := make([]model.Note, len(names)), make([]error, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(notesAtOnce)
 	for i, name := range names {
 		group.Go(func() error {
-			name := listsFolder(cluster) + "/" + name
-			object, _, err := store.Open(ctx, name)
+			const unread = "the note %s in the file store cannot be read: %w"
+			var data bytes.Buffer
+			path := listsFolder(cluster) + "/" + name
+			object, _, err := store.Open(ctx, path)
 			if err == nil {
-				err = errors.Join(json.NewDecoder(object).Decode(&notes[i]), object.Close())
+				_, err = data.ReadFrom(object)
+				err = errors.Join(err, object.Close())
 			}
 			if err != nil {
-				return fmt.Errorf("the note %s in the file store cannot be read: %w", name, err)
+				return fmt.Errorf(unread, path, err)
+			} else if json.Unmarshal(data.Bytes(), &notes[i]) != nil && name != sinceNote { // without which the lists only count as incomplete
+				damage[i] = fmt.Errorf(unread, path, ErrDamagedNote)
 			}
 			return nil
 		})
 	}
-	return notes, cmp.Or(err, group.Wait())
+	err = cmp.Or(err, group.Wait())
+	return notes, cmp.Or(err, errors.Join(damage...))
 }

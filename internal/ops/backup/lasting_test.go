@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -242,4 +243,33 @@ func TestALaterRestoreSetsAsideOnlyWhatTheFirstDid(t *testing.T) {
 	fourth := restore(wednesday, "--since", third.URLs[0])
 	fourth.sync(fourth.tablet(cys.Clone()))
 	fourth.setsAside(fourth.tablet(clones(storages, 1)[0]), "Later")
+}
+
+func TestADamagedNoteDoesNotCloseARecoveredCluster(t *testing.T) {
+	t.Parallel()
+	for name, mayRevoke := range map[string]bool{"since.json": false, "0123.json": true} {
+		key, store := newIssuer(t), t.TempDir()
+		s := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", store}}))
+		earlier := key.sign(auth.Grant{Subject: "ana"})
+		s.backUpTo()
+		must.Do(t, os.WriteFile(filepath.Join(must.Get(filepath.Glob(store + "/lists/*"))[0], name), nil, 0o600))
+		must.Do(t, s.AbandonNodes(s.ctx))
+		if s.isRevokedAt(s.URLs[0], earlier) != mayRevoke {
+			t.Errorf("with %s damaged, an earlier token is revoked: %v", name, !mayRevoke)
+		}
+		must.Get((&admin.Client{URLs: s.URLs, Token: key.sign(auth.Grant{Subject: "ana"}), Patience: patience}).Catalog(s.ctx))
+	}
+}
+
+func TestARecoveredNodeIsNotReadyWhileItCannotReadItsFileStore(t *testing.T) {
+	t.Parallel()
+	key, store := newIssuer(t), t.TempDir()
+	s := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", store}}))
+	must.Do(t, errors.Join(os.WriteFile(store+"/lists", nil, 0o600), s.AbandonNodes(s.ctx)))
+	for !strings.Contains(fmt.Sprint(admin.New(s.URLs[0], "").Ready(s.ctx)), "revocations") {
+		if !pause.For(s.ctx, 10*time.Millisecond) {
+			t.Fatal("the node says that it is ready")
+		}
+	}
+	must.Do(t, errors.Join(os.Remove(store+"/lists"), s.cluster.WaitReady(s.ctx)))
 }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -50,6 +51,7 @@ type Config struct {
 // A Keeper is safe for concurrent use.
 type Keeper struct {
 	Config
+	isStuck atomic.Bool
 
 	saving  sync.Mutex
 	saved   int // how many of the orders the disk has

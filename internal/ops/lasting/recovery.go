@@ -2,9 +2,11 @@ package lasting
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
@@ -27,11 +29,20 @@ func (k *Keeper) Run(ctx context.Context) {
 		epoch := k.Cluster.Identity().Epoch
 		if epoch != gathered && k.gather(ctx, epoch) == nil && k.Revocations.Learn(ctx, epoch) == nil {
 			gathered = epoch
+			k.isStuck.Store(false)
 		}
 		if _, isKnown := k.SetAside(); !isKnown && epoch == gathered && k.Shards.Revision() > 0 {
 			k.settle(ctx, epoch)
 		}
 	}
+}
+
+// Ready returns an error while the node has tried in vain to make a recovery good.
+func (k *Keeper) Ready() error {
+	if k.isStuck.Load() {
+		return errors.New("the node cannot gather the revocations from before an unsafe recovery: its log says why")
+	}
+	return nil
 }
 
 // settle learns the order to set edits aside, unless a restore may yet change it.
@@ -62,6 +73,10 @@ func (k *Keeper) gather(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	all, err := k.noted(ctx)
+	if errors.Is(err, files.ErrDamagedNote) {
+		k.Logger.Error("a note that may be a revocation is lost, so every token is revoked: delete it, and run `erase again` in case it was an erasure", "error", err)
+		all.Revoked, err = auth.WithAllRevoked(all.Revoked, new(auth.Grant)), nil
+	}
 	if err == nil {
 		for _, theirs := range k.askOthers(ctx) {
 			all.Add(theirs)
@@ -71,6 +86,7 @@ func (k *Keeper) gather(ctx context.Context, epoch uint64) error {
 	}
 	if err != nil && ctx.Err() != context.Canceled {
 		k.Logger.Warn("the revocations and set-aside edits from before the unsafe recovery are not known yet", "error", err)
+		k.isStuck.Store(true)
 		pause.For(ctx, firstRest)
 	}
 	return err
@@ -113,7 +129,7 @@ func (k *Keeper) repeat(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	all, err := k.noted(ctx)
-	if err == nil {
+	if err == nil || errors.Is(err, files.ErrDamagedNote) {
 		err = k.Eraser.Repeat(ctx, all.Erased)
 	}
 	if err != nil {
