@@ -19,3 +19,27 @@ func TestARejectedSwapOfPartsLeavesNoTrace(t *testing.T) {
 		must.KnownBug(t, "the name is %v, with no conflict", got)
 	}
 }
+
+// The ops are exactly those of two withdrawals of 200.
+func TestTwoRecountsThatStayAboveZeroAreAConflict(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.ana, "j", values{"used": 500})
+	h.bo.Sync()
+	must.Get(h.bo.Edit(1, update("jobs", "j", values{"used": 300}), false))
+	saveKnowingly(h.ana, "j", values{"used": 300})
+	h.bo.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); number(job["used"]) != 300 && len(h.conflicts()) == 0 {
+		must.KnownBug(t, "the sum is %v, with no conflict", job["used"])
+	}
+}
+
+func TestAPlainTextLeavesOutARejectedEditsWords(t *testing.T) {
+	h := newLostHistory()
+	rejected := must.Get(h.ana.Edit(1, update("jobs", "j", values{"status": "open approved"}), false))
+	must.Get(h.ana.Edit(1, update("jobs", "j", values{"status": "open approved today"}), false))
+	h.ana.Send(rejected, lens.RuleRefused)
+	h.ana.Sync()
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["status"] != "open today" && len(h.conflicts()) == 0 {
+		must.KnownBug(t, "the status is %q, with no conflict", job["status"])
+	}
+}
