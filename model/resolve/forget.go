@@ -43,6 +43,28 @@ func (res *Resolver) Trim(table schema.Slot, r *Record, position uint64) bool {
 	return true
 }
 
+// MaxHistoryBytes bounds the ops in one record's history, since each fold and each conflict has all of that in memory several times.
+const MaxHistoryBytes = 48 << 20
+
+// Shorten is [Resolver.Trim] for a record whose ops are over that bound. It leaves half as much.
+func (res *Resolver) Shorten(table schema.Slot, r *Record) bool {
+	if len(r.history) <= MaxHistoryBytes {
+		return false
+	}
+	var steps []rawEntry
+	bytes, through := 0, uint64(0)
+	for _, raw := range r.entries(0) {
+		if raw.kind() == stepEntry {
+			steps, bytes = append(steps, raw), bytes+len(raw)
+		}
+	}
+	for rest := bytes; rest > MaxHistoryBytes/2; steps = steps[1:] {
+		e, _ := steps[0].head()
+		through, rest = e.stamp.Position, rest-len(steps[0])
+	}
+	return bytes > MaxHistoryBytes && res.Trim(table, r, through)
+}
+
 // oldest returns the position of the first entry of a kind, or the highest number if there is none.
 func (r *Record) oldest(kind entryKind) uint64 {
 	for _, raw := range r.entries(0) {

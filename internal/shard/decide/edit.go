@@ -334,6 +334,12 @@ func (w *work) checkQuotas(out *resolve.Outcome) (problem *lens.Error) {
 			}
 		}
 	}
+	for i := 0; i < len(ops) && problem == nil && quota.Reaches(w.tx.Layout().ConflictBytes, quotas.Conflicts()); i++ {
+		isLarge := slices.ContainsFunc(ops[i].Writes, func(w lens.Write) bool { return len(w.Value) >= quota.LargeValueBytes })
+		if isLarge && ops[i].Settle == nil && w.marks.Exists(ops[i].Key) {
+			problem = quotas.ConflictsFull(ops[i].ID, w.marks.Record(ops[i].Table, ops[i].ID).Conflicts)
+		}
+	}
 	if problem == nil || !quota.Adds(w.tx.Translator(), ops) || out.AppliedAt != nil && !slices.Contains(out.AppliedAt, 0) {
 		return nil
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -97,4 +99,36 @@ func makeSweepingChanges(t *testing.T) {
 
 func (r *rig) publish(source string) {
 	r.evolve(migration.Publish(r.t.Catalog(), must.Get(migration.Parse("version.yaml", []byte(source)))))
+}
+
+func TestAnOftenSavedLargeValueHasABoundedHistory(t *testing.T) {
+	const size = 400 << 10
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	bo := r.tablet("bo")
+	for i := range resolve.MaxHistoryBytes/size + 20 {
+		if r.expect(ana.push(ana.edit(update("j", text("title", i, size)))), fmt.Sprint(i+2)); i%20 == 19 {
+			r.Fold(crew)
+		}
+	}
+	r.View(crew, func(v *space.View) { r.expect(v.Layout().LedgerBytes < resolve.MaxHistoryBytes, true) })
+	bo.push(bo.edit(update("j", `"title": "unaware"`)))
+	r.expect(r.conflicts("j"), 1)
+}
+
+func TestConflictsOverLargeValuesAreBounded(t *testing.T) {
+	const size, saves = 400 << 10, 60
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	rivals := []*tablet{ana, r.tablet("bo")}
+	for i := range saves {
+		if rivals[i%2].push(rivals[i%2].edit(update("j", text("title", i, size)))); i%10 == 9 {
+			r.Fold(crew)
+		}
+	}
+	open := r.conflicts("j")
+	r.expect([]int{open, len(r.kept())}, []int{int(quota.Default.Conflicts())/(2*size) + 1, saves - 1 - open})
+	r.expect(ana.push(ana.edit(update("j", `"risk": 1`))), fmt.Sprint(saves+2))
 }

@@ -2,7 +2,7 @@
 //
 // Nothing is measured in a pass of its own. The leader knows the bytes of a space's pages, and has an upper bound on the size of
 // each record. It reads a record only if that bound is over the quota, so an edit is never rejected for an estimate of a record.
-// How many writes race, or how many conflicts they cause, counts for nothing.
+// Conflicts count only against large values: see [Quotas.Conflicts].
 package quota
 
 import (
@@ -90,6 +90,31 @@ func (q *Quotas) SpaceFull(space string) *lens.Error {
 // RecordFull is the rejection of an edit to a full record.
 func (q *Quotas) RecordFull(id string) *lens.Error {
 	return exceeded("record %.60q holds its quota of %d bytes with its lists; delete some items, or clear a field", id, q.Record)
+}
+
+// LargeValueBytes is the size from which a value cannot be written to a record whose conflicts are full.
+const LargeValueBytes = 16 << 10
+
+// Conflicts returns the quota for the values in one record's open conflicts. They cannot be dropped, and a node reads them all at once.
+func (q *Quotas) Conflicts() uint64 {
+	if q.Record == 0 {
+		return 0
+	}
+	return 2 * max(q.Record, Default.Record)
+}
+
+// ConflictsFull returns the rejection of a large value for a record with some conflicts, or nil if they leave room.
+func (q *Quotas) ConflictsFull(id string, conflicts []lens.Conflict) *lens.Error {
+	var bytes uint64
+	for i := range conflicts {
+		for _, set := range slices.Concat(conflicts[i].Lost.Sets, conflicts[i].Won.Sets) {
+			bytes += uint64(len(set.Value))
+		}
+	}
+	if !Reaches(bytes, q.Conflicts()) {
+		return nil
+	}
+	return exceeded("the open conflicts of record %.60q hold their quota of %d bytes; settle some of them", id, q.Conflicts())
 }
 
 // A Meter counts what each subject has written to each shard today. It is only in the leader's memory, so a restart, a new

@@ -23,6 +23,8 @@ type Rewrite struct {
 	sizes      Sizes
 	asOf       uint64
 	isRevision bool
+	// Shortens says that a fold has dropped a part of some record's history.
+	Shortens bool
 
 	isLast bool // of a fold, which has then got this far:
 	end    uint64
@@ -92,9 +94,10 @@ func (tx *Tx) Install(w *Rewrite) bool {
 		tx.write(row)
 	}
 	l.version, l.Sizes, l.Newest = w.to, w.sizes, max(l.Newest, w.asOf)
-	if w.isRevision {
+	if w.isRevision || w.Shortens {
 		l.past = w.to
-	} else if w.isLast {
+	}
+	if w.isLast {
 		l.Folded, l.FoldedEnd = w.asOf, w.end
 		tx.Seal()
 	}
@@ -133,7 +136,11 @@ func (p *packer) merge(page *Page, keys []lens.Key) (merged []storedRecord, chan
 		if old = old[len(conflicts):]; len(rest) > 0 && rest[0].Key == k {
 			stored, rest = rest[0], rest[1:]
 		}
-		merged = p.appendRecord(merged, k, p.install(stored, decodeConflicts(conflicts), own))
+		whole := p.install(stored, decodeConflicts(conflicts), own)
+		if whole.Exists() && whole.Frozen == 0 && p.view.facts.Resolver.Shorten(k.Table, whole) {
+			p.next.Shortens = true
+		}
+		merged = p.appendRecord(merged, k, whole)
 	}
 	p.conflicts = append(p.conflicts, old...)
 	return append(merged, rest...), true

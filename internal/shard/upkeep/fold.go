@@ -80,6 +80,9 @@ func install(
 				if installed = tx.Facts().Loading == r.Facts().Loading && tx.Install(rewrite); installed {
 					then(tx)
 				}
+				if installed && rewrite.Shortens {
+					tx.DropMemos()
+				}
 				return nil
 			})
 			if err != nil {
