@@ -12,10 +12,10 @@ type Keys [][]string
 
 // KeysOf returns the keys of a slot. A lens over items gives its key to each slot that such lenses and alters connect with it,
 // for as long as the field is only renamed. The caller should keep the result, since this searches the catalog.
-func KeysOf(c *schema.Catalog, slot schema.Slot) Keys { return keysBeyond(c, slot, nil) }
+func KeysOf(c *schema.Catalog, slot schema.Slot) Keys { return keysBeyond(c.Versions(), slot, nil) }
 
-func keysBeyond(c *schema.Catalog, slot schema.Slot, from *schema.Lens) (keys Keys) {
-	for _, v := range c.Versions() {
+func keysBeyond(versions []*schema.Version, slot schema.Slot, from *schema.Lens) (keys Keys) {
+	for _, v := range versions {
 		for i := range v.Lenses {
 			l := &v.Lenses[i]
 			if l == from || l.Kind != schema.Itemwise && l.Kind != schema.Alter || l.Consumes[0] != slot && l.Introduces[0] != slot {
@@ -28,7 +28,7 @@ func keysBeyond(c *schema.Catalog, slot schema.Slot, from *schema.Lens) (keys Ke
 			if isOlder {
 				other = l.Introduces[0]
 			}
-			for _, path := range keysBeyond(c, other, l) {
+			for _, path := range keysBeyond(versions, other, l) {
 				if path = Across(l, !isOlder, path); path != nil {
 					keys = append(keys, path)
 				}

@@ -67,7 +67,8 @@ type Slot struct {
 	field []*Slot // in ascending order
 
 	// approaches are the ways in which a failure in one item can reach this slot, if it is an array or a map.
-	approaches []approach
+	approaches []*approach
+	arrivals   []*Hop // those whose first output it is
 }
 
 // Route returns the hops that carry a write to s away from its writer, in the order in which they run.
@@ -135,6 +136,9 @@ func (g *graph) addSlot(c *schema.Catalog, id schema.Slot, def *schema.SlotDef) 
 
 func (g *graph) addLens(up, down *Hop) {
 	g.lenses, up.Back, down.Back = append(g.lenses, up), down, up
+	for _, h := range [...]*Hop{up, down} {
+		h.To[0].arrivals = append(h.To[0].arrivals, h)
+	}
 	if len(up.From) == 1 && len(up.To) == 1 {
 		up.To[0].origin, up.To[0].source = up.From[0].origin, up.From[0]
 	}
@@ -181,7 +185,7 @@ func (g *graph) compile() {
 			}
 		}
 		s.findIdle()
-		s.approaches = g.approaches(s, nil)
+		s.approaches = s.appendApproaches(nil, nil)
 	}
 }
 
@@ -213,7 +217,9 @@ func (g *graph) route(slots ...*Slot) (route []*Hop) {
 	}
 	descent := route
 	for _, up := range g.lenses {
-		if !slices.Contains(descent, up.Back) {
+		if last := len(descent) - 1; last >= 0 && descent[last] == up.Back {
+			descent = descent[:last]
+		} else {
 			take(up)
 		}
 	}

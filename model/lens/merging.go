@@ -18,22 +18,29 @@ type setting struct {
 // that only withdrawn versions have keeps their setting, since what they wrote must still merge. A slot that names a
 // record's parent has none.
 func (t *Translator) MergeRule(s *Slot, writer uint32) schema.MergeRule {
-	if !s.origin.ruled || s.ties {
-		return ""
+	rule, _ := t.MergeRuleAsOf(t.head, uint32(len(t.versions)-1), s, writer)
+	return rule
+}
+
+// MergeRuleAsOf is [Translator.MergeRule] for the time when the catalog had this head and this latest version.
+// It also reports whether the answer may depend on the writer.
+func (t *Translator) MergeRuleAsOf(head, latest uint32, s *Slot, writer uint32) (_ schema.MergeRule, goesByWriter bool) {
+	if !s.origin.ruled || s.ties || s.ID.Version() > latest {
+		return "", false
 	}
-	for _, number := range [...]uint32{t.head, writer} {
-		for v := t.version(number); v != nil; v = t.version(v.parent) {
+	for i, number := range [...]uint32{head, writer} {
+		for v := t.version(number); v != nil && number <= latest; v = t.version(v.parent) {
 			if rule, shown := v.mergeRule(s); shown {
-				return rule
+				return rule, i > 0
 			}
 		}
 	}
-	for number := uint32(len(t.versions) - 1); number >= s.origin.ID.Version(); number-- {
+	for number := latest; number >= s.origin.ID.Version(); number-- {
 		if rule, shown := t.version(number).mergeRule(s); shown {
-			return rule
+			return rule, true
 		}
 	}
-	return ""
+	return "", true
 }
 
 // mergeRule returns the setting that v, which may be nil, gives the same field as s. Each side of a partition
@@ -44,7 +51,9 @@ func (v *version) mergeRule(s *Slot) (rule schema.MergeRule, shown bool) {
 	}
 	least := math.MaxInt
 	for _, other := range v.settings[s.origin] {
-		if distance := s.distance(other.slot); distance < least {
+		if len(v.settings[s.origin]) == 1 { // a distance takes the square of a chain's length
+			rule, shown = other.rule, true
+		} else if distance := s.distance(other.slot); distance < least {
 			rule, least, shown = other.rule, distance, true
 		} else if distance == least && other.rule != rule {
 			rule = ""

@@ -108,7 +108,7 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 	}
 	for _, f := range sh.fields {
 		for _, a := range f.approaches { // a read looks for gaps there
-			shown = append(shown, a[0].From[0], a[0].To[0])
+			shown = append(shown, a.From[0], a.To[0])
 		}
 	}
 	all := g.newReading(shown...)

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -35,6 +36,8 @@ type compiledField struct {
 	sides []*schema.Table
 	// items is nil unless the field is resolved item by item.
 	items *array.Field
+	// goesByWriter says that its merge settings may be others for another version's write.
+	goesByWriter bool
 }
 
 var deletedField = &compiledField{Graph: field.NewGraph([]field.Slot{{ID: uint32(lens.DeletedSlot), Type: &schema.Type{Kind: schema.Bool}}}, nil)}
@@ -44,14 +47,40 @@ func (res *Resolver) field(key fieldKey) *compiledField {
 	if key.slot == lens.DeletedSlot {
 		return deletedField
 	}
+	writer := key.version
+	key.version = 0
+	f := res.compiled(key)
+	if key.version = writer; f != nil && f.goesByWriter {
+		return res.compiled(key)
+	}
+	return f
+}
+
+// maxFieldsSize bounds [Resolver.fieldsSize]. A history can need a long field as it was in every era.
+const maxFieldsSize = 4 << 20
+
+// compiled returns a field from those that the resolver keeps. All of its slots share it.
+func (res *Resolver) compiled(key fieldKey) *compiledField {
 	res.mu.RLock()
 	f := res.fields[key]
 	res.mu.RUnlock()
-	if f == nil && res.t.Slot(key.slot) != nil {
-		f = res.compile(key)
-		res.mu.Lock()
+	if f != nil || res.t.Slot(key.slot) == nil {
+		return f
+	}
+	f = res.compile(key)
+	res.mu.Lock()
+	defer res.mu.Unlock()
+	if now := res.era(res.revision); key.era != now {
+		if res.fieldsSize > maxFieldsSize {
+			maps.DeleteFunc(res.fields, func(key fieldKey, _ *compiledField) bool { return key.era != now })
+			res.fieldsSize = 0
+		}
+		res.fieldsSize += len(f.slots) * len(f.slots)
+	}
+	res.fields[key] = f
+	for i := 0; i < len(f.slots) && f.key.slot.Version() <= key.era.latest; i++ {
+		key.slot = f.slots[i].ID
 		res.fields[key] = f
-		res.mu.Unlock()
 	}
 	return f
 }
@@ -136,10 +165,12 @@ func (f *compiledField) ruleOf(s *lens.Slot) schema.MergeRule {
 			}
 		}
 	}
-	if t := f.key.era.translator; t != nil && f.sides == nil && t().Slot(s.ID) != nil {
-		return t().MergeRule(t().Slot(s.ID), f.key.version)
+	if f.sides != nil {
+		return ""
 	}
-	return ""
+	rule, goesByWriter := f.t.MergeRuleAsOf(f.key.era.head, f.key.era.latest, s, f.key.version)
+	f.goesByWriter = f.goesByWriter || goesByWriter
+	return rule
 }
 
 var scratch = sync.Pool{New: func() any { return new(lens.Values) }}

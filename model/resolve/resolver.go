@@ -27,6 +27,8 @@ type Resolver struct {
 
 	mu     sync.RWMutex
 	fields map[fieldKey]*compiledField
+	// fieldsSize is the sum of the squares of the numbers of slots in those of past eras, to which their memory is proportional.
+	fieldsSize int
 	// former has the resolvers of earlier revisions that repairs have needed.
 	former sync.Map
 }
@@ -34,8 +36,6 @@ type Resolver struct {
 // An era is the revisions of the catalog that have the same versions, and so the same slots and merge settings.
 type era struct {
 	head, latest uint32
-	// translator has the era's merge settings. Its lenses may since have been amended.
-	translator func() *lens.Translator
 }
 
 // An amendment is a revision that replaced the functions of some lenses. It has a slot of each.
@@ -80,7 +80,7 @@ func (res *Resolver) findEras(catalog *schema.Catalog) {
 			live = slices.DeleteFunc(live, func(n uint32) bool { return catalog.IsAncestor(e.Number, n) })
 		}
 		if e.Kind == schema.Publish || e.Kind == schema.Rollback {
-			now = &era{head: live[len(live)-1], latest: max(now.latest, e.Number), translator: res.translatorAt(entries[:i+1])}
+			now = &era{head: live[len(live)-1], latest: max(now.latest, e.Number)}
 		}
 		if before := published[e.Number]; e.Version != nil {
 			if published[e.Number] = e.Version; before != nil {
@@ -89,19 +89,16 @@ func (res *Resolver) findEras(catalog *schema.Catalog) {
 		}
 		res.eras = append(res.eras, now)
 	}
-	now.translator = res.Translator
 }
 
-// translatorAt returns a function that compiles the start of the catalog, once.
-func (res *Resolver) translatorAt(entries []schema.Entry) func() *lens.Translator {
-	return sync.OnceValue(func() *lens.Translator {
-		catalog, err := schema.Replay(entries)
-		if err != nil { // a later release may refuse an entry that an amendment has since replaced
-			return res.t
-		}
-		t, _ := lens.New(catalog)
-		return cmp.Or(t, res.t)
-	})
+// translatorAt compiles the start of the catalog.
+func (res *Resolver) translatorAt(revision uint64) *lens.Translator {
+	catalog, err := schema.Replay(res.t.Catalog().Entries()[:revision])
+	if err != nil { // a later release may refuse an entry that an amendment has since replaced
+		return res.t
+	}
+	t, _ := lens.New(catalog)
+	return cmp.Or(t, res.t)
 }
 
 // at returns the resolver of an earlier revision of the catalog.
@@ -111,9 +108,14 @@ func (res *Resolver) at(revision uint64) *Resolver {
 	}
 	former, ok := res.former.Load(revision)
 	if !ok {
-		former, _ = res.former.LoadOrStore(revision, New(res.translatorAt(res.t.Catalog().Entries()[:revision])(), res.lineage))
+		former, _ = res.former.LoadOrStore(revision, New(res.translatorAt(revision), res.lineage))
 	}
 	return former.(*Resolver)
+}
+
+// IsFor reports whether [New] was given these.
+func (res *Resolver) IsFor(t *lens.Translator, lineage Lineage) bool {
+	return res.t == t && slices.Equal(res.lineage, lineage)
 }
 
 // Translator returns the translator of the resolver's catalog.
@@ -154,7 +156,9 @@ func (res *Resolver) Class(slot schema.Slot) Class {
 	for _, v := range res.t.Catalog().Versions() {
 		if v.Number >= slot.Version() {
 			f := res.field(fieldKey{slot: slot, era: res.era(res.revision), version: v.Number})
-			class.Kind = max(class.Kind, f.kind(f.index(slot)))
+			if class.Kind = max(class.Kind, f.kind(f.index(slot))); !f.goesByWriter {
+				break
+			}
 		}
 	}
 	return class

@@ -11,7 +11,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
-	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -82,7 +81,7 @@ func (m *machine) load() error {
 
 // adopt shows new facts to readers, which must come before they are stored.
 func (m *machine) adopt(f space.Facts) {
-	f.Resolver = resolve.New(f.Translator, f.Epochs)
+	f.Resolver = m.store.resolverOf(f.Translator, f.Epochs)
 	m.replica.SetFacts(&f)
 }
 

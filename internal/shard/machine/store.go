@@ -25,6 +25,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -89,8 +90,9 @@ type Store struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
-	mu     sync.Mutex
-	newest compiled // shared by the shards that have its entries
+	mu       sync.Mutex
+	newest   compiled          // shared by the shards that have its entries
+	resolver *resolve.Resolver // the last that was made
 }
 
 // Open opens the store in config.Dir, creating it if need be. If the files are damaged, the error wraps [cluster.ErrCorrupt].
@@ -187,6 +189,16 @@ func (s *Store) Close() error {
 type compiled struct {
 	*lens.Translator
 	digest uint64
+}
+
+// resolverOf returns a resolver, which shards share if they can, since it keeps each field that it has compiled.
+func (s *Store) resolverOf(t *lens.Translator, lineage resolve.Lineage) *resolve.Resolver {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.resolver == nil || !s.resolver.IsFor(t, lineage) {
+		s.resolver = resolve.New(t, lineage)
+	}
+	return s.resolver
 }
 
 // compile compiles a catalog, unless another shard has just had the same one compiled.

@@ -72,10 +72,11 @@ func keepsIDs(h *lens.Hop) bool {
 
 // hopsWithin returns the start of a slot's route, as far as it keeps hidden ids.
 func (f *Field) hopsWithin(s *lens.Slot) (hops []*lens.Hop) {
-	reached := []*lens.Slot{s}
+	isReached := map[*lens.Slot]bool{s: true}
 	for _, h := range s.Route() {
-		if keepsIDs(h) && slices.Contains(reached, h.From[0]) && slices.Contains(f.slots, h.To[0]) && items.IsCut(h.To[0].Def.Type) {
-			hops, reached = append(hops, h), append(reached, h.To[0])
+		_, isOwn := slices.BinarySearchFunc(f.slots, h.To[0], func(a, b *lens.Slot) int { return int(a.ID) - int(b.ID) })
+		if keepsIDs(h) && isReached[h.From[0]] && isOwn && items.IsCut(h.To[0].Def.Type) {
+			hops, isReached[h.To[0]] = append(hops, h), true
 		}
 	}
 	return hops
@@ -96,9 +97,13 @@ func (f *Field) compileFamily(first *lens.Slot) *Family {
 		}
 	}
 	family.remembers = len(family.copies) > 0
+	places := map[*lens.Slot]int{}
+	for i, s := range slices.Backward(family.slots) {
+		places[s] = i + 1
+	}
 	indexes := func(slots []*lens.Slot) (all []int) {
 		for _, s := range slots {
-			all = append(all, slices.Index(family.slots, s))
+			all = append(all, places[s]-1)
 		}
 		return all
 	}

@@ -116,10 +116,12 @@ func (h *hop) wraps() bool { return h.def.Kind == schema.Wrap || h.def.Kind == s
 func (g *Graph) compileSlot(i int) {
 	s := &g.slots[i]
 	s.route, s.reach, s.forms = g.route(i), []int{i}, []int{i}
+	isForm := make([]bool, len(g.slots))
+	isForm[i] = true
 	for _, h := range s.route {
 		s.reach, s.fansOut = append(s.reach, h.to...), s.fansOut || h.fansOut
-		if len(h.from) == 1 && len(h.to) == 1 && slices.Contains(s.forms, h.from[0]) {
-			s.forms = append(s.forms, h.to[0])
+		if len(h.from) == 1 && len(h.to) == 1 && isForm[h.from[0]] {
+			s.forms, isForm[h.to[0]] = append(s.forms, h.to[0]), true
 		}
 	}
 	for _, form := range s.forms {
@@ -131,19 +133,30 @@ func (g *Graph) compileSlot(i int) {
 
 // route returns the hops that follow a cell which sets these slots, in the order in which a reader runs them.
 func (g *Graph) route(given ...int) (route []*hop) {
-	marked := slices.Clone(given)
-	take := func(h *hop) {
-		isReached := slices.ContainsFunc(h.from, func(s int) bool { return slices.Contains(marked, s) })
-		isGiven := !slices.ContainsFunc(slices.Concat(h.from, h.to), func(s int) bool { return !slices.Contains(given, s) })
-		if isReached && !isGiven && !slices.Contains(route, h.back) {
-			route, marked = append(route, h), append(marked, h.to...)
+	isMarked, isDescended := make([]bool, len(g.slots)), make([]bool, len(g.ups))
+	mark := func(slots []int) {
+		for _, s := range slots {
+			isMarked[s] = true
 		}
 	}
-	for _, up := range slices.Backward(g.ups) {
-		take(up.back)
+	mark(given)
+	isOther := func(s int) bool { return !slices.Contains(given, s) }
+	take := func(h *hop) bool {
+		isReached := slices.ContainsFunc(h.from, func(s int) bool { return isMarked[s] })
+		if !isReached || !slices.ContainsFunc(h.from, isOther) && !slices.ContainsFunc(h.to, isOther) {
+			return false
+		}
+		route = append(route, h)
+		mark(h.to)
+		return true
 	}
-	for _, up := range g.ups {
-		take(up)
+	for i, up := range slices.Backward(g.ups) {
+		isDescended[i] = take(up.back)
+	}
+	for i, up := range g.ups {
+		if !isDescended[i] {
+			take(up)
+		}
 	}
 	return route
 }

@@ -110,7 +110,6 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
     node.initial = node.value;
     node.route = plot([node]);
     for (const { to } of node.route) for (const { slot } of to) node.marks.add(slot);
-    if (node.def.type.of) node.approaches = approaches(node);
   }
   const formulas = versions.flatMap((version) => version.formulas ?? []);
   for (const node of nodes.values()) {
@@ -230,6 +229,10 @@ function readsOf({ from, expressions }: Hop, output: number): SlotNode[] {
   const inputs = expressions && inputsOf(expressions[output]);
   return inputs ? from.filter((_, i) => inputs.includes(i)) : from;
 }
+
+/** Returns the approaches to a slot. To find those of every slot would take the cube of a chain's length. */
+export const approachesOf = (node: SlotNode): Hop[][] =>
+  (node.approaches ??= node.def.type.of ? approaches(node) : []);
 
 /** Returns the approaches to a slot, but for those through the lens that leaves it by a hop. */
 function approaches(node: SlotNode, leaving?: Hop): Hop[][] {

@@ -18,7 +18,7 @@ import {
   type Stamp,
 } from "./record.js";
 import type { StoredRecord, View, Write } from "./record.js";
-import { compileSlots, type Hop, type SlotNode } from "./route.js";
+import { approachesOf, compileSlots, type Hop, type SlotNode } from "./route.js";
 import { compileShapes, type Shape, type ShapeField } from "./shape.js";
 import { zero } from "./values.js";
 
@@ -165,8 +165,8 @@ export class Translator {
   ): void {
     // Gaps are found by comparing the two sides of a lens, so those are folded too.
     const sides = ({ node }: ShapeField) =>
-      (node.approaches ?? []).flatMap(([{ from, to }]) => [{ node: from[0] }, { node: to[0] }]);
-    const hasSides = shown.some(({ node }) => node.approaches?.length);
+      approachesOf(node).flatMap(([{ from, to }]) => [{ node: from[0] }, { node: to[0] }]);
+    const hasSides = shown.some(({ node }) => approachesOf(node).length);
     fold(this.nodes, hasSides ? [...shown, ...shown.flatMap(sides)] : shown, cells);
     for (const { path, keys, slot, def, node } of shown) {
       let { value } = node;
@@ -185,7 +185,7 @@ export class Translator {
         );
         if (written.length > 0) view.untranslated.push({ field: path, written });
       } else if (hasSides) {
-        for (const hops of node.approaches ?? []) this.markGaps(view, path, hops, cells);
+        for (const hops of approachesOf(node)) this.markGaps(view, path, hops, cells);
       }
     }
   }
