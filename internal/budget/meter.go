@@ -65,7 +65,7 @@ func (m *Meter) Answer(bytes int) error {
 // takeTurn makes the job heavy, if it is still light.
 func (m *Meter) takeTurn() (err error) {
 	if m.done == nil {
-		m.done, err = m.tab.Account.turn(m.ctx, Processors, window, 0)
+		m.done, err = m.tab.Account.TurnToCompute(m.ctx)
 	}
 	return err
 }

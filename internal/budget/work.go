@@ -154,6 +154,11 @@ func (a *Account) Turn(ctx context.Context, lane Lane, work time.Duration) (done
 	return a.turn(ctx, lane, lane.weight(work), work)
 }
 
+// TurnToCompute waits until the subject has no other heavy job, and may cause more work. The caller charges that once it is known.
+func (a *Account) TurnToCompute(ctx context.Context) (done func(), err error) {
+	return a.turn(ctx, Processors, window, 0)
+}
+
 // TurnToStore waits until the subject may write so many bytes to the file store. Large writes go one at a time, since
 // the store may share a disk with the log that everybody's edits wait for. The bytes have been charged already.
 func (a *Account) TurnToStore(ctx context.Context, bytes int64) (done func(), err error) {

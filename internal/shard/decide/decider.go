@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
@@ -47,6 +48,8 @@ type Config struct {
 type Decider struct {
 	config    Config
 	meter     quota.Meter
+	accounts  *budget.Node // see heavy.go
+	compiling sync.Mutex
 	catalogs  sync.Map                   // shard -> *compiled
 	unblocked sync.Map                   // shard -> true, if some of its held edits have lately become due
 	noticed   sync.Map                   // shard -> true, if it has lately queued notices for other spaces
@@ -65,7 +68,7 @@ func New(config Config) *Decider {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	d := &Decider{config: config}
+	d := &Decider{config: config, accounts: budget.New(0)}
 	config.Leader.Handle(Method, d.answer)
 	MeetMethod.Handle(config.Leader, d.noteMeeting)
 	return d
@@ -80,6 +83,11 @@ type compiled struct {
 
 func (d *Decider) compiled(shard uint32, tx *lead.Tx) (*compiled, error) {
 	resolver := tx.Facts().Resolver
+	if known, ok := d.catalogs.Load(shard); ok && known.(*compiled).resolver == resolver {
+		return known.(*compiled), nil
+	}
+	d.compiling.Lock() // the first has the resolver compile every field, which all the others then find
+	defer d.compiling.Unlock()
 	if known, ok := d.catalogs.Load(shard); ok && known.(*compiled).resolver == resolver {
 		return known.(*compiled), nil
 	}
@@ -135,14 +143,14 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 	}
 	now := d.config.Now()
 	var w work
-	err = d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) (err error) {
+	err = d.inTurn(ctx, shard, name, q, runs, func(tx *lead.Tx) (_ time.Duration, err error) {
 		w = work{Decider: d, tx: tx, request: q, now: uint64(max(now.UnixMilli(), 1)), today: d.meter.Add(now, shard, q.Subject, 0)}
 		if w.compiled, err = d.compiled(shard, tx); err == nil {
 			began, waited := time.Now(), tx.Waited
 			w.decideAll(runs, unpacked)
 			w.reply.Work += time.Since(began) - w.core.Waited - (tx.Waited - waited)
 		}
-		return err
+		return w.reply.Work, err
 	})
 	if stop := stopFor(err); stop != NotStopped {
 		reply.Outcomes, reply.Stop = append(reply.Outcomes, wire.Outcome{}), stop

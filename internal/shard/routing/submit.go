@@ -59,17 +59,9 @@ type Submission struct {
 // Size returns how many edits the submission has, and their bytes once they are unpacked.
 func (s *Submission) Size() (edits, bytes int) {
 	for i := range s.Runs {
-		edits, bytes = edits+s.Runs[i].Count(), bytes+sizeOf(&s.Runs[i])
+		edits, bytes = edits+s.Runs[i].Count(), bytes+s.Runs[i].Bytes()
 	}
 	return edits, bytes
-}
-
-func sizeOf(run *Run) int {
-	bytes := run.Edits.Size()
-	for _, draft := range run.Drafts {
-		bytes += len(draft.Text)
-	}
-	return bytes
 }
 
 // Price returns the work of deciding the submission.
@@ -116,9 +108,9 @@ func (k *carrier) step(ctx context.Context) (wire.Status, error) {
 			return wire.Unpublished, err
 		}
 	}
-	n, bytes := 1, sizeOf(&k.rest[0])
+	n, bytes := 1, k.rest[0].Bytes()
 	for ; n < min(len(k.rest), stretchRuns) && bytes < stretchBytes && k.knows(k.rest[n].Version) && k.home(k.rest[n].Space) == home; n++ {
-		bytes += sizeOf(&k.rest[n])
+		bytes += k.rest[n].Bytes()
 	}
 	reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)
 	if err == nil {

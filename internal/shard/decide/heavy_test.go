@@ -1,0 +1,45 @@
+package decide_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+func TestASubjectsLargeEditsAreDecidedOneAtATimeEvenIfItHangsUp(t *testing.T) {
+	r := newRig(t, quota.Default)
+	first, hangUp := context.WithCancel(t.Context())
+	computing, finish := context.WithCancel(t.Context())
+	defer finish()
+	r.decider.SetLower(func(l *decide.Lowering) ([]lens.Op, error) {
+		if l.View.Name() == "a:slow" {
+			hangUp()
+			<-computing.Done()
+		}
+		return lowerJSON(l)
+	})
+	isDecided := func(ctx context.Context, subject, space string, bytes int) bool {
+		run := decide.Run{
+			Run:    wire.Run{Space: space, Writer: 1, Seq: 1, Version: 1, Fingerprint: r.t.Catalog().Version(1).Fingerprint},
+			Drafts: []decide.Draft{{Text: "[" + create("j", text("title", 0, bytes)) + "]"}},
+		}
+		q := decide.Request{Caller: decide.Caller{Subject: subject, Author: subject}, AppVersion: 1, Runs: []decide.Run{run}}
+		_, err := r.Leader.Call(ctx, shardtest.ID, decide.Method, q.Encode())
+		return err == nil
+	}
+	go isDecided(first, "mallory", "a:slow", quota.LargeValueBytes)
+	<-first.Done()
+	r.expect(isDecided(t.Context(), "ana", "b:hers", quota.LargeValueBytes), true)
+	r.expect(isDecided(t.Context(), "mallory", "c:small", 10), true)
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	r.expect(isDecided(brief, "mallory", "d:large", quota.LargeValueBytes), false)
+	finish()
+	r.expect(isDecided(t.Context(), "mallory", "d:large", quota.LargeValueBytes), true)
+}
