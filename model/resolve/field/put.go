@@ -29,9 +29,10 @@ func (g *Graph) put(state State, slot int, v any) State {
 	}
 	next := slices.Clone(state)
 	next[slot] = lens.Value{Value: v}
-	touched := append(make([]int, 0, 16), slot)
+	isTouched := make([]bool, len(state))
+	isTouched[slot] = true
 	for _, h := range g.slots[slot].route {
-		if !slices.ContainsFunc(h.from, func(s int) bool { return slices.Contains(touched, s) }) {
+		if !slices.ContainsFunc(h.from, func(s int) bool { return isTouched[s] }) {
 			continue
 		}
 		if h.run(next); g.isOdd(h, state) {
@@ -41,7 +42,7 @@ func (g *Graph) put(state State, slot int, v any) State {
 		}
 		for _, s := range h.to {
 			if !h.fansOut || !g.same(s, next, state) {
-				touched = append(touched, s)
+				isTouched[s] = true
 			}
 		}
 	}
