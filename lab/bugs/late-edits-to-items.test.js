@@ -153,7 +153,7 @@ story(
     await w.settle();
     await ana.db.conflicts[0].keep("lost");
     await ana.sync();
-    w.cli("migrate", "amend", w.write(3, convert(10)));
+    w.amend(3, convert(10));
     const lengths = (await w.list(3, "parts")).map(({ tenths }) => tenths);
     assert.deepEqual(lengths, Array(301).fill(10));
   },

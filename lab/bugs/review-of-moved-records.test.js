@@ -17,7 +17,7 @@ story("a review lists the misled edits to records that have moved", async () => 
   }
   const cy = (await w.device(2)).off();
   await cy.s.jobs.update("late", { m: 12.5 });
-  w.cli("migrate", "amend", w.write(2, metres(100)));
+  w.amend(2, metres(100));
   await move("late", "h:late");
   await cy.sync();
 

@@ -80,7 +80,7 @@ story("an amendment lists a sum that an increment started from other records", a
   for (const id of ["added", "untouched"]) await w.post(1, create(id, { visits: [{ hours: 1 }] }));
   await w.post(2, update("added", { minutes: 15 }, { minutes: 0 }));
   assert.throws(
-    () => w.cli("migrate", "amend", w.write(2, total(60))),
+    () => w.amend(2, total(60)),
     ({ stdout, stderr }) => /\badded\b/.test(stdout + stderr) && !/untouched/.test(stdout + stderr),
   );
 });

@@ -101,6 +101,13 @@ export class World {
     return this.run(...args, "--url", this.url, ...(this.admin ? ["--token", this.admin] : []));
   }
 
+  /** Amends a version, and asks again for as long as the command says that its repairs are going on. */
+  amend(version, steps) {
+    const [file, deadline] = [this.write(version, steps), Date.now() + 120_000];
+    while (this.cli("migrate", "amend", file).includes("still being repaired"))
+      if (Date.now() > deadline) throw new Error("the repairs do not end");
+  }
+
   token(subject, ...grants) {
     return this.run("token", "--key", this.key, "--subject", subject, ...grants);
   }

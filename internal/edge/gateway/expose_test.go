@@ -39,3 +39,9 @@ func (g *Gateway) Inspect() (pushes int, hasOutput bool) {
 	time.Sleep(2 * time.Millisecond)
 	return len(c.pushes), c.out.Bytes() > 0
 }
+
+// Closing is closed once a gateway's one connection has started to close.
+func (g *Gateway) Closing() <-chan struct{} { return g.all()[0].ctx.Done() }
+
+// LiveBytes is the size over which a push is a backlog.
+const LiveBytes = liveBytes

@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -33,26 +36,70 @@ func TestASyncWaitsForAMoveThatIsUnderWay(t *testing.T) {
 	}
 }
 
-// To carry the edits again would take as long as it did before, so a device whose connections are shorter would never hear (P13).
-func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkHasDropped(t *testing.T) {
-	t.Parallel()
-	const away, count = "north:away", 300
+const away = "north:away"
+
+// startWithMovedRecord returns a device whose record "a" has since moved from crew to away.
+func startWithMovedRecord(t *testing.T) (server, *device) {
 	s := startNodes(t, 1, nil)[0]
 	d := s.dial(t, hello("ana:north", 1))
 	d.push(run(crew, 1, 1, create("a", "moving")))
 	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "a"}
-	moved := must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: away, Record: key, Seen: 1}, nil))
-	late := pushOf(run(crew, 2, 1, slices.Repeat([]string{create("a", "late")}, count)...))
-	d.send(late)
-	awaitText(t, "true", func() string { return fmt.Sprint(s.head(t, away) > moved.Arrived) })
-	must.Do(t, d.socket.CloseNow())
-	awaitText(t, "0 0", func() string { return fmt.Sprint(s.Gateway.Connections()) })
+	must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: away, Record: key, Seen: 1}, nil))
+	return s, d
+}
 
-	must.Do(t, s.Shards.Quarantine(t.Context(), away, true)) // so nothing can be carried there
-	d = s.dial(t, hello("ana:north", 1), late)
-	if got := await[*wire.Verdicts](d).Outcomes; len(got) != 1 || got[0].Verdicts[0].Space != away {
-		t.Errorf("the outcomes are %+v", got)
+func expectCarriedAway(t *testing.T, outcomes []wire.Outcome, edits int) {
+	t.Helper()
+	for _, outcome := range outcomes {
+		for _, v := range outcome.Verdicts {
+			if v.Space == away {
+				edits -= int(v.Count)
+			}
+		}
 	}
+	if len(outcomes) != 1 || edits != 0 {
+		t.Errorf("the outcomes are %+v", outcomes)
+	}
+}
+
+// To carry the edits again would take as long as it did before, so a device whose connections are shorter would never hear (P13).
+func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkHasDropped(t *testing.T) {
+	t.Parallel()
+	for name, title := range map[string]string{"live": "late", "backlog": strings.Repeat("x", gateway.LiveBytes)} {
+		t.Run(name, func(t *testing.T) {
+			const count = 3
+			s, d := startWithMovedRecord(t)
+			awaitPushes := func(want string) {
+				awaitText(t, want, func() string { pushes, _ := s.Gateway.Inspect(); return fmt.Sprint(pushes) })
+			}
+			awaitPushes("0")
+
+			// A transaction keeps the edits from being decided until the node knows that the link has dropped.
+			held, release := context.WithCancel(t.Context())
+			defer release()
+			holding, hold := context.WithCancel(t.Context())
+			go s.Leader.Do(t.Context(), s.Shards.Of(away), away, func(*lead.Tx) error { hold(); <-held.Done(); return nil })
+			<-holding.Done()
+			late := pushOf(run(crew, 2, 1, slices.Repeat([]string{create("a", title)}, count)...))
+			d.send(late)
+			awaitPushes("1")
+			must.Do(t, d.socket.CloseNow())
+			<-s.Gateway.Closing()
+			release()
+			awaitText(t, "0 0", func() string { return fmt.Sprint(s.Gateway.Connections()) })
+
+			must.Do(t, s.Shards.Quarantine(t.Context(), away, true)) // so nothing can be carried there
+			expectCarriedAway(t, await[*wire.Verdicts](s.dial(t, hello("ana:north", 1), late)).Outcomes, count)
+		})
+	}
+}
+
+// On a busy machine they take longer than a push may. The device is then told to wait, and the next push goes on from there.
+func TestALongRunOfLateEditsGetsItsVerdicts(t *testing.T) {
+	t.Parallel()
+	const count = 300
+	_, d := startWithMovedRecord(t)
+	expectCarriedAway(t, d.push(run(crew, 2, 1, slices.Repeat([]string{create("a", "late")}, count)...)), count)
 }
 
 func TestOnlyASubjectsFirstReadOfASpaceChangesIt(t *testing.T) {
@@ -87,7 +134,6 @@ func TestOnlyASubjectsFirstReadOfASpaceChangesIt(t *testing.T) {
 
 func TestADeviceHearsOfEachArrivalBeforeItsDeparture(t *testing.T) {
 	t.Parallel()
-	const away = "north:away"
 	s := startNodes(t, 1, nil)[0]
 	s.dial(t, hello("ana:north", 1)).push(run(crew, 1, 1, create("east", "moving")), run(away, 1, 1, create("west", "moving")))
 	table := s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot

@@ -165,11 +165,31 @@ describe.each(ON_DEMAND)("%s", (_, make) => {
 
   test("goes on reading its revision while another process replaces the records", async () => {
     const storage = await filled(make(newFile()));
-    const reader = await Store.open(storage);
+    // A store that can ask for the revision catches up by itself, every few seconds.
+    const open = async () => {
+      const inner = await storage.open();
+      return {
+        load: (onDemand) => inner.load(onDemand),
+        read: (bucket, key) => inner.read(bucket, key),
+        commit: (expected, writes) => inner.commit(expected, writes),
+        close: () => inner.close(),
+      };
+    };
+    const reader = await Store.open({ open });
     const [bucket, key] = [...reader.rows].find(([name]) => name.startsWith("bodies"));
     await download(storage, 1);
     expect(reader.rows.read(bucket, key).length).toBeGreaterThan(NOTES.length);
     await reader.close();
+  });
+
+  test("keeps a long result whole when it catches up with another process by itself", async () => {
+    const storage = await filled(make(newFile()));
+    const { db, jobs } = await launch(1, { schema, storage });
+    const all = jobs.list({ orderBy: "rank" });
+    await download(storage, 1);
+    await vi.waitFor(() => expect(ranks(jobs.list(PAGE))).toEqual([2100, 2099, 2098]), 100_000);
+    expect(ranks(all)).toEqual(Array.from({ length: RECORDS }, (_, rank) => rank));
+    expect(db.details.storage).toBeUndefined();
   });
 
   test("catches up, and reports no damage, if another process has erased what it reads", async () => {
