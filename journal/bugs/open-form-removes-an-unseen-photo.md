@@ -7,7 +7,7 @@ The check of ordinary use had met the same with `SEED=80012 SAVES=20000 NODES=5`
 
 **Cause.** The sync changed nothing that her version shows, so the SDK kept the same object, and the save claimed the present cursor.
 
-**Fix.** A document remembers when its values were first on show, and a form's save sends that cursor. A copy takes the oldest of the equal documents that precede the one which it matches. To give the app a new object instead was considered and not built: that would render lists again for changes which they cannot show, and would not help a copy.
+**Fix.** A document remembers how far the device had read before such a change, and a form's save sends that cursor. A copy takes the oldest of the equal documents that precede the one which it matches. To give the app a new object instead was considered and not built: that would render lists again for changes which they cannot show, and would not help a copy.
 
 **Test.** [open-forms.test.js](../../lab/bugs/open-forms.test.js).
 

@@ -7,7 +7,7 @@ const shot = { text: "Seal", photo: "seal.jpg" };
 
 /** Bo has created the jobs "j" and "k". Ana's version shows no photos. */
 async function crew(job) {
-  const fields = { todo: "list", done: "list", valves: "map", steps: "array", parts: "array" };
+  const fields = { due: "list", done: "list", valves: "map", steps: "array", parts: "array" };
   const containers = Object.entries(fields).map(
     ([name, type]) => `${name}: {type: ${type}, of: ${CHECK}}`,
   );
@@ -17,7 +17,7 @@ async function crew(job) {
       `{create: jobs, fields: {${containers}, sections: ${sections}}}`,
       `{extract: jobs.parts, into: parts, parent: job}`,
     ],
-    ["jobs.todo", "jobs.valves", "jobs.steps", "jobs.sections.checks", "parts"].map(
+    ["jobs.due", "jobs.valves", "jobs.steps", "jobs.sections.checks", "parts"].map(
       (path) => `{add: ${path}.photo, type: string}`,
     ),
   ]);
@@ -31,7 +31,7 @@ async function crew(job) {
 }
 
 const DRAGS = {
-  "another list": [(item) => ({ todo: [item] }), (job) => job.done.push(job.todo.pop())],
+  "another list": [(item) => ({ due: [item] }), (job) => job.done.push(job.due.pop())],
   "another key": [
     (item) => ({ valves: { inlt: item } }),
     (job) => (job.valves = { inlet: job.valves.inlt }),
@@ -59,14 +59,14 @@ for (const [name, [jobWith, drag]] of Object.entries(DRAGS))
     });
 
 story("an item that an edit adds to one job and then takes from another has moved", async () => {
-  const { w, ana, bo } = await crew({ todo: [{ id: "c", ...shot }] });
+  const { w, ana, bo } = await crew({ due: [{ id: "c", ...shot }] });
   await ana.transact(({ jobs }) => {
-    jobs.update("k", { todo: jobs.get("j").todo });
-    jobs.update("j", { todo: [] });
+    jobs.update("k", { due: jobs.get("j").due });
+    jobs.update("j", { due: [] });
   });
   await w.settle();
   assert.deepEqual(
-    ["j", "k"].map((id) => bo.s.jobs.get(id).todo),
+    ["j", "k"].map((id) => bo.s.jobs.get(id).due),
     [[], [{ id: "c", ...shot }]],
   );
   assert.deepEqual(bo.db.conflicts, []);
@@ -87,6 +87,14 @@ story("a removal that is undone with a copy keeps the photo", async () => {
     ["seal.jpg", "seal.jpg"],
   );
   assert.deepEqual(bo.db.conflicts, []);
+});
+
+story("a row that is created anew with fewer values has none of its old ones", async () => {
+  const { bo } = await crew({});
+  await bo.s.parts.create({ id: "p", job: "j", ...shot });
+  await bo.s.parts.delete("p");
+  await bo.s.parts.create({ id: "p", job: "j", text: "Seal" });
+  assert.equal(bo.s.parts.get("p").photo, null);
 });
 
 story("clearing one field of an unwrapped item keeps the others", async () => {

@@ -85,6 +85,30 @@ for (const [name, change] of Object.entries({
     assert.equal(bo.db.conflicts.length, 1);
   });
 
+story("a form has no conflict with changes that left all as it was before it opened", async () => {
+  const { w, ana, bo } = await crew([PHOTOS], { notes: "Open" });
+  ana.s.jobs.get("j");
+  for (const notes of ["Done", "Open"]) await bo.s.jobs.update("j", { notes });
+  await w.settle();
+  await ana.s.jobs.update(ana.s.jobs.get("j"), { notes: "Parked" });
+  await w.settle();
+  assert.deepEqual(await w.conflicts(1), []);
+});
+
+story("a new form that equals an old save removes the item that it shows", async () => {
+  const { w, ana, bo } = await crew([`{create: jobs, fields: {tags: {type: list, of: string}}}`], {
+    tags: ["urgent", "gas"],
+  });
+  const save = (tags) => ana.s.jobs.update(json(ana.s.jobs.get("j")), { tags });
+  await save(["urgent"]);
+  await w.settle();
+  for (const tags of [[], ["urgent"]]) await bo.s.jobs.update("j", { tags });
+  await w.settle();
+  await save([]);
+  await w.settle();
+  assert.deepEqual([bo.s.jobs.get("j").tags, bo.db.conflicts], [[], []]);
+});
+
 story("a second save that would take a value back, and write nothing, is refused", async () => {
   const { ana } = await crew([PHOTOS], { notes: "Open" });
   const shown = ana.s.jobs.get("j");

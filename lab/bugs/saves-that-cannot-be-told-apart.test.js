@@ -8,8 +8,8 @@ const CHECKS = "{type: array, of: {text: string}}";
 /** Ana's version shows no photos. */
 async function crew(job) {
   const w = await World.start([
-    `{create: jobs, fields: {notes: string, isolated: bool, todo: ${CHECKS}, done: ${CHECKS}, parts: {type: list, of: {sku: string}}}}`,
-    `{add: jobs.todo.photo, type: string}`,
+    `{create: jobs, fields: {notes: string, isolated: bool, due: ${CHECKS}, done: ${CHECKS}, parts: {type: list, of: {sku: string}}}}`,
+    `{add: jobs.due.photo, type: string}`,
   ]);
   await w.post(2, { op: "create", collection: "jobs", id: "j", set: job });
   return { w, ana: await w.device(1), bo: await w.device(2) };
@@ -23,7 +23,7 @@ async function mustKeepPhoto(w, bo) {
   );
 }
 
-const todo = [{ text: "Seal", photo: "seal.jpg" }];
+const due = [{ text: "Seal", photo: "seal.jpg" }];
 
 knownBug(
   "a second save from one `shown` takes a value back while it changes another",
@@ -41,21 +41,21 @@ knownBug(
   "a form that is restored after a relaunch removes no unseen photo in silence",
   /photo has gone/,
   async () => {
-    const { w, ana, bo } = await crew({ todo: [{ text: "Seal" }] });
+    const { w, ana, bo } = await crew({ due: [{ text: "Seal" }] });
     const shown = json(ana.s.jobs.get("j"));
-    await bo.s.jobs.update("j", { todo });
+    await bo.s.jobs.update("j", { due });
     await w.settle();
     await ana.launch();
-    await ana.s.jobs.update(shown, { todo: [] });
+    await ana.s.jobs.update(shown, { due: [] });
     await mustKeepPhoto(w, bo);
   },
 );
 
 knownBug("an item that is put back after a relaunch has its photo", /photo has gone/, async () => {
-  const { w, ana, bo } = await crew({ todo });
-  await ana.s.jobs.update("j", { todo: [] });
+  const { w, ana, bo } = await crew({ due });
+  await ana.s.jobs.update("j", { due: [] });
   await ana.launch();
-  await ana.s.jobs.update("j", { todo: [{ text: "Seal" }] });
+  await ana.s.jobs.update("j", { due: [{ text: "Seal" }] });
   await mustKeepPhoto(w, bo);
 });
 
@@ -63,8 +63,8 @@ knownBug(
   "an item that is dragged and reworded at once loses no photo in silence",
   /photo has gone/,
   async () => {
-    const { w, ana, bo } = await crew({ todo });
-    await ana.s.jobs.update("j", { todo: [], done: [{ text: "Seal, checked" }] });
+    const { w, ana, bo } = await crew({ due });
+    await ana.s.jobs.update("j", { due: [], done: [{ text: "Seal, checked" }] });
     await mustKeepPhoto(w, bo);
   },
 );
@@ -93,3 +93,10 @@ knownBug(
     assert.notDeepEqual(await w.conflicts(1), [], "it stays, and nobody is told");
   },
 );
+
+knownBug("a fresh whole copy removes a colleague's item with no conflict", /needless/, async () => {
+  const { w, ana } = await crew({ parts: [{ sku: "M8" }] });
+  await ana.s.jobs.update("j", { ...ana.s.jobs.get("j"), parts: [] });
+  await w.settle();
+  assert.deepEqual(await w.conflicts(1), [], "the conflict is needless");
+});

@@ -133,13 +133,13 @@ func (b *builder) setFields(item items.Item, set []itemValue) items.Item {
 }
 
 // newItem returns the item that a create adds. To create a row as it was when its author deleted it is to put it back.
-func (b *builder) newItem(c *composite, item items.Item, set []itemValue) items.Item {
+func (b *builder) newItem(c *composite, item items.Item) items.Item {
 	if s := b.shape.fields[0].Slot; b.Former != nil && !b.OnlyNew {
 		for cells := range b.Former(b.op.Key, Name{c.name, b.name.ID}) {
 			array, _ := b.FoldField(s, cells)[s.Index].Value.([]any)
 			for i, id := range items.ShownIDs(array) {
 				was := array[i].(items.Item)
-				if items.RowID(b.op.ID, id) == b.name.ID && !slices.ContainsFunc(set, func(v itemValue) bool { return !v.isIn(was) }) {
+				if items.RowID(b.op.ID, id) == b.name.ID && s.shows([]any{withValue(was, "id", b.name.ID)}, []any{item}) {
 					return was
 				}
 			}

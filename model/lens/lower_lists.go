@@ -120,6 +120,13 @@ func (d *draft) createEntries(w *wholeList) (ops []entryOp) {
 	if !d.Program && d.Seed != 0 {
 		salt = fmt.Sprint("/", d.nextSeed())
 	}
+	placed := make([]string, len(w.wanted))
+	if d.Space != nil && slices.ContainsFunc(w.wanted, func(set map[string]any) bool {
+		r := d.now().Record(w.Slot, text(set["id"]))
+		return r.Exists() && r.Text(w.Link.Slot) != w.parent // it may move here, with an old position
+	}) {
+		placed = numbered(len(placed))
+	}
 	for i, set := range w.wanted {
 		id, named := set["id"].(string)
 		if !named && w.List.Form == schema.AsFirst {
@@ -129,7 +136,7 @@ func (d *draft) createEntries(w *wholeList) (ops []entryOp) {
 			equals[content]++
 		}
 		for _, n := range d.arrival(w, id, set) {
-			if n.Op != Restore.String() || d.now().Record(w.Slot, n.ID).Text(w.Link.Slot) != w.parent { // a repeated create brings nothing back
+			if n.Position = placed[i]; n.Op != Restore.String() || d.now().Record(w.Slot, n.ID).Text(w.Link.Slot) != w.parent { // a repeated create brings nothing back
 				ops = append(ops, entryOp{n, fmt.Sprint(w.List.Path, ".", i)})
 			}
 		}
@@ -162,7 +169,8 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 			}
 		}
 	}
-	placed, stays, removed := positions(found, seen), make([]bool, len(seen)), map[string][]string{}
+	stays, removed := make([]bool, len(seen)), map[string][]string{}
+	placers, astray := map[int]int{}, 0 // by entry, the op that can give it a position
 	if d.Program && w.base == nil && slices.Contains(found, items.Unpaired) {
 		removed = d.unseenRemovals(w)
 	}
@@ -194,8 +202,15 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 		}
 		n := &ops[len(ops)-1]
 		if n.isGuess = isGuess; was.isListed() || n.Parent != "" {
-			n.Position = placed[i]
+			placers[i] = len(ops) - 1
 		}
+		if found[i] < 0 && d.now().Record(w.Slot, n.ID).Exists() {
+			astray = i + 1
+		}
+	}
+	placed := positions(found, seen, astray, d.hasHeldOrder(w, found))
+	for i, at := range placers {
+		ops[at].Position = placed[i]
 	}
 	var kept []string
 	for at, was := range seen {

@@ -9,7 +9,8 @@ import (
 
 // positions returns a position for each entry of a saved list that needs one, given which seen entry each is. Those that the author
 // has left in their order need none, so a colleague's reordering of them stays. Nor do new ones at the end, which stand in log order.
-func positions(found []int, seen []seenEntry) []string {
+// The first so many include all that come from elsewhere with an old position. anew asks for a position for every entry.
+func positions(found []int, seen []seenEntry, end int, anew bool) []string {
 	var kept, order []int
 	for i, at := range found {
 		if at >= 0 && seen[at].isListed() {
@@ -18,15 +19,18 @@ func positions(found []int, seen []seenEntry) []string {
 	}
 	// The place of an unplaced entry that is still pending is known only once it is applied, so nothing can be placed beside it.
 	pending := BornKey(PendingPosition * MaxOps)
-	end, last := 0, ""
+	last := ""
 	for _, i := range kept {
-		end, last = i+1, max(last, seen[found[i]].position)
+		end, last = max(end, i+1), max(last, seen[found[i]].position)
 	}
 	if last >= BornKey((draftPosition+1)*MaxOps) {
 		end = len(found)
 	}
 	placed := make([]string, len(found))
-	if slices.IsSorted(order) && !slices.ContainsFunc(found[:end], func(at int) bool { return at < 0 }) {
+	isAsSeen := slices.IsSortedFunc(slices.Sorted(slices.Values(order)), func(a, b int) int { return strings.Compare(seen[a].position, seen[b].position) })
+	if anew || !slices.IsSorted(order) && !isAsSeen { // of two orders, the later stands
+		return numbered(len(found))
+	} else if slices.IsSorted(order) && !slices.ContainsFunc(found[:end], func(at int) bool { return at < 0 }) {
 		return placed
 	}
 	var anchors []int
@@ -43,15 +47,20 @@ func positions(found []int, seen []seenEntry) []string {
 	for _, anchor := range append(anchors, end) {
 		next, _ := slices.BinarySearch(taken, low+"\x00")
 		if !spread(placed[from:anchor], low, append(taken, "")[next]) { // a program may use any text as a position
-			for i := range placed {
-				placed[i] = "d" + BornKey(uint64(i))[6:] // in a fractional index, 'd' announces four digits
-			}
-			break
+			return numbered(len(found))
 		} else if anchor < end {
 			from, low = anchor+1, seen[found[anchor]].position
 		}
 	}
 	return placed
+}
+
+// numbered returns so many positions, in order.
+func numbered(count int) (keys []string) {
+	for i := range count {
+		keys = append(keys, "d"+BornKey(uint64(i))[6:]) // in a fractional index, 'd' announces four digits
+	}
+	return keys
 }
 
 // spread fills keys with fractional indexes between two others, of which either may be empty. It reports whether there are any.

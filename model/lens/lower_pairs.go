@@ -157,7 +157,7 @@ func (d *draft) unseenRemovals(w *wholeList) map[string][]string {
 	return byContent
 }
 
-// content returns the JSON of an entry's own fields, with the defaults of those that are left out.
+// content returns the JSON of an entry's fields and lists, with no ids, and with the defaults of those that are left out.
 func (sh *shape) content(fields map[string]any) string {
 	values := make([]any, len(sh.fields))
 	for i, f := range sh.fields {
@@ -165,6 +165,11 @@ func (sh *shape) content(fields map[string]any) string {
 		if values[i], isGiven = lookUp(fields, f.path); !isGiven {
 			values[i] = f.cleared()
 		}
+	}
+	for _, list := range sh.lists {
+		v, _ := lookUp(fields, list.List.Path)
+		entries, _ := list.asEntries(v)
+		values = append(values, expr.MapItems(entries, func(inner map[string]any) any { return list.content(inner) }))
 	}
 	return expr.ToJSON(values)
 }

@@ -191,7 +191,7 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 		base[index] = item
 	}
 	if item = b.setFields(item, set); index == len(base) {
-		item = b.newItem(c, item, set)
+		item = b.newItem(c, item)
 	}
 	saved := slices.Delete(slices.Clone(base), index, min(index+1, len(base)))
 	if said, isSaid := n.Base[sh.Source.Position]; isSaid && equal(position, said) {

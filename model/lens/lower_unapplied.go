@@ -15,6 +15,15 @@ type Unapplied struct {
 // entry is missing, except that a held create is then followed by this delete.
 func (op *Op) Withdraws() bool { return op.Program && !op.Needs.IsZero() && op.Kind() == Delete }
 
+// hasHeldOrder reports whether a held edit of the writer would reorder a list whose order this write means. With a base, it means
+// that only if it has changed it.
+func (d *draft) hasHeldOrder(w *wholeList, found []int) bool {
+	keepsOrder := slices.IsSorted(slices.DeleteFunc(slices.Clone(found), func(at int) bool { return at < 0 }))
+	return d.Unapplied != nil && (w.base == nil || !keepsOrder) && slices.ContainsFunc(d.Unapplied(Key{w.Link.Table, w.parent}, false), func(u Unapplied) bool {
+		return !u.Create && u.Find(w.List.Order) != nil
+	})
+}
+
 // overrule returns the ops by which a whole list stands against its writer's unapplied edits. kept has the entries on show that
 // it keeps, and dropped those of its base that do not exist, and that it drops or makes anew.
 func (d *draft) overrule(w *wholeList, kept []string, dropped []map[string]any) (ops []NamedOp) {

@@ -25,6 +25,14 @@ func TestAListItemKeepsItsHiddenValues(t *testing.T) {
 			})
 		}
 	}
+	for _, to := range []string{"j", "another"} {
+		node.scene("an item that moves to the end shows there, beside "+to, func(s scene) {
+			const both = `{"checks": [{"text": "Vent"}, {"id": "c", "text": "Seal"}]}`
+			s.ana.send(2, create("k", cracked), create(to, `{"checks": [{"text": "Vent"}]}`))
+			s.office.look().send(1, out+","+create("j", both))
+			s.endsAs(1, both)
+		})
+	}
 	node.scene("a move with a base meets a removal", func(s scene) {
 		s.ana.send(2, create("k", cracked), create("j", `{}`), out)
 		s.office.send(1, based("create", "inspections", "k", `{"checks": []}`, seal)+","+in)
@@ -77,6 +85,11 @@ func TestARowOfAnArrayIsWrittenAsARecordIs(t *testing.T) {
 			})
 		}
 	}
+	node.scene("a row that is created anew has none of its old values", func(s scene) {
+		begin(s)
+		s.ana.send(2, op("delete", "meters", "m", ""), op("create", "meters", "m", `{"job": "j", "name": "M1"}`))
+		meter(s).has(`{"name": "M1", "place": null}`)
+	})
 	node.scene("a new row has its defaults", func(s scene) {
 		begin(s)
 		meter(s).has(`{"phases": 1}`)

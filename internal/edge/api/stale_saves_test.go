@@ -175,6 +175,11 @@ func TestStaleSavesOfListsAndRecords(t *testing.T) {
 		s.office.onlyNew = true
 		s.office.send(1, create("j", `{"title": "A"}`)+","+create("j", `{"title": "B"}`)).verdicts("id_taken")
 	})
+	node.scene("a new item is not a removed one that had other items", func(s scene) {
+		s.ana.send(1, create("j", `{"parts": [{"name": "Bolt", "tags": ["old"]}]}`), create("j", `{"parts": []}`))
+		s.office.send(1, create("j", `{"parts": [{"name": "Bolt", "tags": []}]}`))
+		s.endsAs(1, `{"parts": [{"tags": []}]}`)
+	})
 	node.scene("a zero that equals its base is not written", func(s scene) {
 		s.ana.send(2, create("j", `{"status": "blocked"}`))
 		s.office.look().send(1, save(`{"done": false}`, `{"done": false}`))

@@ -19,6 +19,32 @@ func TestRejectedSavesOfAListEndAsTheLastOnceTheyAreApplied(t *testing.T) {
 	})
 }
 
+func TestALaterOrderStandsAgainstAHeldOne(t *testing.T) {
+	t.Parallel()
+	admin := startWithSteps(t, `{create: inspections, fields: {risk: int, tags: {type: list, of: string}}}`)
+	office, orders := admin.desk("office", "north:crew"), []string{"abc", "acb", "bac", "bca", "cab", "cba"}
+	job := func(risk int, order string) string {
+		return fmt.Sprintf(`{"risk": %d, "tags": ["%c", "%c", "%c"]}`, risk, order[0], order[1], order[2])
+	}
+	admin.publishRules(1, `{name: risk, collection: inspections, valid: 100 / risk > 1}`).has(`{}`)
+	want := map[string]string{}
+	for _, held := range orders {
+		for _, later := range orders {
+			for i, base := range []string{`{}`, job(0, held)} {
+				id := fmt.Sprint(held, later, i)
+				office.send(1, create(id, job(1, "abc")))
+				office.look().send(1, create(id, job(0, held)), based("create", "inspections", id, job(9, later), base)).verdicts("rule_undecided", "applied")
+				want[id] = job(9, later)
+			}
+		}
+	}
+	admin.publishRules(1).has(`{}`)
+	admin.awaitHeld(0)
+	for id := range want {
+		admin.job(office.space, id, 1).has(want[id])
+	}
+}
+
 func TestALaterSaveOfAListStandsAgainstAHeldOne(t *testing.T) {
 	t.Parallel()
 	const seal, worn, vent = `{"text": "Seal", "note": null}`, `{"text": "Seal", "note": "Worn"}`, `{"text": "Vent"}`

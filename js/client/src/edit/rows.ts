@@ -64,7 +64,7 @@ export class RowWriter {
     const array = this.arrayOf(holder);
     const names = Object.keys(values).filter((name) => values[name] !== undefined);
     const start =
-      this.removed(parent, { ...values, id, [position]: undefined }) ??
+      this.removed(parent, { ...values, id }) ??
       this.implied(this.withValues({ [CHOSEN]: id }, values, names));
     const item = this.withValues(start, values, names);
     this.writeArray(holder, spliced(array, indexFor(values[position], array.length), 0, item));
@@ -127,8 +127,9 @@ export class RowWriter {
       const array = listOf(earlier.withIds?.get(this.source.fields[0].slot));
       const index = shownIds(array).findIndex((id) => rowId(record, id) === values.id);
       if (index < 0 || !recall.hasRemoved(record, idOf(array[index]))) continue;
-      if (mayBeCopyOf(values, rowsOf(this.source, record, earlier)[index].view.fields))
-        return array[index];
+      const { fields } = rowsOf(this.source, record, earlier)[index].view;
+      const { position = "" } = this.shape.source!;
+      if (mayBeCopyOf({ ...values, [position]: fields[position] }, fields, 1)) return array[index];
     }
     return undefined;
   }

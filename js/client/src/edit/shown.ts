@@ -12,7 +12,7 @@ import { invalid } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
 import { holds, keysOf, listValue } from "../lens/index.js";
 import type { Fields, Key, Shape, Slot, Value, View } from "../lens/index.js";
-import { give } from "../lens/items/index.js";
+import { give, idsOf } from "../lens/items/index.js";
 import type { Basis } from "../replica/sight.js";
 import { lastFitting, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
@@ -57,15 +57,26 @@ export function findShown(
     ...view.recall.earlierOf(shape.name, present.id),
     ...others.flatMap((other) => other.given(shape.name, present.id)).filter(isSame),
   ];
-  // Only the form's own last save tells of the entries that it has taken out, or has added with no id.
-  const saved = recent.find(({ given }) => given && equal(given, detach(shown)));
-  if (saved && (saved.takenOut!.size > 0 || !equal(saved.given, saved.fields)))
-    return [saved, saved.opening];
   const [found, opening] = lastFitting(recent, ({ fields, given }) =>
     [fields, given].some((each) => mayBeCopyOf(shown, each)),
   );
+  // Only the form's own last save tells of the entries that it has taken out, or has added with no id.
+  const saved = recent.find(({ given }) => given && equal(given, detach(shown)));
+  if (
+    found &&
+    saved &&
+    equal(idsIn(saved), idsIn(found)) &&
+    (saved.takenOut!.size > 0 || !equal(saved.given, saved.fields))
+  )
+    return [saved, opening ?? { cursor: found.cursor, mine: [] }];
   return [found ?? { ...present, ...asShown(view, shape, present, shown) }, opening];
 }
+
+const idsIn = ({ id, withIds, lists = [] }: View): unknown => [
+  id,
+  Array.from(withIds?.values() ?? [], idsOf),
+  lists.flat().map(idsIn),
+];
 
 /** Returns a record with the values that a form showed in place of its present ones. */
 export function asShown(view: SpaceView, shape: Shape, present: View, shown: unknown): Shown {

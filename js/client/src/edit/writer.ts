@@ -112,6 +112,10 @@ export class RecordWriter {
     if (parts.length === 0) return;
     // The app may pass the saved values as the record on show next time.
     noteOps(shape, saved, parts);
+    for (const [key, entry] of takenOut) {
+      const basis = entry.basis as Basis;
+      takenOut.set(key, { ...entry, basis: { ...basis, cursor: basis.cursor ?? opening.cursor } });
+    }
     const given =
       manner.passed && (detach({ ...manner.passed.fields, ...(values as object) }) as Fields);
     view.recall.keep({

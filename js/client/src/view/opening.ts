@@ -1,7 +1,8 @@
 // When a form was opened. A sync can change a record in ways that the app's version does not show, and the app then keeps the same
-// object. Nothing says whether a form with that object is older than the sync, so it counts as old as its values are.
+// object. Nothing says whether a form with that object is older than the sync, so it counts as older.
 
-import type { Cursor, Numbered, View } from "../lens/index.js";
+import type { Cell, Cursor, Numbered, Shape, Source, View } from "../lens/index.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { editsIn, type Basis } from "../replica/sight.js";
 
 /** How far the device had read when it first showed some values, and which of its own edits it showed on top. */
@@ -13,6 +14,24 @@ export interface Opening {
 interface Dated extends View {
   cursor: Cursor;
   opening?: Opening;
+  hasHiddenNews?: boolean;
+}
+
+/** Reports whether a record, or an entry of its lists, has been written since a position in a slot that the app does not show. */
+export function hasHiddenNews(
+  source: Source,
+  shape: Shape,
+  { id, lists = [] }: View,
+  since: number,
+): boolean {
+  const isHidden = ({ stamp: { position }, slot, wide }: Cell) =>
+    position > since && position < FIRST_PENDING_POSITION && (wide || !shape.bySlot.has(slot));
+  return (
+    !!source.record(shape.slot, id)?.cells.some(isHidden) ||
+    lists.some((entries, i) =>
+      entries.some((each) => hasHiddenNews(source, shape.lists[i], each, since)),
+    )
+  );
 }
 
 const ownEdits = ({ basis, lists = [] }: View): Numbered[] => [
@@ -21,13 +40,17 @@ const ownEdits = ({ basis, lists = [] }: View): Numbered[] => [
 ];
 
 /** Returns the opening of a document that shows the same as an earlier one. A restore or a move ends the past. */
-export function openingAfter(earlier: Dated, { basis, cursor }: Dated): Opening | undefined {
+export function openingAfter(
+  earlier: Dated,
+  { basis, cursor, hasHiddenNews }: Dated,
+): Opening | undefined {
   const continues =
     (earlier.basis as Basis).home === (basis as Basis).home &&
     earlier.cursor.epoch === cursor.epoch &&
     earlier.cursor.position <= cursor.position;
   return continues
-    ? (earlier.opening ?? { cursor: earlier.cursor, mine: ownEdits(earlier) })
+    ? (earlier.opening ??
+        (hasHiddenNews ? { cursor: earlier.cursor, mine: ownEdits(earlier) } : undefined))
     : undefined;
 }
 
@@ -36,10 +59,17 @@ export function lastFitting<D extends Dated>(
   latestFirst: readonly D[],
   fits: (document: D) => unknown,
 ): [D?, Opening?] {
-  let at = latestFirst.findIndex(fits);
+  const at = latestFirst.findIndex(fits);
   const found = latestFirst[at];
   let opening = found?.opening;
-  while (found && latestFirst[++at] && fits(latestFirst[at]))
-    opening = openingAfter(latestFirst[at], found) ?? opening;
+  let later = found;
+  // The values that a form has saved were never the present ones.
+  for (const earlier of found
+    ? latestFirst.slice(at + 1).filter((each) => !("takenOut" in each))
+    : []) {
+    if (!fits(earlier)) break;
+    opening = openingAfter(earlier, later) ?? opening;
+    later = earlier;
+  }
   return [found, opening];
 }

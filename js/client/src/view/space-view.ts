@@ -18,7 +18,7 @@ import type { Rows } from "../store/rows.js";
 import { Columns } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
-import { openingAfter } from "./opening.js";
+import { hasHiddenNews, openingAfter } from "./opening.js";
 import { Readers } from "./readers.js";
 import { Recall } from "./recall.js";
 import { ShapeCache, TableCache, type Document, type Observer } from "./table-cache.js";
@@ -150,9 +150,20 @@ export class SpaceView implements Source {
       view.fields = equal(before?.fields, view.fields) ? before!.fields : freeze(view.fields);
     if (view) this.recall.give(view.fields, view);
     if (before && before.fields !== view?.fields) this.recall.keep(before);
-    else if (before) view!.opening = openingAfter(before, view!);
+    if (before && view) this.follow(shape, before, view);
     documents.set(id, { view, stale: false });
     return view;
+  }
+
+  /** Notes in a document what a form that is as old as the one before it has missed. */
+  private follow(shape: Shape, before: Document, view: Document): void {
+    const uncached: Source = { record: (table, id) => this.peek(table, id), children: () => [] };
+    const { position } = before.cursor;
+    view.hasHiddenNews =
+      position < view.cursor.position && hasHiddenNews(uncached, shape, view, position);
+    if (before.fields !== view.fields) return;
+    view.opening = openingAfter(before, view);
+    view.hasHiddenNews ||= before.hasHiddenNews;
   }
 
   /** Returns nothing unless the record, or one of its ancestors, is deleted. */

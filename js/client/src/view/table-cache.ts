@@ -14,7 +14,9 @@ export interface Document extends View {
   collection: string;
   /** How far the device had read its space when it was made. */
   cursor: Cursor;
-  /** It is set if an earlier document had the very same fields. */
+  /** Something that the app cannot see has changed since the last document with other fields. */
+  hasHiddenNews?: boolean;
+  /** It is set if an earlier document had the very same fields before such a change. */
   opening?: Opening;
 }
 
