@@ -19,17 +19,22 @@ We considered a fixed number of places for handshakes and transactions, and did 
 
 The first version had a gap, which its test showed on a busy machine. Transactions passed the turnstile, blocked on the store's lock, and were let go together: a heartbeat waited behind up to 399 of 600. One that has had to wait for the store now passes again, and the most in 165 runs on overloaded cores was 27. We had first blamed the test, whose own work could indeed pile up behind a lock, but mending that was not enough.
 
-The script was then run three times, on a machine that had other work too. In none did a node send its devices away, or did any voter but the killed node lose its vote.
+The script was then run six times, on a machine that had other work too. The last three runs came after that gap was closed. In none did a node send its devices away. Release 0.2, run just before the last, had 5,748 verdicts a second before the fault, and none from 30 s on.
 
 | Verdicts a second before the fault | In the worst 5 s | In the last 30 s |
 |---|---|---|
 | 4,910 | 1,176 | 5,970 |
 | 3,662 | 991 | 4,862 |
 | 2,830, which the script counts as too few to judge | 717 | 5,302 |
+| 2,467, likewise, with a load average of over 100 soon afterwards | 350 | 409 |
+| 3,233, likewise | 928 | 5,376 |
+| 4,428 | 1,243 | 5,243 |
+
+The slow run kept its leaders. It was not profiled, so it is not proved that the machine's other work was the cause.
 
 **Test.** `TestACrowdOfHandshakesLeavesRoom` in `internal/edge/socket`, `TestACrowdOfSpacesWithWorkLeavesRoom` in `internal/shard/lead`, `TestACrowdOfComputationsThatYieldLeavesRoom` in `internal/pause`, and `TestANodeThatReachesItsPeersIsNotCutOffForWantOfLeaders` in `internal/replication/cluster`.
 
-**Cost.** While every core is busy, a transaction or a new connection may wait for one more round of the scheduler. These are single runs with no fault, of 18,000 devices and 450,000 records on three cores:
+**Cost.** While every core is busy, a transaction or a new connection may wait for one more round of the scheduler. A leader whose spaces are all cold also seems slower to reach its full rate, as the first column above shows. These are single runs with no fault, of 18,000 devices and 450,000 records on three cores:
 
 | Edits offered a second | | Release 0.2 | With the fix |
 |---|---|---|---|
