@@ -64,8 +64,8 @@ func (c *conn) nextDeparture(frames string) (d departure, start, end int, ok boo
 	return d, start, end, ok
 }
 
-// exposeDepartures replaces each segment that has such a departure with its changes. The caller holds c.mu.
-func (c *conn) exposeDepartures(frames string) string {
+// exposeDepartures replaces each segment that has such a departure with its changes after a cursor. The caller holds c.mu.
+func (c *conn) exposeDepartures(frames string, cursor uint64) string {
 	var exposed strings.Builder
 	for rest := frames; rest != ""; {
 		frame, after, err := wire.NextFrame(rest)
@@ -75,6 +75,7 @@ func (c *conn) exposeDepartures(frames string) string {
 		encoded := rest[:len(rest)-len(after)]
 		if segment, isSegment := frame.(*wire.Segment); isSegment {
 			changes, _ := segment.Frames.Unpack(wire.MaxUnpackedBytes)
+			changes = changesAfter(changes, cursor)
 			if _, _, _, ok := c.nextDeparture(changes); ok {
 				encoded = changes
 			}
@@ -83,6 +84,20 @@ func (c *conn) exposeDepartures(frames string) string {
 		rest = after
 	}
 	return exposed.String()
+}
+
+// changesAfter leaves out the start of a segment, which the device has. A packed segment can be continued on the next connection.
+// Unpacked, that start could fill every connection (P13).
+func changesAfter(changes string, cursor uint64) string {
+	for changes != "" {
+		var change wire.Change
+		rest, err := wire.DecodeChange(changes, &change)
+		if err != nil || change.Last() > cursor {
+			break
+		}
+		changes = rest
+	}
+	return changes
 }
 
 // mayOvertakeArrival reports whether a live frame is a departure for a space whose feed is behind. The caller holds c.mu.
@@ -104,7 +119,7 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 	if !page.HasMoves || c.out.IsBrief() || len(c.follows) == 1 {
 		return page.Frames, false
 	}
-	frames := c.exposeDepartures(page.Frames)
+	frames := c.exposeDepartures(page.Frames, f.next.Cursor)
 	d, start, end, ok := c.nextDeparture(frames)
 	if !ok {
 		return frames, false

@@ -159,3 +159,22 @@ func TestADeviceHearsOfEachArrivalBeforeItsDeparture(t *testing.T) {
 		}))
 	}
 }
+
+// If each connection began with what the device has, one that is too short for that would never bring anything new (P13).
+func TestASegmentThatIsUnpackedForADepartureBeginsAtTheCursor(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	const cursor = 20
+	d := s.dial(t, hello("ana:north", 1))
+	for seq := range uint64(cursor) {
+		d.push(run(crew, seq+1, 1, create(fmt.Sprint(seq), strings.Repeat("long ", 200))))
+	}
+	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "0"}
+	must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: away, Record: key, Seen: cursor}, nil))
+	must.Do(t, s.Upkeep.Fold(t.Context(), s.Leader, s.Shards.Of(crew), crew))
+	d = s.dial(t, hello("ana:north", 1), &wire.Follow{Space: crew, Cursor: cursor}, &wire.Follow{Space: away, Tail: true})
+	d.cursors[crew] = cursor
+	if first := await[*wire.Change](d); first.Position != cursor+1 {
+		t.Errorf("the feed begins at position %d", first.Position)
+	}
+}
