@@ -102,6 +102,8 @@ type run struct {
 	shape shape // of a record
 	// computed has the slots, in all versions, of each field that starts from a formula.
 	computed map[string][]*lens.Slot
+	// firstUnread is the first line that is too bad for its items to be known.
+	firstUnread int
 	// later has the rows that wait until the whole source has been read.
 	later []*item
 }
@@ -156,6 +158,9 @@ func (im *Import) Run(ctx context.Context, source Source) (Counts, error) {
 		if it.err == nil {
 			encoded, _ := json.Marshal(row.Values) // they are text, or have come from JSON
 			it.err, bytes = r.prepare(it, row, encoded), bytes+len(encoded)
+		}
+		if it.err != nil {
+			r.firstUnread = cmp.Or(r.firstUnread, it.line)
 		}
 		if window = append(window, it); len(window) == windowRows || bytes >= windowBytes {
 			failure, window, bytes = r.send(ctx, window, row.Progress), nil, 0

@@ -53,17 +53,23 @@ func (r *run) noteHolder(space *spaceState, id string, record map[string]any) {
 
 // sendPutOff sends the rows that were put off. Each is compared with its record as it was first read, but for the items that change rows.
 func (r *run) sendPutOff(ctx context.Context) error {
-	moving := map[xxh3.Uint128]any{}
+	moving, isClaimed := map[xxh3.Uint128]any{}, map[xxh3.Uint128]bool{}
 	for _, it := range r.later {
-		for _, id := range it.claims { // a row that could not be a new record has not listed its items
-			r.lines[keyOf(it.space, id)] = it.line
+		for _, id := range it.claims {
+			isClaimed[keyOf(it.space, id)] = true
 		}
 	}
 	for _, it := range r.later {
-		it.drops = slices.DeleteFunc(it.drops, func(id recordID) bool { return r.lines[keyOf(it.space, id)] == 0 }) // those are deleted
 		for _, id := range it.drops {
-			moving[keyOf(it.space, id)] = r.takeOut(it.record, id)
+			if key := keyOf(it.space, id); isClaimed[key] {
+				moving[key] = r.takeOut(it.record, id)
+			} else if line := r.lines[key]; line != 0 {
+				it.err = fmt.Errorf("its item %.60q of %s cannot go to line %d, whose record is new or has gone", id.id, id.collection, line)
+			} else if r.firstUnread != 0 {
+				it.err = fmt.Errorf("it would delete the item %.60q of %s, which a bad row may list: correct line %d first", id.id, id.collection, r.firstUnread)
+			}
 		}
+		it.drops = slices.DeleteFunc(it.drops, func(id recordID) bool { return !isClaimed[keyOf(it.space, id)] }) // those are deleted
 	}
 	for _, it := range r.later {
 		it.isPutOff = false

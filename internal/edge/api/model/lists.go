@@ -76,7 +76,11 @@ func Lacking(known, wanted []Erasure) []Erasure {
 	return slices.DeleteFunc(slices.Clone(wanted), func(e Erasure) bool { return isKnown[nameOf(e)] })
 }
 
-// Due returns what a cluster that has some erasures needs in order to repeat others: those that it lacks, and every file that was kept.
+// Due returns what a cluster that has some erasures needs in order to repeat others: those that it lacks, and with them every file that was kept.
 func Due(done, wanted []Erasure) []Erasure {
-	return Lacking(slices.DeleteFunc(slices.Clone(done), func(e Erasure) bool { return e.Kept }), wanted)
+	due := Lacking(slices.DeleteFunc(slices.Clone(done), func(e Erasure) bool { return e.Kept }), wanted)
+	if !slices.ContainsFunc(due, func(e Erasure) bool { return !e.Kept }) {
+		return nil
+	}
+	return due
 }

@@ -1,0 +1,51 @@
+// Promised (docs/erasure.md): a file goes with the last record that names it, and a restore repeats the erasures that its backup lacks.
+//
+// Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
+import assert from "node:assert/strict";
+import { hash } from "node:crypto";
+import { knownBug, show, SPACE, story, World } from "./world.js";
+
+const BYTES = "a photo";
+const HASH = hash("sha256", BYTES);
+const photoAt = (w) => `${w.url}/v1/spaces/${SPACE}/files/${HASH}`;
+
+async function start() {
+  const w = await World.start([`{create: jobs, fields: {photo: file}}`]);
+  const upload = await fetch(`${photoAt(w)}/upload?type=image/jpeg`, {
+    method: "POST",
+    body: BYTES,
+  });
+  const set = { photo: (await upload.json()).ref };
+  await w.post(
+    1,
+    ["1", "2"].map((id) => ({ op: "create", collection: "jobs", id, set })),
+  );
+  await w.http("records/jobs/1/erase?version=1", {});
+  return w;
+}
+
+knownBug(
+  "a photo goes with its last job, if that is erased while `erase again` runs",
+  /^the photo can still be downloaded/,
+  async () => {
+    const w = await start();
+    // The command takes these two steps first and last.
+    const take = async (step) => {
+      const body = show({ space: SPACE, file: HASH, step });
+      const reply = await fetch(`${w.url}/v1/admin/erasures/file`, { method: "POST", body });
+      assert.equal(reply.status, 200);
+    };
+    await take("hold");
+    await w.http("records/jobs/2/erase?version=1", {});
+    await take("release");
+    assert.deepEqual(await w.list(1, "jobs"), []);
+    assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
+  },
+);
+
+story("a backup is restored although a quarantined space has a kept photo", async () => {
+  const w = await start();
+  await w.quarantine(SPACE, true);
+  w.backup();
+  await assert.doesNotReject(w.restore());
+});
