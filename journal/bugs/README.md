@@ -1113,6 +1113,31 @@ These were open in release 0.1. Each is gone, or its user is now told: see [thei
 - [An empty cell left a field that had been written under an older name](upsert-leaves-a-written-field-that-it-should-empty.md)
 - [An upsert undid what a colleague wrote while it ran](upsert-silently-undoes-edits-made-while-it-runs.md)
 - [A value that was saved went on following its formula](written-value-follows-its-formula.md)
+- [After moves, a device on a link that keeps dropping never catches up](catch-up-after-moves-never-ends-on-a-dropping-link.md)
+- [A copied form could not remove a tag that had been added again](copied-form-cannot-remove-a-readded-tag.md)
+- [An export fails if a space both trims its log and has a move](export-fails-after-a-move-in-a-trimmed-space.md)
+- [A new form had a conflict with a write that had changed nothing](fresh-form-conflicts-with-a-value-sent-back.md)
+- [A held reordering spoiled its writer's later one](held-reorder-spoils-the-later-order.md)
+- [An item that was moved to the end of a list showed first](item-added-last-shows-first.md)
+- [A long chain of versions exhausted every node](long-version-chain-exhausts-every-node.md)
+- [A lost address came back with other parts than it had](lost-whole-forgets-its-parts.md)
+- [A new item came with the photos of one that a colleague had removed](new-item-revives-a-colleagues-removed-one.md)
+- [A large value that was saved often exhausted the node](often-saved-large-value-exhausts-the-node.md)
+- [One damaged note closed a recovered cluster](one-damaged-note-closes-a-recovered-cluster.md)
+- [One token took every core](one-token-takes-every-core.md)
+- [A photo outlives its last job if that is erased while erasures are repeated](photo-outlives-an-erasure-during-erase-again.md)
+- [A row that was created anew had its deleted values](recreated-row-gets-its-deleted-values.md)
+- [A rejected street was stored by the next edit of its address](rejected-street-takes-effect-untold.md)
+- [A restore failed on a quarantined space, although no erasure was due](restore-fails-on-a-kept-photo-in-a-quarantined-space.md)
+- [A rule on an unchanged value refused an item's move](rule-on-an-unchanged-value-stops-a-revert.md)
+- [A stale HTTP save of 10,000 items stops its space for 47 s](stale-http-save-of-a-long-array-freezes-the-space.md)
+- [`synced()` resolved while an unfollowed space still had an erased record](synced-leaves-erased-records-of-an-unfollowed-space.md)
+- [A test of a reader that is behind failed on a busy machine](test-of-a-stale-reader-fails-on-a-busy-machine.md)
+- [A test of an amendment read the records before they were repaired](test-of-an-amendment-reads-before-the-repair.md)
+- [A test of verdicts for a dropped link failed on a busy machine](test-of-unheard-verdicts-fails-on-a-busy-machine.md)
+- [A typo in one row of an upsert deleted the item that it was to take](typo-in-an-upsert-deletes-a-moving-item.md)
+- [An upsert misplaces a moved item beside one with no id](upsert-misplaces-an-item-beside-one-with-no-id.md)
+- [A whole copy dropped a colleague's item from a wrapped array](whole-form-drops-a-wrapped-item-untold.md)
 
 ## Limits
 
