@@ -100,9 +100,13 @@ class Play {
     const sides = conflicts.map(({ id, kind, fields, lost, won }) =>
       [id, kind, fields, lost.subject, won.subject].join(" "),
     );
-    // A delete that comes last finds no work in an item that its author has removed again.
+    // A delete that comes last finds no work in an item that has been removed again.
+    const { before, during, after } = this.story;
+    const removals = [...before, ...during, ...after].filter(({ action }) => action === "remove");
     const losers = conflicts
-      .filter(({ fields }) => fields.length > 0)
+      .filter(
+        ({ id, fields }) => fields.length > 0 || !removals.some(({ job }) => JOBS[job] === id),
+      )
       .map(({ lost }) => lost.subject);
     return { values, losers, told: [...sides, ...rejected].toSorted() };
   }

@@ -33,8 +33,11 @@ func (r *record) judgeSum(writes []change) bool {
 }
 
 // mayBeRecount reports whether a change takes away more than a few, and so takes a sum below zero, where its author did not have it.
-// Two people who each type 12 over 500 do not mean -476.
+// Two people who each type 12 over 500 do not mean -476. A device's increment is never one, but a program's may be a typed figure.
 func (c change) mayBeRecount(present, result float64) bool {
+	if w := c.by.Find(c.slot.ID); w != nil && w.Increment && !c.by.Program {
+		return false
+	}
 	return c.base != "" && result < 0 && min(present, figure(c.value)) >= 0 && figure(c.base)-figure(c.value) > 10
 }
 

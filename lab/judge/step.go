@@ -226,6 +226,9 @@ func (s step) judgeStanding(p piece, changes []change) (stands bool) {
 	isDropped := !slices.ContainsFunc(changes, func(c change) bool { return hasPiece(s.before.read(c.slot), p.text) })
 	if !slices.ContainsFunc(s.final.Conflicts, func(c lens.Conflict) bool {
 		won, lost := c.Won.Op == s.by.key, c.Lost.Op == p.by.key
+		if won && c.Lost.Op == c.Won.Op && p.by.author != s.by.author { // a doubt is told only to its own author
+			return false
+		}
 		return isDropped && won && lost || (won || lost) && slices.Contains(s.piecesIn(slot, c.Lost.Sets...), p.text)
 	}) {
 		s.fail("P12", "%v had not seen %v put %q in %s, and has made that %s from %s, and no conflict brings it back",

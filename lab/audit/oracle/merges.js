@@ -38,7 +38,7 @@ export function checkMerges(run, log, conflicts) {
     const past = pasts.get(edit.op.id) ?? [];
     if (before) {
       checkResult(run, edit, past, before, after);
-      for (const { fact, writers } of overwritten(edit, past, before, after)) {
+      for (const { fact, writers } of overwritten(run, edit, past, before, after)) {
         run.tally.overwrites++;
         if (writers.some(({ position }) => told.has(`${position} ${edit.position}`))) continue;
         const change = `${fact} ${show(before[fact])} with ${show(after[fact])}`;
@@ -94,8 +94,19 @@ function checkResult(run, edit, past, before, after) {
   }
 }
 
+function piecesOf({ fact }, text) {
+  const between = WHOLES.get(fact)?.between;
+  return between && typeof text === "string" ? text.split(between).filter(Boolean) : [];
+}
+
+/** The pieces of a part that a write of the whole text has taken away, although its author did not have them on show. */
+function droppedPieces(write, part, after) {
+  const known = [write.base, after[write.fact]].flatMap((text) => piecesOf(write, text));
+  return piecesOf(write, part).filter((piece) => !known.includes(piece));
+}
+
 /** The values that an edit has replaced, which colleagues had written, and which its author had not seen. */
-function* overwritten(edit, past, before, after) {
+function* overwritten(run, edit, past, before, after) {
   for (const write of writesOf(edit)) {
     // A value that its author had on show is not lost in silence, whoever has written it again since.
     if (same(write.base, before[write.fact])) continue;
@@ -108,8 +119,15 @@ function* overwritten(edit, past, before, after) {
           !same(step.before[fact], step.after[fact]) ||
           isUntranslated(step.before, fact),
       );
+      const dropped = droppedPieces(write, before[fact], after);
+      const addsPiece = (other, w) =>
+        w.fact === write.fact &&
+        WHOLES.get(w.fact)?.since <= run.latest[other.revision] &&
+        dropped.some((p) => piecesOf(w, w.value).includes(p) && !piecesOf(w, w.base).includes(p));
       const wroteIt = (other) =>
-        writesOf(other).some((w) => w.fact === fact && same(w.value, before[fact]));
+        writesOf(other).some((w) =>
+          w.fact === fact ? same(w.value, before[fact]) : addsPiece(other, w),
+        );
       const [first, ...later] = past.slice(since).map((step) => step.edit);
       if (!wroteIt(first) || !hadMissed(edit, first)) continue;
       // The conflict may name an edit in which that colleague wrote the value again.

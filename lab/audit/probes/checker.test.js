@@ -102,6 +102,26 @@ test("an overwrite needs a conflict unless its author had seen the value", () =>
   assert.deepEqual(play(created), ["P12"]);
 });
 
+test("a text that stays whole after a shift needs a conflict with whoever wrote the text before", () => {
+  const base = { maker: "Ash / York / UK" };
+  const write = (tag, at, op, set) => ({
+    ...edit(tag, at, op, set),
+    version: 1,
+    result: replaced({}, "maker", set.maker),
+  });
+  const first = write("office#1", 1, "create", base);
+  const hers = write("office#2", 2, "update", { maker: "Ash / UK / Oak" });
+  const his = {
+    ...write("tablet#1", 3, "update", { maker: "Ash / York" }),
+    base,
+    marks: [first.tag],
+  };
+  const play = (conflicts) =>
+    broken({ office: [first, hers], tablet: [launch, his] }, [first, hers, his], conflicts);
+  assert.deepEqual(play([{ lost: 2, won: 3 }]), []);
+  assert.deepEqual(play([]), ["P12"]);
+});
+
 /** Reports whether a write may change a record that has had some values written into one that has had others. */
 function allows(write, present, result) {
   const factsOf = (values) =>
