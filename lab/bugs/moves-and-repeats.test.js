@@ -83,14 +83,35 @@ story("a late writer is told that she has overwritten the new crew's work", asyn
   assert.deepEqual(ana.db.conflicts, []);
 });
 
+const CUSTOMERS = [
+  "{create: orders, fields: {customer: string}}",
+  [
+    "{extract: orders, key: customer, into: customers, reference: customer_id}",
+    "{add: customers.hazard, type: string}",
+  ],
+];
+
+for (const longer of [SPACE, OTHER]) {
+  story(`to overwrite a copied customer unseen conflicts, if ${longer} is ahead`, async () => {
+    const w = await World.start(CUSTOMERS);
+    const order = (id, space) =>
+      w.post(1, op("create", "orders", id, { customer: "Wile" }), { space, writer: id });
+    for (let i = 0; i < 10; i++) await order(`x${i}`, longer);
+    await order("hers", SPACE);
+    await order("his", OTHER);
+    const bo = (await w.device(2, [OTHER])).off();
+    await w.post(2, op("update", "customers", "Wile", { hazard: "Dog" }));
+    await bo.db.space(OTHER).customers.update("Wile", { hazard: "Steps" });
+    await move(w, SPACE, OTHER, "orders/hers");
+    await bo.sync();
+    assert.equal((await there(w, "records/customers/Wile?version=2")).hazard, "Steps");
+    assert.match(JSON.stringify(await there(w, "conflicts?version=2")), /Dog/);
+    assert.equal(bo.db.conflicts.length, 1);
+  });
+}
+
 story("a moved order finds what was written to its customer", async () => {
-  const w = await World.start([
-    "{create: orders, fields: {customer: string}}",
-    [
-      "{extract: orders, key: customer, into: customers, reference: customer_id}",
-      "{add: customers.hazard, type: string}",
-    ],
-  ]);
+  const w = await World.start(CUSTOMERS);
   const note = (id, hazard, as) => w.post(2, op("update", "customers", id, { hazard }), as);
   const bo = { space: OTHER, writer: "bo" };
   await w.post(1, op("create", "orders", "his", { customer: "Acme" }), bo);

@@ -54,7 +54,8 @@ func referencesToEntities(catalog *schema.Catalog) map[schema.Slot][]schema.Link
 }
 
 // newEntities returns the puts of those of a parcel's entities of which a space has never had a record.
-func (p *Parcel) newEntities(v *space.View) (puts []lens.Effect) {
+// Anybody there could write to them already, so their cells take the position of the arrival: nobody who is behind that has seen them.
+func (p *Parcel) newEntities(v *space.View, position uint64) (puts []lens.Effect) {
 	erased := v.Translator().Catalog().Erased()
 	for _, put := range p.Entities {
 		if v.Record(put.Record.Table, put.Record.ID).Exists() || seat.Read(v, put.Record.Key) != nil {
@@ -63,6 +64,9 @@ func (p *Parcel) newEntities(v *space.View) (puts []lens.Effect) {
 		redactor := lens.Redactor{Fields: v.Translator().Catalog().ErasedItemFields()}
 		redactor.Cells(&put.Whole.Cells)
 		put.Whole.Cells = slices.DeleteFunc(slices.Clone(put.Whole.Cells), func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })
+		for i := range put.Whole.Cells {
+			put.Whole.Cells[i].Epoch, put.Whole.Cells[i].Position = v.Epoch(), position
+		}
 		put.Op, put.Space = len(puts), p.From
 		puts = append(puts, put)
 	}

@@ -213,7 +213,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			seat.Put(tx, a.Key, seat.Seat{Home: a.Home, Pointer: a.Home})
 		}
 	}
-	effects := parcel.newEntities(tx.View)
+	effects := parcel.newEntities(tx.View, first)
 	var notes []space.Note
 	var unrepaired []lens.Key
 	position, size := first, 0
