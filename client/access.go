@@ -55,12 +55,13 @@ func (c *Client) retryAllowed() error {
 	hasRetried := false
 	err := c.update(func() error {
 		allowed := c.editsWhere(isAllowed)
-		replaced := retyped(c.translator, allowed)
+		replaced, restsOn := chainsOfFigures(c.translator, allowed)
 		for _, e := range allowed {
 			undoes := func(later *Edit) bool {
 				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && mayUndo(c.translator, e, later)
 			}
-			if e.notes.Overtaken = replaced[e] || slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
+			lacksBase := slices.ContainsFunc(restsOn[e], func(earlier *Edit) bool { return earlier.notes.Overtaken })
+			if e.notes.Overtaken = replaced[e] || lacksBase || slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
 				c.saveEdit(e)
 			} else if _, err := c.retry(e); err != nil {
 				return err
@@ -76,14 +77,16 @@ func (c *Client) retryAllowed() error {
 	return err
 }
 
-// retyped returns the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice.
-func retyped(t *lens.Translator, edits []*Edit) map[*Edit]bool {
+// chainsOfFigures returns the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice.
+// A figure that was typed over others counts only its difference, and so rests on their edits.
+func chainsOfFigures(t *lens.Translator, edits []*Edit) (replaced map[*Edit]bool, restsOn map[*Edit][]*Edit) {
 	type sum struct {
 		space string
 		key   lens.Key
 		slot  schema.Slot
 	}
 	replaced, shown, figures := map[*Edit]bool{}, map[sum][]*Edit{}, map[sum]value.Raw{}
+	restsOn, typed := map[*Edit][]*Edit{}, map[sum]int{} // where the last typed figure is in shown
 	for _, e := range edits {
 		for _, op := range e.edit.Ops {
 			for _, w := range op.Writes {
@@ -94,13 +97,15 @@ func retyped(t *lens.Translator, edits []*Edit) map[*Edit]bool {
 					for _, earlier := range shown[at] {
 						replaced[earlier] = true
 					}
-					shown[at] = nil
+					shown[at], typed[at] = nil, 0
+				} else if !w.Increment {
+					restsOn[e], typed[at] = append(restsOn[e], shown[at][typed[at]:]...), len(shown[at])
 				}
 				shown[at], figures[at] = append(shown[at], e), w.Value
 			}
 		}
 	}
-	return replaced
+	return replaced, restsOn
 }
 
 // mayUndo reports whether an edit may undo a later one. Two versions may keep one field in different slots.

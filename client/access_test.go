@@ -53,6 +53,23 @@ func TestOnlyTheLastFigureThatWasTypedIntoASumIsSentAgain(t *testing.T) {
 	counts(t, c, "1 pending, 2 rejected, 0 aside, 0 conflicts")
 }
 
+func TestAFigureIsNotSentAgainWithoutTheEditThatItCorrects(t *testing.T) {
+	c := offline(t, NewMemory(), bundleOf(t, 1, "{create: inspections, fields: {used: {type: int, merge: sum}, spare: {type: int, merge: sum}}}"), here)
+	echo(t, c, create(t, c.Space(here), fields{"used": 0, "spare": 0}))
+	update := func(set fields) *Edit { return must.Get(c.Space(here).Update("inspections", "i1", set)) }
+	forbid := func(edits ...*Edit) {
+		for _, e := range edits {
+			must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
+		}
+	}
+	forbid(update(fields{"used": 5, "spare": 20}), update(fields{"spare": 21}))
+	forbid(update(fields{"used": 5}))
+	c.writable = []string{"*"}
+	must.Do(t, c.retryAllowed())
+	counts(t, c, "1 pending, 2 rejected, 0 aside, 0 conflicts")
+	shows(t, c.Space(here), "spare", 0.0)
+}
+
 func TestSyncReportsARetryThatCouldNotBeSavedAndMakesItLater(t *testing.T) {
 	storage := &refusingStorage{Memory: NewMemory()}
 	network := session.Network{

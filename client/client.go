@@ -198,7 +198,10 @@ func (c *Client) Close() error {
 // Sync waits until every edit made so far has its verdict, and the device holds everything that
 // was acknowledged in its spaces by then. It does not connect a client that is offline.
 // It fails while the storage cannot be rid of erased values, or cannot queue the edits that a new token allows.
-func (c *Client) Sync(ctx context.Context) error {
+func (c *Client) Sync(ctx context.Context) error { return c.syncAnd(ctx, c.finishErasing) }
+
+// syncAnd is Sync with another last step.
+func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
@@ -217,7 +220,7 @@ func (c *Client) Sync(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if locked(c, &c.requeues) == requeues {
-			return cmp.Or(c.askAboutErasures(ctx), c.finishErasing())
+			return cmp.Or(c.askAboutErasures(ctx), finish())
 		}
 	}
 }

@@ -24,6 +24,9 @@ const (
 // maxStrangers is how often something else may answer in a node's place, although the device syncs in between, before a move fails.
 const maxStrangers = 5
 
+// noKeys is how a node of release 0.2 refuses a move that has a key.
+const noKeys = `there is no parameter "key"`
+
 // errStranger may be from a captive portal, which ends, or from a proxy that will never pass the request on.
 var errStranger = errors.New("something other than a node answered")
 
@@ -44,27 +47,32 @@ const CutOff MoveOption = 1
 func (s *Space) Move(ctx context.Context, collection, id, to string, options ...MoveOption) error {
 	body, _ := json.Marshal(map[string]any{"to": to, "cutOff": slices.Contains(options, CutOff)}) // it holds only text and a flag
 	c, network := s.client, &s.client.config.Network
-	if err := c.Sync(ctx); err != nil {
+	sync := func() error { return c.syncAnd(ctx, func() error { return nil }) } // a move needs no room to overwrite erased values
+	if err := sync(); err != nil {
 		return err
 	}
 	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: network.TLS}
 	defer transport.CloseIdleConnections()
-	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d&key=%s", url.PathEscape(s.name), url.PathEscape(collection),
-		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number, rand.Text())
+	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d", url.PathEscape(s.name), url.PathEscape(collection),
+		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number)
+	key, client := "&key="+rand.Text(), &http.Client{Transport: transport, Timeout: moveTimeout}
 	for try, strangers := 0, 0; ; try++ {
 		node := strings.TrimSuffix(network.URLs[try%len(network.URLs)], "/")
 		if rest, ok := strings.CutPrefix(node, "ws"); ok {
 			node = "http" + rest
 		}
-		refusal, err := c.askToMove(ctx, &http.Client{Transport: transport, Timeout: moveTimeout}, node+path, to, body)
+		refusal, err := c.askToMove(ctx, client, node+path+key, to, body)
+		if refusal != nil && strings.HasPrefix(refusal.Detail, noKeys) {
+			refusal, err = c.askToMove(ctx, client, node+path, to, body)
+		}
 		if refusal != nil {
 			return refusal
 		} else if err == nil {
-			return c.Sync(ctx)
+			return sync()
 		} else if errors.Is(err, errStranger) {
 			if strangers++; strangers == maxStrangers {
 				return &MoveError{Detail: err.Error()}
-			} else if err := c.Sync(ctx); err != nil {
+			} else if err := sync(); err != nil {
 				return err
 			}
 		}

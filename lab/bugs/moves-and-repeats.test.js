@@ -168,6 +168,24 @@ story("forbidden edits are retried unless they would undo a pending one", async 
   assert.deepEqual([title, used, status, codes(ana)], ["Friday", 5, "done", ["forbidden"]]);
 });
 
+story("a forbidden figure is not retried without the edit that it corrects", async () => {
+  const sum = "{type: int, merge: sum}";
+  const w = await World.start([`{create: jobs, fields: {used: ${sum}, spare: ${sum}}}`], {
+    auth: true,
+  });
+  await w.post(1, op("create", "jobs", "j", { used: 0, spare: 0 }));
+  const ana = (await w.device(1, [SPACE], w.token("ana", "--read", SPACE))).off();
+  await ana.s.jobs.update("j", { used: 5, spare: 20 });
+  await ana.s.jobs.update("j", { spare: 21 });
+  await ana.sync();
+  await ana.s.jobs.update("j", { used: 5 });
+  await ana.sync();
+  ana.db.setToken(w.token("ana", "--write", SPACE));
+  await w.settle();
+  const { used, spare } = await w.get(1, "jobs", "j");
+  assert.deepEqual([used, spare, codes(ana)], [5, 0, ["forbidden", "forbidden"]]);
+});
+
 story("a connected device hears that mended rules have refused its held edit", async () => {
   const w = await World.start([JOBS], { auth: true });
   const allow = (test) =>

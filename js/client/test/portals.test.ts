@@ -1,6 +1,7 @@
-// Requests for a move that something other than a node answers.
+// What can get in the way of a request for a move.
 
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { launch } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
@@ -28,4 +29,30 @@ test("a move waits out a captive portal, and uses the app's own fetch", async ()
 test("a move fails if a proxy carries edits and never its request", async () => {
   const answers = Array.from({ length: 100 }, () => Response.json({}));
   await expect(move("b", answers)).rejects.toThrow("something other than a node answered 200");
+});
+
+test("a move does without its key at a node of release 0.2", async () => {
+  const problem = {
+    code: "bad_request",
+    detail: 'there is no parameter "key"; see /v1/openapi.yaml',
+  };
+  const refusal = { status: 400, headers: { "Content-Type": "application/problem+json" } };
+  const { inspections } = await launch(5, {
+    url: cluster.url,
+    fetch: async (url, request) =>
+      url.includes("&key=") ? Response.json(problem, refusal) : fetch(url, request),
+  });
+  await inspections.create({ id: "c", title: "Pump" });
+  await inspections.move("c", "south:c");
+  expect(await cluster.records("south:c", 5)).toMatchObject([{ id: "c" }]);
+});
+
+test("a move does not wait for room to overwrite erased values", async () => {
+  const sweep = () => Promise.reject(new Error("the disk is full"));
+  const storage = { open: async () => Object.assign(await memory().open(), { sweep }) };
+  const { db, inspections } = await launch(5, { url: cluster.url, storage });
+  await inspections.create({ id: "d", title: "Pump" });
+  await inspections.move("d", "south:d");
+  expect(await cluster.records("south:d", 5)).toMatchObject([{ id: "d" }]);
+  await expect(db.synced()).rejects.toThrow("the disk is full");
 });

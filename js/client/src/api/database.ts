@@ -340,9 +340,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
    * rejects only if the database is closed, the app needs an upgrade, or the storage cannot be read or be rid of erased values.
    */
   synced(): Promise<void> {
-    const done = this.milestones()
-      .then(({ hasVerdicts, hasReceived }) => this.until(() => hasVerdicts() && hasReceived()))
-      .then(() => this.store.swept());
+    const done = this.exchanged().then(() => this.store.swept());
     done.catch(() => {}); // a caller that has stopped waiting should not crash when the app closes
     return done;
   }
@@ -408,6 +406,12 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     };
   }
 
+  /** The same as `synced`, but old copies of erased values may still be in the storage. */
+  private async exchanged(): Promise<void> {
+    const { hasVerdicts, hasReceived } = await this.milestones();
+    await this.until(() => hasVerdicts() && hasReceived());
+  }
+
   private async move(record: string[], to: string, cutOff?: boolean): Promise<void> {
     checkSpace(to);
     // As an edit does, a move belongs to whoever asked for it, and waits while somebody else is signed in.
@@ -417,13 +421,13 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       const given = await this.until(isBack).then(() => this.credentials.token());
       return isBack() ? given : token();
     };
-    await this.synced();
+    await this.exchanged();
     // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
     const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
     const path = `/v1/spaces/${parts.join("/")}/move?version=${this.version}`;
     const { urls, fetch } = this;
-    await askToMove({ urls, fetch, token, synced: () => this.synced() }, path, { to, cutOff });
-    await this.synced();
+    await askToMove({ urls, fetch, token, synced: () => this.exchanged() }, path, { to, cutOff });
+    await this.exchanged();
   }
 
   private get situation(): Situation {

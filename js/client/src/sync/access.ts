@@ -33,38 +33,48 @@ export function takeAllowed(
   user: string,
   lenses: Translator,
 ): string[] {
-  const allowed = allowedBy(token, tx, user);
+  const allowed = allowedBy(token, tx, user).sort(([a], [b]) => (a < b ? -1 : 1));
   const queue = [...tx.all(QUEUE)].filter(([, edit]) => isOwn(edit, user));
-  const replaced = retyped(allowed, lenses);
+  const { leftOut, restsOn } = chainsOfFigures(allowed, lenses);
   return allowed.flatMap(([key, edit]) => {
     if (
-      !replaced.has(key) &&
+      !leftOut.has(key) &&
+      !restsOn.get(key)?.some((earlier) => leftOut.has(earlier)) &&
       !queue.some(([at, later]) => at > key && !later.ops[0].again && undoes(edit, later, lenses))
     )
       return key;
+    leftOut.add(key);
     tx.put(REJECTED, key, { ...edit, awaitsAccess: false });
     return [];
   });
 }
 
-/** Returns the keys of the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice. */
-function retyped(edits: [string, WrittenEdit][], lenses: Translator): Set<string> {
-  const replaced = new Set<string>();
-  const sums = new Map<string, { keys: string[]; figure?: Value }>();
-  for (const [key, { space, version, ops }] of edits.toSorted(([a], [b]) => (a < b ? -1 : 1))) {
+/**
+ * Leaves out the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice.
+ * A figure that was typed over others counts only its difference, and so rests on their edits.
+ */
+function chainsOfFigures(edits: [string, WrittenEdit][], lenses: Translator) {
+  const leftOut = new Set<string>();
+  const restsOn = new Map<string, string[]>();
+  const sums = new Map<string, { keys: string[]; typed?: number; figure?: Value }>();
+  for (const [key, { space, version, ops }] of edits) {
     for (const { table, id, writes } of ops) {
       for (const write of writes.filter(
         (w) => w.base && lenses.rules.of(w.slot, version) === "sum",
       )) {
         const sum = entry(sums, [space, table, write.slot, id].join(" "), () => ({ keys: [] }));
         if (!write.increment && baseOf(write) !== sum.figure)
-          for (const earlier of sum.keys.splice(0)) replaced.add(earlier);
+          for (const earlier of sum.keys.splice(0)) leftOut.add(earlier);
+        if (!write.increment) {
+          restsOn.set(key, sum.keys.slice(sum.typed).concat(restsOn.get(key) ?? []));
+          sum.typed = sum.keys.length;
+        }
         sum.keys.push(key);
         sum.figure = write.value;
       }
     }
   }
-  return replaced;
+  return { leftOut, restsOn };
 }
 
 /** Reports whether an edit may undo a later one. Two versions may keep one field in different slots. */

@@ -9,6 +9,8 @@ const RETRY_MS = 1000;
 const PATIENCE_MS = 15_000;
 /** How often something else may answer in a node's place, although the device syncs in between, before the move fails. */
 const MAX_STRANGERS = 5;
+/** How a node of release 0.2 refuses a move that has a key. */
+const NO_KEYS = 'there is no parameter "key"';
 
 export interface Mover {
   urls: readonly string[];
@@ -23,15 +25,18 @@ export async function askToMove(
   path: string,
   body: { to: string; cutOff?: boolean },
 ): Promise<void> {
-  const keyed = `${path}&key=${newId()}`; // or a repeat would undo a later move back
+  const key = `&key=${newId()}`; // or a repeat would undo a later move back
   for (let i = 0, strangers = 0; ; i++) {
-    const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + keyed;
+    const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + path;
     const headers = { Authorization: `Bearer ${await token()}` };
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);
     const request = { method: "POST", headers, body: JSON.stringify(body), signal: late.signal };
-    const answer = await fetch(url, request)
+    const answer = await fetch(url + key, request)
       .then(read)
+      .then((first) =>
+        `${first.json?.detail}`.startsWith(NO_KEYS) ? fetch(url, request).then(read) : first,
+      )
       .catch(() => {});
     clearTimeout(timer);
     if (answer && answer.status < 500 && answer.status !== 429) {
