@@ -74,3 +74,22 @@ knownBug("a job shows in one of two spaces while they download", /neither space/
     sue.off();
   }
 });
+
+knownBug("a moved order finds its customer's list", /has no contacts/, async () => {
+  const w = await World.start([
+    "{create: orders, fields: {customer: string}}",
+    [
+      "{extract: orders, key: customer, into: customers, reference: customer_id}",
+      "{add: customers.hazard, type: string}",
+      "{add: customers.contacts, type: list, of: {name: string}}",
+    ],
+  ]);
+  await w.post(1, create("orders", "o", { customer: "Wile" }));
+  const ana = await w.device(2);
+  await ana.s.customers.update("Wile", { hazard: "Dog", contacts: [{ name: "Mo" }] });
+  await ana.sync();
+  await w.http("records/orders/o/move?version=2", { to: "h:other" });
+  const copy = await w.http("records/customers/Wile?version=2", undefined, { space: "h:other" });
+  assert.equal(copy.hazard, "Dog");
+  assert.equal(copy.contacts.length, 1, "the customer has no contacts");
+});
