@@ -232,7 +232,7 @@ func (t *Translator) ofChildren(r *reading, link schema.Slot, parent subject) []
 			}
 		}
 	}
-	slices.SortFunc(children, func(a, b subject) int { return cmp.Compare(a.Born, b.Born) })
+	slices.SortFunc(children, func(a, b subject) int { return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.id, b.id)) })
 	values := []any{}
 	for _, child := range children {
 		if v := t.values(r, child)[0]; v != nil {

@@ -4,7 +4,7 @@
 // puts the result in front of the record's cells, as if it had been written before any of them.
 
 import { entry, equal } from "../base/data.js";
-import { compile } from "../expr/index.js";
+import { compareText, compile } from "../expr/index.js";
 import type { Formula, Slot, Value, Version } from "./catalog.js";
 import { cellSets, fold } from "./fold.js";
 import { derive, strip } from "./items/index.js";
@@ -243,7 +243,7 @@ export class Reading {
     return source
       .children(this.table, link, parent)
       .filter(({ record }) => record.born && !isDeleted(record) && text(record, link) === parent)
-      .sort((a, b) => a.record.born - b.record.born)
+      .sort((a, b) => a.record.born - b.record.born || compareText(a.id, b.id))
       .map(({ id, record }) => this.values(id, record.cells, source, recall)[0])
       .filter((value) => value !== null);
   }
