@@ -31,12 +31,14 @@ const nameIn = (space: string, address: Address) =>
   `${space} ${nameOfAddress({ home: space, ...address })}`;
 
 /** Yields each value, with its record, in the conflicts and in the edits that are rejected or set aside. */
-function* keptValues(rows: Readable): Iterable<[space: string, record: Address, set: SlotValue]> {
+function* keptValues(
+  rows: Readable,
+): Iterable<[space: string, record: Address, set: SlotValue, mayBeErased?: boolean]> {
   const edits = [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)];
   for (const [, edit] of edits)
     for (const op of flagged(rows, edit))
       for (const set of [...valuesOf(op), ...(op.carries ?? [])])
-        yield [edit.space, asked(op, op), set];
+        yield [edit.space, asked(op, op), set, "code" in edit && edit.code === "record_erased"];
   for (const [, c] of rows.all(CONFLICTS))
     for (const set of [...c.lost.sets, ...c.won.sets]) yield [c.space, c, set];
 }
@@ -44,11 +46,14 @@ function* keptValues(rows: Readable): Iterable<[space: string, record: Address, 
 const valuesOf = ({ writes, move, shows = [] }: OwnOp): SlotValue[] =>
   [...writes, ...shows, ...(move ? [move] : [])].filter(({ slot }) => slot !== DELETED);
 
-/** Returns questions about the records whose values the device keeps, in the spaces from which no feed brings erasures. */
+/**
+ * Returns questions about the records whose values the device keeps, in the spaces from which no feed brings erasures.
+ * An edit that an erasure has sunk is asked about anywhere, since it may have been stored just after its feed told.
+ */
 export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boolean): Erased[] {
   const bySpace = new Map<string, Map<string, Address>>();
-  const unwatched: [string, Address, SlotValue?][] = [...keptValues(rows)].filter(
-    ([space]) => !hasFeed(space),
+  const unwatched: [string, Address, ...unknown[]][] = [...keptValues(rows)].filter(
+    ([space, , , mayBeErased]) => mayBeErased || !hasFeed(space),
   );
   for (const [, each] of rows.all(DOUBTED)) unwatched.push([each.space, each]);
   for (const [space, { table, id, home = space }] of unwatched) {
