@@ -43,13 +43,66 @@ func TestNothingIsLostInSilenceFromATextThatTwoLensesSplit(t *testing.T) {
 		all = append(all, seed)
 	}
 	for _, seed := range all {
-		if history, isBroken := playSplits(translator, seed); isBroken {
+		if history, isBroken := playSplits(translator, seed, writePoint); isBroken {
 			t.Errorf("seed %d:\n%s", seed, strings.Join(history, "\n"))
 		}
 	}
 }
 
-func playSplits(t *lens.Translator, seed uint64) (history []string, isBroken bool) {
+// A splitWriter makes up a write, whose pieces it marks with the numbers from n on.
+type splitWriter func(dice *rand.Rand, n int) (version uint32, fields set)
+
+func writePoint(dice *rand.Rand, n int) (uint32, set) {
+	text := []string{fmt.Sprint(n), fmt.Sprint(n, ",", n+1), fmt.Sprint(n, ", gate", n), fmt.Sprint("gate", n), fmt.Sprint("gate", n, ",", n)}[dice.IntN(5)]
+	switch i := dice.IntN(5); i {
+	case 0:
+		return 1, set{"point": text}
+	case 1, 2:
+		return 2, set{[]string{"east", "north"}[i-1]: n}
+	default:
+		return 3, set{[]string{"x", "y"}[i-3]: text}
+	}
+}
+
+func writeAddress(dice *rand.Rand, n int) (uint32, set) {
+	text := func(mark string) string {
+		var pieces []string
+		for i := range 1 + dice.IntN(4) {
+			pieces = append(pieces, fmt.Sprint(mark, n+i))
+		}
+		return strings.Join(pieces, []string{", ", " "}[dice.IntN(2)])
+	}
+	fields := set{}
+	for range dice.IntN(3) {
+		part := []string{"street", "city", "postcode"}[dice.IntN(3)]
+		fields[part] = text(part[:1])
+	}
+	if len(fields) == 0 {
+		return 1, set{"address": text("a")}
+	}
+	return 2, fields
+}
+
+func TestNothingIsLostInSilenceFromASplitTextWithAPartThatMerges(t *testing.T) {
+	catalog := schema.NewCatalog()
+	for _, source := range []string{
+		`{version: 1, steps: [{create: inspections, fields: {address: string}}]}`,
+		`{version: 2, steps: [{split: inspections.address, into: [street, city, postcode], separator: ", ", rest: street}]}`,
+		`{version: 3, steps: [{alter: inspections.street, merge: text},
+			{split: inspections.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}`,
+	} {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("address.yaml", []byte(source))))
+		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+	}
+	translator := must.Get(lens.New(catalog))
+	for seed := range *seeds {
+		if history, isBroken := playSplits(translator, seed, writeAddress); isBroken {
+			t.Errorf("seed %d:\n%s", seed, strings.Join(history, "\n"))
+		}
+	}
+}
+
+func playSplits(t *lens.Translator, seed uint64, write splitWriter) (history []string, isBroken bool) {
 	r, dice := &trial{Space: story.NewSpace(t)}, rand.New(rand.NewPCG(seed, 0))
 	j := judge.New(judge.Config{First: t, Last: t, Fail: func(promise, format string, args ...any) {
 		history, isBroken = append(history, promise+fmt.Sprintf(format, args...)), true
@@ -73,15 +126,8 @@ func playSplits(t *lens.Translator, seed uint64) (history []string, isBroken boo
 		if dice.IntN(2) == 0 {
 			d.Pull()
 		}
-		text := []string{fmt.Sprint(n), fmt.Sprint(n, ",", n+1), fmt.Sprint(n, ", gate", n), fmt.Sprint("gate", n), fmt.Sprint("gate", n, ",", n)}[dice.IntN(5)]
-		switch i := dice.IntN(5); i {
-		case 0:
-			save(d, 1, "update", set{"point": text})
-		case 1, 2:
-			save(d, 2, "update", set{[]string{"east", "north"}[i-1]: n})
-		default:
-			save(d, 3, "update", set{[]string{"x", "y"}[i-3]: text})
-		}
+		version, fields := write(dice, n)
+		save(d, version, "update", fields)
 	}
 	return history, isBroken
 }
