@@ -43,3 +43,11 @@ func TestAPlainTextLeavesOutARejectedEditsWords(t *testing.T) {
 		must.KnownBug(t, "the status is %q, with no conflict", job["status"])
 	}
 }
+
+func TestAFollowerHasTheLeadersClaimsInAKnownHistory(t *testing.T) {
+	if broken := try(&trial{seed: 638}, followLog); broken != nil && broken.law == "a follower has the leader's claims" {
+		must.KnownBug(t, "the claims on %s differ", broken.detail)
+	} else if broken != nil {
+		t.Error(broken.law, broken.detail)
+	}
+}

@@ -31,13 +31,19 @@ func TestByDefaultOnlyNodesOnLoopbackFoundACluster(t *testing.T) {
 		"--listen 127.0.0.1:1 --seeds n1:2 --advertise n1:2":                 false,
 		"--listen 127.0.0.1:1 --seeds 127.0.0.1:2 --peer-listen 127.0.0.1:2": true,
 	} {
-		var s settings
-		set := pflag.NewFlagSet("serve", pflag.ContinueOnError)
-		s.bind(set)
-		must.Do(t, set.Parse(strings.Fields(flags)))
-		must.Do(t, s.checkPeers())
-		if must.Do(t, s.checkFound()); s.node.Cluster.NeverFound == want {
+		if founds(t, flags) != want {
 			t.Errorf("with %q, an empty directory founds a cluster: %v", flags, !want)
 		}
 	}
+}
+
+// founds reports whether a node with these flags begins a cluster when it has no data.
+func founds(t *testing.T, flags string) bool {
+	var s settings
+	set := pflag.NewFlagSet("serve", pflag.ContinueOnError)
+	s.bind(set)
+	must.Do(t, set.Parse(strings.Fields(flags)))
+	must.Do(t, s.checkPeers())
+	must.Do(t, s.checkFound())
+	return !s.node.Cluster.NeverFound
 }

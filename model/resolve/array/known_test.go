@@ -19,3 +19,9 @@ func TestKnownHistoriesOfArraysHaveNoNeedlessConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestAKnownRaceOfATextAndItsItemsHasNoConflict(t *testing.T) {
+	if told := raceTextAndItems(t, 199); told != "" {
+		must.KnownBug(t, "the conflicts are %q", told)
+	}
+}

@@ -187,36 +187,44 @@ func TestItemsThatAConvertComputes(t *testing.T) {
 // Each of three people writes one field, in a random item that she has on show, so nothing may be lost and nothing conflicts.
 func TestRacingWritesToATextAndToItsItemsMerge(t *testing.T) {
 	for seed := range uint64(*seeds / 2) {
-		r, w := rand.New(rand.NewPCG(seed, 1)), textWorld(t, converted)
-		people, fields := []*tablet{w.tablet(1), w.tablet(1), w.tablet(2)}, []string{"done", "remark", "photo"}
-		want := map[string]object{"Valve": task("Valve").(object), "Seal": task("Seal").(object), "Meter": task("Meter").(object)}
-		for n := range 30 {
-			who := r.IntN(len(people))
-			change := func(job object) {
-				item := itemsOf(job)[r.IntN(len(itemsOf(job)))].(object)
-				if text := fmt.Sprint("Task ", n); r.IntN(5) == 0 {
-					want[text] = task(text).(object)
-					add(task(text))(job)
-					return
-				} else if item[fields[who]] = text; who == 0 {
-					item["done"] = want[item["text"].(string)]["done"] == false
-				}
-				want[item["text"].(string)][fields[who]] = item[fields[who]]
-			}
-			if who < 2 {
-				change = asText(change)
-			}
-			if people[who].edit(change); r.IntN(3) == 0 {
-				people[r.IntN(len(people))].sync()
-			}
-		}
-		w.sync(people...)
-		got := map[string]object{}
-		for _, item := range itemsOf(w.tablet(2).get("j")) {
-			got[item.(object)["text"].(string)] = item.(object)
-		}
-		if w.expect(got, len(itemsOf(w.tablet(2).get("j"))), w.told())(want, len(want), ""); t.Failed() {
-			t.Fatalf("seed %d", seed)
+		if told := raceTextAndItems(t, seed); told != "" {
+			t.Fatalf("seed %d has the conflicts %q", seed, told)
 		}
 	}
+}
+
+// raceTextAndItems plays one history, checks its values, and returns the kinds of its conflicts.
+func raceTextAndItems(t *testing.T, seed uint64) string {
+	r, w := rand.New(rand.NewPCG(seed, 1)), textWorld(t, converted)
+	people, fields := []*tablet{w.tablet(1), w.tablet(1), w.tablet(2)}, []string{"done", "remark", "photo"}
+	want := map[string]object{"Valve": task("Valve").(object), "Seal": task("Seal").(object), "Meter": task("Meter").(object)}
+	for n := range 30 {
+		who := r.IntN(len(people))
+		change := func(job object) {
+			item := itemsOf(job)[r.IntN(len(itemsOf(job)))].(object)
+			if text := fmt.Sprint("Task ", n); r.IntN(5) == 0 {
+				want[text] = task(text).(object)
+				add(task(text))(job)
+				return
+			} else if item[fields[who]] = text; who == 0 {
+				item["done"] = want[item["text"].(string)]["done"] == false
+			}
+			want[item["text"].(string)][fields[who]] = item[fields[who]]
+		}
+		if who < 2 {
+			change = asText(change)
+		}
+		if people[who].edit(change); r.IntN(3) == 0 {
+			people[r.IntN(len(people))].sync()
+		}
+	}
+	w.sync(people...)
+	got := map[string]object{}
+	for _, item := range itemsOf(w.tablet(2).get("j")) {
+		got[item.(object)["text"].(string)] = item.(object)
+	}
+	if w.expect(got, len(itemsOf(w.tablet(2).get("j"))))(want, len(want)); t.Failed() {
+		t.Fatalf("seed %d", seed)
+	}
+	return w.told()
 }

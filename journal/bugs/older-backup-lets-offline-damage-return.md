@@ -1,0 +1,13 @@
+# Edits that were set aside return when an older backup is restored
+
+**Found by** a review of the code and the guides, and then by its test.
+
+**How it showed.** An edit was made before Tuesday's backup and synced after it. Restoring that with `--set-aside` kept it out. Restoring Monday's with `--since` applied it.
+
+**Cause.** By reasoning, the second restore goes by the time at which the device made the edit.
+
+**Fix.** There is none yet.
+
+**Test.** It is in [known_test.go](../../internal/ops/backup/known_test.go), and is expected to fail.
+
+**Cost.** None so far.
