@@ -14,6 +14,9 @@ type Query = <T>(statement: string, parameters?: SqlValue[]) => Promise<T[]>;
 const SPARE_PAGES = 320;
 const PAGES_PER_ROW = 16;
 
+/** The file grows by at least so many pages. Later commits use those that are left over, and so need no proof of room. */
+const MIN_GROWTH = 32;
+
 /** A loss of power may damage the second database, which SQL cannot delete. The next name is then used. */
 const SUFFIXES = ["-room", "-room2", "-room3"];
 
@@ -56,15 +59,24 @@ export class Room {
     const { query } = this;
     const before = await this.pages();
     const value = await work();
-    const added = (await this.pages()) - before;
-    if (added > 0 && this.isAttached) {
+    const needed = (await this.pages()) - before;
+    if (needed <= 0) return value;
+    if (needed < MIN_GROWTH) await this.addFreePages(MIN_GROWTH - needed);
+    if (this.isAttached) {
       await query("SAVEPOINT room");
-      await query(FILL, [added + SPARE_PAGES]);
+      await query(FILL, [(await this.pages()) - before + SPARE_PAGES]);
       await query("ROLLBACK TO room");
-    } else if (added > 0 && isFull({ cause: this.failure })) {
+    } else if (isFull({ cause: this.failure })) {
       throw this.failure;
     }
     return value;
+  }
+
+  private async addFreePages(count: number): Promise<void> {
+    await this.query("INSERT INTO shapeshift_files VALUES ('free pages', zeroblob(?))", [
+      count * 4096,
+    ]);
+    await this.query("DELETE FROM shapeshift_files WHERE key = 'free pages'");
   }
 
   private async pages(): Promise<number> {

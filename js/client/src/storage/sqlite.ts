@@ -26,9 +26,9 @@ export function sqlite(file: string): Storage {
   });
 }
 
-/** FILE.lock is an empty database. SQLite's locks on it end with their process, and work wherever its others do. */
+/** FILE-repair-lock is an empty database. SQLite's locks on it end with their process, and work wherever its others do. */
 async function withLock<T>(file: string, exclusive: boolean, work: () => Promise<T>): Promise<T> {
-  const lock = new (await driver())(`${file}.lock`);
+  const lock = new (await driver())(`${file}-repair-lock`);
   try {
     if (exclusive) lock.exec("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
     else lock.exec("BEGIN; PRAGMA schema_version");
