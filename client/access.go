@@ -38,7 +38,7 @@ func (c *Client) network() session.Network {
 // requeueForToken queues the edits that a new token lets the user send. If that cannot be saved, Sync tries again, and reports a failure.
 func (c *Client) requeueForToken() error {
 	defer c.session.Wake()
-	err := cmp.Or(c.update(c.adoptEdits), c.retryAllowed())
+	err := cmp.Or(c.update(c.inherit), c.retryAllowed())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.owesRequeue = err != nil

@@ -147,7 +147,7 @@ func Open(config Config) (*Client, error) {
 	}
 	c.session = session.New(c.network(), (*device)(c))
 	c.alignFeeds()
-	_ = c.update(c.adoptEdits) // each connection tries again
+	_ = c.update(c.inherit) // each connection tries again
 	for _, name := range config.Spaces {
 		if err := c.Follow(name); err != nil {
 			return nil, err

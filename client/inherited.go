@@ -13,11 +13,18 @@ import (
 // maxInheritedWaits is on how many connections of a launch such an edit waits for its feed.
 const maxInheritedWaits = 3
 
+// inherit gives the user what the device has from launches with none.
+func (c *Client) inherit() error {
+	c.adoptCopies()
+	c.adoptEdits()
+	return nil
+}
+
 // adoptEdits gives the user the edits that were made with none. Under another subject the server would apply one a second time.
-func (c *Client) adoptEdits() error {
+func (c *Client) adoptEdits() {
 	theirs, hasConnected := c.identity.Subjects[""]
 	if own := c.identity.Subjects[c.config.User]; c.config.User == "" || hasConnected && (own == "" || own != theirs) {
-		return nil
+		return
 	}
 	edits := c.editsWhere(func(e *Edit) bool { return e.notes.User == "" })
 	for _, e := range edits {
@@ -28,12 +35,11 @@ func (c *Client) adoptEdits() error {
 		c.requeues++
 		c.showEdits()
 	}
-	return nil
 }
 
-// awaitsFeed reports whether an edit must not be sent yet.
+// awaitsFeed reports whether an edit must not be sent yet. One that has a verdict, as a held one does, has already gone as this user's.
 func (c *Client) awaitsFeed(e *Edit) bool {
-	if !e.notes.Inherited || c.welcomes > maxInheritedWaits {
+	if !e.notes.Inherited || e.edit.Verdict != nil || c.welcomes > maxInheritedWaits {
 		return false
 	}
 	s := c.space(e.Space)
@@ -56,8 +62,15 @@ func (c *Client) settleInherited(s *Space) error {
 			r := s.replica.Record(op.Table, op.ID)
 			return r != nil && r.Writers.HasPassed(lens.Numbered{Writer: e.edit.Writer, Seq: e.edit.Seq})
 		}
+		// If this user has sent it, it is safe to send again, and only the server can say whether it was applied or refused.
+		wasSentByUser := func(op lens.Op) bool {
+			r := s.replica.Record(op.Table, op.ID)
+			return r != nil && slices.ContainsFunc(r.Cells, func(cell lens.Cell) bool {
+				return cell.Subject == c.shown.Subject && cell.Op.Writer == e.edit.Writer && cell.Op.Seq >= e.edit.Seq
+			})
+		}
 		e.notes.Inherited = false
-		if c.saveEdit(e); slices.ContainsFunc(e.edit.Ops, isListed) {
+		if c.saveEdit(e); slices.ContainsFunc(e.edit.Ops, isListed) && !slices.ContainsFunc(e.edit.Ops, wasSentByUser) {
 			c.decide(e, wire.Verdict{At: s.cursor(), Inexact: true})
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -21,6 +22,22 @@ func (s *Space) admit() {
 	wasHidden := s.isHidden()
 	if s.readers = append(s.readers, s.client.config.User); wasHidden {
 		s.showCopy()
+	}
+}
+
+// adoptCopies gives the user the copies that were downloaded with none, unless that was with another person's token.
+// Until the user has connected, their name stands for their subject.
+func (c *Client) adoptCopies() {
+	user, subjects := c.config.User, c.identity.Subjects
+	if user == "" || subjects[""] != "" && subjects[""] != cmp.Or(subjects[user], user) {
+		return
+	}
+	for _, s := range c.spaces {
+		if i := slices.Index(s.readers, ""); i >= 0 {
+			s.admit()
+			s.readers = slices.Delete(s.readers, i, i+1)
+			c.saveSpace(s)
+		}
 	}
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** `setToken` stored the empty name as the device's last user.
 
-**Fix.** The device also stores who that replaced, and assumes them at a launch whose function fails. They do not take the edits that were made after `setToken`, which wait for a token. To keep every unnamed edit from an assumed user was tried first, and hid her own edits from a slow launch.
+**Fix.** There is none. For a while the device stored who had been replaced, and assumed them at a launch whose function failed. That [gave them the next user's edits](next-users-edit-goes-as-the-last-users.md), and was undone. To keep every unnamed edit from an assumed user was also tried, and hid her own edits from a slow launch. An app that passes `user` to `open` is not affected.
 
-**Test.** [access.test.ts](../../js/client/test/access.test.ts).
+**Test.** [access.test.ts](../../js/client/test/access.test.ts), where it is expected to fail.
 
-**Cost.** One more member in the device's row, which release 0.2 ignores.
+**Cost.** None.

@@ -1,7 +1,7 @@
 // Tokens that come late, or that allow less than they should, against a node that checks them.
 
 import { createPrivateKey, randomBytes, sign } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
@@ -183,17 +183,28 @@ test("a sync waits for the edits that its token has let the device retry", async
   expect(await db.syncOnce({ timeoutMs: Infinity })).toMatchObject({ done: true, edits: 0 });
 });
 
-test("after a setToken that fails, the only user gets back in offline, and takes no edit that waits for a token", async () => {
+/** Ana's tablet, launched again offline after a `setToken` whose function failed. */
+async function afterAFailedSetToken() {
   const { db, inspections, options } = await anasTablet();
   const offline = () => Promise.reject(new Error("no network"));
   db.setToken(offline);
   await inspections.create({ id: "b", title: "Perhaps Bo's" });
   await db.close();
-  const next = await launch(1, { ...options, token: offline });
-  expect([next.db.user, next.inspections.count(), next.db.unsent]).toEqual(["ana", 1, { "": 1 }]);
-  await next.db.close();
-  const bos = await launch(1, { ...options, token: () => signed({ sub: "bo" }), connect: false });
-  expect(bos.db.unsent).toEqual({ bo: 1 });
+  return launch(1, { ...options, token: offline, connect: false });
+}
+
+test("after a setToken that fails, a relaunch gives the last user no edit, and shows none of her records", async () => {
+  const { db, inspections } = await afterAFailedSetToken();
+  await inspections.create({ id: "c", title: "Bo's second" });
+  expect(inspections.list({ orderBy: "id" }).map(({ id }) => id)).toEqual(["b", "c"]);
+  db.setToken(signed({ ...NORTH, sub: "bo" }));
+  await until(db, () => !!db.unsent.bo);
+  expect(db.unsent).toEqual({ bo: 2 });
+});
+
+// This is a known issue. The device cannot tell it from the case above.
+test.fails("the only user gets back in offline, if it is still she who holds it", async () => {
+  expect((await afterAFailedSetToken()).db.user).toBe("ana");
 });
 
 /** An edit is made with no user, and backed up. Ana sends it and replaces its value, and Bo then signs in on the backup. */
@@ -220,4 +231,41 @@ test("a backup does not send an edit again that another user has taken since", a
 // This is a known issue.
 test.fails("nor does it if the device no longer follows the edit's space", async () => {
   expect(await titleAfterABackup(false)).toEqual(["Second", 0]);
+});
+
+/** Three edits are made with no user, and backed up. Ana sends them, and a rule refuses the second. Somebody then signs in on the backup. */
+async function rejectedAfterABackup(sub: string) {
+  const rules = join(keys, "rules.yaml");
+  const allow = 'after.title != "Approved"';
+  const rule = { name: "approval", collection: "inspections", on: "update", allow };
+  writeFileSync(rules, JSON.stringify({ version: 1, rules: [rule] }));
+  await shapeshift(
+    "rules",
+    "publish",
+    rules,
+    "--url",
+    cluster.url,
+    "--token",
+    signed({ scope: "shapeshift:admin" }),
+  );
+  const tablet = { ...(await anasTablet()).options, storage: memory() };
+  const nobodys = await launch(1, { ...tablet, connect: false });
+  await nobodys.inspections.create({ id: "b", title: "First" });
+  await nobodys.inspections.update("b", { title: "Approved", notes: "An hour of notes" });
+  await nobodys.inspections.update("b", { title: "Last" });
+  await nobodys.db.close();
+  const storage = await backUp(tablet.storage);
+  await (await launch(1, { ...tablet, token: signed(NORTH) })).db.synced();
+  const { db } = await launch(1, { ...tablet, storage, token: signed({ ...NORTH, sub }) });
+  await db.synced();
+  return db.rejected;
+}
+
+test("an inherited edit that was refused is listed, although a later one was applied", async () => {
+  expect(await rejectedAfterABackup("ana")).toHaveLength(1);
+});
+
+// This is a known issue.
+test.fails("so is one that was refused under another user", async () => {
+  expect(await rejectedAfterABackup("bo")).toHaveLength(1);
 });

@@ -16,8 +16,6 @@ export interface Device {
   author: string;
   /** Who last signed in; "" until somebody has. */
   user: string;
-  /** Who had, if a function for tokens has since taken their place and has named nobody. */
-  former?: string;
   /** The permanent id of the cluster that the data comes from; 0 before the first connection. */
   cluster: number;
   /** Of the cluster that the cursors and the catalog come from; 0 before the first connection. */

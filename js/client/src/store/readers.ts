@@ -41,7 +41,7 @@ export function removeReader(tx: Transaction, space: string, user: string): void
  * `earlier` is the key of the last edit from before this launch.
  */
 export function signIn(tx: Transaction, user: string, again = false, earlier = ""): void {
-  updateDevice(tx, device(tx).former ? { user, former: "" } : { user });
+  updateDevice(tx, { user });
   if (user === "") return;
   if (again && [...tx.all(QUEUE)].some(([, edit]) => edit.unnamed && edit.user === "")) return;
   for (const bucket of [QUEUE, REJECTED, UPLOADS, FILES] as string[]) {

@@ -4,7 +4,7 @@
 import { isFull } from "../base/errors.js";
 import { decodeUtf8 } from "../base/platform.js";
 import { hashText } from "../base/hash.js";
-import { device, numbered, READERS, TOKENS, updateDevice } from "../store/layout.js";
+import { device, numbered, READERS, TOKENS } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
@@ -48,7 +48,7 @@ export class Credentials {
 
   /** Failing any better word, it is whoever last used the device. */
   get user(): string {
-    return this.named ?? this.subject ?? (this.unsure ? "" : this.lastUser);
+    return this.named ?? this.subject ?? (this.unsure ? "" : device(this.store.rows).user);
   }
 
   /** Reports whether a source has been given that has yet to name its user. */
@@ -124,14 +124,11 @@ export class Credentials {
     if (this.unsure) return; // the last user must be remembered, in case the function fails
     let isCramped = false;
     const step = (tx: Transaction) => {
-      // After `use`, only a token can say whose the edits are. The last user may still be assumed at the next launch.
-      if (this.lacksToken && (this.uses > 0 || device(tx).former))
-        updateDevice(tx, { user: "", former: this.lastUser });
-      else signIn(tx, this.user, this.user === this.recorded, this.earlier);
+      signIn(tx, this.user, this.user === this.recorded, this.earlier);
       return { user: this.user, isNewer: !isCramped && this.noteToken(tx) };
     };
     const committed = ({ user, isNewer }: ReturnType<typeof step>) => {
-      if (!device(this.store.rows).former || !this.lacksToken) this.recorded = user;
+      this.recorded = user;
       this.isNewer ||= isNewer && this.uses === 0; // `setToken` takes the connection in any case
     };
     const write = () => this.store.transact(step, committed);
@@ -154,21 +151,12 @@ export class Credentials {
     return !!last;
   }
 
-  /** Reports whether the source is a function that has given no token, and nothing else says who the user is. */
-  private get lacksToken(): boolean {
-    const isNamed = this.named !== undefined || this.subject || this.given || this.signedOut;
-    return typeof this.source === "function" && !isNamed;
-  }
-
-  private get lastUser(): string {
-    const { user, former = "" } = device(this.store.rows);
-    return user || (this.lacksToken ? former : "");
-  }
-
   private get isShared(): boolean {
     const { rows } = this.store;
     const readers = [...rows.all(READERS).values()].flatMap(({ users }) => users);
-    return [...rows.all(TOKENS).keys(), ...readers].some((user) => user && user !== this.lastUser);
+    return [...rows.all(TOKENS).keys(), ...readers].some(
+      (user) => user && user !== device(rows).user,
+    );
   }
 
   private endDoubt(): void {

@@ -2,11 +2,12 @@
 // be a backup, and the device may have sent that edit under another name since. The server remembers each subject's
 // edits apart, so the device first looks for it in the records.
 
+import type { StoredRecord } from "../lens/index.js";
 import { QUEUE, type QueuedEdit } from "../store/layout.js";
 import { isPending } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import type { DeviceFrame, ServerFrame } from "../wire/frames.js";
-import { decodeHead } from "../wire/record.js";
+import { decodeRecord } from "../wire/record.js";
 import { hasPassed } from "../wire/writers.js";
 
 /** On how many connections of a launch such an edit waits for its feed. */
@@ -35,15 +36,22 @@ export class Inheritance {
       this.coming.delete(frame.space);
   }
 
-  /** Comes once a frame has been recorded. It drops the edits that the server turns out to have. */
+  /** Comes once a frame has been recorded. It drops the edits that the server has from another user. */
   record(tx: Transaction, frame: ServerFrame): void {
     if (frame.kind !== "caughtUp" || !this.coming.has(frame.space)) return;
     for (const [key, edit] of tx.all(QUEUE)) {
       if (!edit.inherited || edit.space !== frame.space || !isPending(edit)) continue;
-      const isListed = edit.ops.some((op) =>
-        hasPassed(decodeHead(tx.records.peek(edit.space, op)), edit),
-      );
-      tx.put(QUEUE, key, isListed ? undefined : { ...edit, inherited: false });
+      const records = edit.ops.map((op) => decodeRecord(tx.records.peek(edit.space, op)));
+      const isTaken =
+        records.some((record) => hasPassed(record, edit)) &&
+        !records.some((record) => wasSentByItsUser(record, edit));
+      tx.put(QUEUE, key, isTaken ? undefined : { ...edit, inherited: false });
     }
   }
 }
+
+/** It is then safe to send again, and only the server can say whether it was applied or refused. */
+const wasSentByItsUser = ({ cells }: StoredRecord, { user, writer, seq }: QueuedEdit): boolean =>
+  cells.some(
+    ({ stamp: { subject, op } }) => subject === user && op.writer === writer && op.seq >= seq,
+  );
