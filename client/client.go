@@ -46,6 +46,7 @@ type Config struct {
 	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
 	// user's tokens must have the same subject. A user sees a space only once the server has sent it to them.
 	// Edits that were made with no user belong to the next one, unless the device has connected with none. They then go to a user with the same subject.
+	// So do spaces that were downloaded with no user. Until a user has connected, their name stands for their subject.
 	User string
 	// Offline puts off connecting until [Client.Connect].
 	Offline bool
