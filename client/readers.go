@@ -33,9 +33,10 @@ func (c *Client) adoptCopies() {
 		return
 	}
 	for _, s := range c.spaces {
-		if i := slices.Index(s.readers, ""); i >= 0 {
-			s.admit()
-			s.readers = slices.Delete(s.readers, i, i+1)
+		if i := slices.Index(s.readers, ""); i >= 0 && (s.isHidden() || subjects[""] != "") {
+			if s.admit(); subjects[""] != "" { // a copy that needed no token stays open to all
+				s.readers = slices.Delete(s.readers, i, i+1)
+			}
 			c.saveSpace(s)
 		}
 	}

@@ -130,7 +130,7 @@ func TestACopyWithNoUserGoesToThePersonWhoDownloadedIt(t *testing.T) {
 		c = must.Get(Open(c.config))
 		shows(t, c.Space(here), "title", title)
 		must.Do(t, (*device)(c).Denied(&wire.Denied{Space: here, Reason: "no"}))
-		if stays := c.Space(here).cursor().Position > 0; stays != (title == nil) {
+		if stays := c.Space(here).cursor().Position > 0; stays != (subject != "ana") {
 			t.Errorf("once Ana is denied a copy that %q downloaded, it stays: %v", subject, stays)
 		}
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** The empty name counted as a reader like any other, for good.
 
-**Fix.** A named user takes its place, if the copy was downloaded with their subject or with none. Until they have connected, their name stands for their subject. To give the copy to any next user would show one person's records to another. So a user whose name is not their subject still needs one connection.
+**Fix.** A named user takes its place, if the copy was downloaded with their subject. One that needed no token is open to all: to hand that over too was tried first, and hid it from a later launch with no user. Until they have connected, their name stands for their subject. To give the copy to any next user would show one person's records to another. So a user whose name is not their subject still needs one connection.
 
 **Test.** [readers_test.go](../../client/readers_test.go).
 
