@@ -4,7 +4,6 @@
 import type { Readable } from "./buckets.js";
 import { forget } from "./copies.js";
 import {
-  device,
   FILES,
   QUEUE,
   READERS,
