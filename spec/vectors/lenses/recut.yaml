@@ -305,3 +305,22 @@ vectors:
     - bo v1 updates: {w: q r}
     - cy v2 updates: {c: s}
     - conflicts: [v2 c over v2 c, v2 c over v1 w]
+---
+about: A lost whole has a part whose words merge, and another that is split again.
+record: c/r
+migrations:
+  - {version: 1, steps: [{create: c, fields: {address: string}}]}
+  - {version: 2, steps: [{split: c.address, into: [street, city, postcode], separator: ", ", rest: street}]}
+  - {version: 3, steps: [{alter: c.street, merge: text}]}
+  - {version: 4, steps: [{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}
+vectors:
+  to keep it brings back the part between them:
+    - v4 creates: {street: 48878 ls-1 Zoë 23868, city: done, district: "-1.25, 54052, 38228, Zoë", sector: "72474"}
+    - bo goes offline
+    - cy goes offline
+    - ana v1 updates: {address: "16188, 53.5, 85435, 72254"}
+    - cy v4 updates: {district: " wip , 24756, 18881"}
+    - ana keeps the winner
+    - bo v1 updates: {address: New 53.5 67707 62137}
+    - ana keeps the lost side
+    - v2 reads: {city: "85435"}
