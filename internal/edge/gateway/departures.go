@@ -100,13 +100,14 @@ func changesAfter(changes string, cursor uint64) string {
 	return changes
 }
 
-// mayOvertakeArrival reports whether a live frame is a departure for a space whose feed is behind. The caller holds c.mu.
+// mayOvertakeArrival reports whether a live frame is a departure for a followed space. Even if that feed seems level, this node may
+// have yet to hear of the arrival, and only a pull can tell. The caller holds c.mu.
 func (c *conn) mayOvertakeArrival(frame string) bool {
-	if c.catchingUp == 0 {
+	if len(c.follows) == 1 {
 		return false
 	}
-	d, _, _, ok := c.nextDeparture(frame)
-	return ok && c.follows[d.to].pulling
+	_, _, _, ok := c.nextDeparture(frame)
+	return ok
 }
 
 // awaitArrivals queues a page up to its last departure, and waits at each for its arrival. It returns the rest of the page.

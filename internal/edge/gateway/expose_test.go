@@ -40,6 +40,17 @@ func (g *Gateway) Inspect() (pushes int, hasOutput bool) {
 	return len(c.pushes), c.out.Bytes() > 0
 }
 
+// WithholdNews keeps a gateway's one connection from hearing of a space's changes, unless it pulls them.
+func (g *Gateway) WithholdNews(space string) {
+	c := g.all()[0]
+	c.mu.Lock()
+	f := c.follows[space]
+	cancel := f.cancel
+	f.cancel = func() {}
+	c.mu.Unlock()
+	cancel()
+}
+
 // Closing is closed once a gateway's one connection has started to close.
 func (g *Gateway) Closing() <-chan struct{} { return g.all()[0].ctx.Done() }
 

@@ -34,9 +34,8 @@ const (
 
 // feeds is the spaces that a device follows. It is guarded by conn.mu.
 type feeds struct {
-	follows    map[string]*follow
-	pulls      int // in flight
-	catchingUp int // how many of the follows are
+	follows map[string]*follow
+	pulls   int // in flight
 	// mayFollowMore says that the message which is being read may have further Follows.
 	mayFollowMore bool
 	// The first follows lie in the connection's own memory, since a change touches both. None is used twice.
@@ -269,8 +268,6 @@ func (f *follow) catchUp() {
 	defer c.gateway.metrics.catchingUp.Dec()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.catchingUp++
-	defer func() { c.catchingUp-- }()
 	for !f.caughtUp || f.synced < c.syncAsked || f.next.Cursor < f.head || f.isPullDue || f.finished < f.wanted {
 		// The first page is a linearizable read that starts after this Sync arrived, so its head
 		// covers all that the Sync asks for.

@@ -142,7 +142,25 @@ func TestADeviceHearsOfEachArrivalBeforeItsDeparture(t *testing.T) {
 	}
 	d := s.dial(t, hello("ana:north", 1), &wire.Follow{Space: crew, Cursor: 1}, &wire.Follow{Space: away, Cursor: 1})
 	d.cursors[crew], d.cursors[away] = 1, 1
-	for copies, departures := map[string]int{"east": 1, "west": 1}, 0; departures < 3; {
+	expectArrivalsFirst(t, d, map[string]int{"east": 1, "west": 1}, 3)
+}
+
+// A node hears from each shard by itself, so the news of a departure can come first.
+func TestAConnectedDeviceHearsOfAnArrivalThatItsNodeHasYetToHearOf(t *testing.T) {
+	t.Parallel()
+	s, d := startWithMovedRecord(t)
+	d.send(&wire.Follow{Space: crew}, &wire.Follow{Space: away}, &wire.Sync{ID: 1})
+	await[*wire.Synced](d)
+	s.Gateway.WithholdNews(crew)
+	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "a"}
+	must.Get(s.Shards.Move(t.Context(), routing.Move{Record: key, From: away, To: crew, Seen: 1 << 20}, nil))
+	expectArrivalsFirst(t, d, map[string]int{"a": 1}, 1)
+}
+
+// expectArrivalsFirst reads so many departures, none of which may take a device's last copy of a record.
+func expectArrivalsFirst(t *testing.T, d *device, copies map[string]int, count int) {
+	t.Helper()
+	for departures := 0; departures < count; {
 		change, isChange := d.next().(*wire.Change)
 		if !isChange {
 			continue
