@@ -27,6 +27,7 @@ These are the runs of `shapeshift fleet faults --rate 1500 --faults 15`. A seed 
 | 2663481e | 4 | 60,700 | Passed |
 | 2663481e | 5 | 75,517 | Passed |
 | 9cd7e75f, with a [fix to feeds](connected-device-shows-a-moving-job-in-neither-space.md) | 1 | 92,063 | Passed |
+| The same, with `--moves` | 6 | 25,984 | Passed |
 | 483f0caf, release 0.2 | 1 | 81,284 | Passed |
 | 483f0caf | 2 | 73,847 | Passed |
 | 483f0caf | 3 | 54,882 | Passed |
