@@ -262,6 +262,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Tests that asserted a speed by accident](changed-tests-of-speed.md) | Which tests could a slow commit or a new seed have failed? |
 | [A changed test of live queries](changed-query-pacer.md) | When do the queries of a busy device first run? |
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
+| [Changed judges of sums and parts](changed-judges-of-sums-and-parts.md) | Could they let an untold loser pass? |
+| [Tests that changed after release 0.2](changed-tests-after-0.2.md) | Which became weaker, and why? |
 | [A changed test of lost children](changed-lost-children.md) | Why does it now repeat an erasure from the list? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 

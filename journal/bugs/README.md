@@ -1138,6 +1138,34 @@ These were open in release 0.1. Each is gone, or its user is now told: see [thei
 - [A typo in one row of an upsert deleted the item that it was to take](typo-in-an-upsert-deletes-a-moving-item.md)
 - [An upsert misplaces a moved item beside one with no id](upsert-misplaces-an-item-beside-one-with-no-id.md)
 - [A whole copy dropped a colleague's item from a wrapped array](whole-form-drops-a-wrapped-item-untold.md)
+- [With no file store, a revoked token works again after `cluster abandon`](abandon-without-a-file-store-undoes-a-revocation.md)
+- [An app's own lock file kept its store from opening](apps-own-lock-file-keeps-the-store-shut.md)
+- [A connected device showed a moving job in neither space](connected-device-shows-a-moving-job-in-neither-space.md)
+- [An entity that came with a move is overwritten with no conflict](copied-entity-is-overwritten-untold.md)
+- [An entity that came with a move lacks its lists](copied-entity-lacks-its-list.md)
+- [After a move, devices and the server gave one customer different addresses](device-and-server-disagree-on-last-after-a-move.md)
+- [An edit that was made as an erasure arrived kept the erased values](edit-made-as-an-erasure-arrives-keeps-its-values.md)
+- [After a restore, an acknowledged edit is rejected if it returns before its record](edit-returns-before-its-records-create.md)
+- [After an embed, a late record with no parent is in no list](embedded-record-with-no-parent-is-not-shown.md)
+- [An erased record returns if only an older backup is left](erased-record-returns-from-the-only-backup.md)
+- [A follower and its leader disagree on who has written a record](followers-claims-differ-on-seed-638.md)
+- [A form that is open across a restore removes a colleague's photo in silence](form-across-a-restore-removes-an-unseen-photo.md)
+- [A Go app that began to name its user showed nothing offline](go-app-that-begins-to-name-its-user-shows-nothing.md)
+- [A held edit from before sign-in stopped the Go client's queue](go-held-inherited-edit-blocks-the-queue-for-good.md)
+- [An edit from before sign-in was refused, and vanished without a word](inherited-edit-that-was-refused-vanishes-untold.md)
+- [After a restore, the side of a text that somebody kept is not kept again](kept-text-is-rejected-after-a-restore.md)
+- [A late photo of an expired job goes to a new job with its id](late-child-goes-to-an-expired-parents-namesake.md)
+- [After leaving a space, a device with a tight disk cannot move records](leaving-a-space-stops-moves-on-a-tight-disk.md)
+- [A loopback node that has lost its data founds an empty cluster](loopback-node-founds-on-a-deleted-directory.md)
+- [A new client cannot move a record on a node of 0.2](new-sdk-cannot-move-on-a-node-of-0.2.md)
+- [The next user's edit was sent as the last user's](next-users-edit-goes-as-the-last-users.md)
+- [Offline edits wrote ten times as much to SQLite](offline-edits-write-ten-times-as-much.md)
+- [Edits that were set aside return when an older backup is restored](older-backup-lets-offline-damage-return.md)
+- [A photo that is erased during a rolling upgrade can stay](photo-erased-during-a-rolling-upgrade-stays.md)
+- [`migrate publish` slows down on a long chain of versions](publish-slows-down-on-a-long-chain.md)
+- [A retry sends a corrected figure without the edit that it corrects](retry-sends-half-of-a-chain-of-figures.md)
+- [Writes to a text of JSON and to its items have a needless conflict](text-and-its-items-have-a-needless-conflict.md)
+- [A queued edit of release 0.1 lands on an item that was added after the upgrade](upgraded-edit-lands-on-a-newer-item.md)
 
 ## Limits
 

@@ -1,14 +1,13 @@
 # A photo that is erased during a rolling upgrade can stay
 
-**Found by** an independent test of erasure.
+**Found by** an independent test of the fixes to the cluster.
 
-**How it showed.** A job [had moved away and back with late photos](erased-photo-stays-after-a-job-came-back.md), and was erased while
-one node of three still ran release 0.2. A photo was still served twice `--erase-within` after that node's upgrade, in 4 of 8 runs.
+**How it showed.** In 3 of 7 runs, with one node still on release 0.2, the photo of a job that had moved and come back was served long after its erasure.
 
-**Cause.** It was not traced. By reading, a leader of release 0.2 spares the lent photo as it always did, and forgets that it was to go.
+**Cause.** Probably a leader of 0.2 still has [its own bug](erased-photo-stays-after-a-job-came-back.md). Who led was not checked.
 
-**Fix.** None was tried, and the bug is open. The four runs that erased after the last upgrade left no photo.
+**Fix.** **It is still open.** The changelog says to erase only after the upgrade.
 
-**Test.** None yet. It needs a node of release 0.2 to lead one of the two spaces.
+**Test.** None.
 
 **Cost.** None.
