@@ -889,6 +889,8 @@ These were open in release 0.1. Each is gone, or its user is now told: see [thei
 
 ## Found by independent tests of release 0.2 and of its fixes
 
+A file says so if its bug is still open.
+
 - [A rejected edit that an admin applied silently overwrote its writer's later one](applied-rejection-overwrites-its-authors-later-edit.md)
 - [A follower never added a point in a bucket with Object Lock](backup-fails-in-a-locked-bucket.md)
 - [One failed upload in a hundred stopped all restore points](backup-stalls-on-rare-s3-errors.md)

@@ -8,6 +8,6 @@
 
 **Fix.** **It is still open.** No fix has been tried.
 
-**Test.** `lab/bugs/export-after-a-move-and-a-trim.test.js` is expected to fail.
+**Test.** `internal/edge/api/export_known_test.go` is expected to fail. A first test, which paused the export by not reading it, was unreliable on busy cores.
 
 **Cost.** None.

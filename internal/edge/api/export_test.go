@@ -66,16 +66,18 @@ func TestAnExportHasEachSpacesOwnEntityAfterAMove(t *testing.T) {
 	}
 }
 
+func (s *server) trimLog(space string) {
+	count := 0
+	eventually(s.t, "the log is trimmed", func() bool {
+		count++
+		s.addJob(space, fmt.Sprint("job", count))
+		return s.get("/v1/spaces/"+space+"/changes?version=1&follow=false&limit=1&after=1").status == http.StatusGone
+	})
+}
+
 func TestAnExportOutlastsTheLogOfABusySpace(t *testing.T) {
 	s, spaces := withTwoSites(t, func(c *node.Config) { c.LogBytes = 1 })
-	fill := sync.OnceFunc(func() {
-		count := 0
-		eventually(t, "the log is trimmed", func() bool {
-			count++
-			s.addJob(spaces[1], fmt.Sprint("job", count))
-			return s.get("/v1/spaces/"+spaces[1]+"/changes?version=1&follow=false&limit=1&after=1").status == http.StatusGone
-		})
-	})
+	fill := sync.OnceFunc(func() { s.trimLog(spaces[1]) })
 	if out := s.export(func(string) { fill() }); strings.Count(out, `"sites"`) != 2 {
 		t.Errorf("got %.500s", out)
 	}
