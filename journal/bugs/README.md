@@ -1168,6 +1168,8 @@ A file says so if its bug is still open.
 - [A retry sends a corrected figure without the edit that it corrects](retry-sends-half-of-a-chain-of-figures.md)
 - [Writes to a text of JSON and to its items have a needless conflict](text-and-its-items-have-a-needless-conflict.md)
 - [A queued edit of release 0.1 lands on an item that was added after the upgrade](upgraded-edit-lands-on-a-newer-item.md)
+- [An open form removes an item with a list that its version lacks, and nobody is told](form-removes-an-unseen-list-of-photos.md)
+- [A form's second save removes a photo that it cannot show, and nobody is told](second-save-of-a-form-removes-an-unseen-photo.md)
 
 ## Limits
 
