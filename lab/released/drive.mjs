@@ -206,6 +206,7 @@ export class World {
           : [];
       const args = [
         "serve",
+        "--found",
         "--data",
         this.at(dir),
         "--listen",
