@@ -18,7 +18,7 @@ trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"/node-*/' EXIT
 
 addresses() { seq -s , -f "$1" "$2" $(($2 + nodes - 1)); }
 for ((i = 0; i < nodes; i++)); do
-	taskset -c $((i * cores))-$((i * cores + cores - 1)) "$shapeshift" serve --found --data "$dir/node-$i" \
+	taskset -c $((i * cores))-$((i * cores + cores - 1)) "$shapeshift" serve --data "$dir/node-$i" \
 		--listen 127.0.0.1:$((7400 + i)) --peer-listen 127.0.0.1:$((7500 + i)) --seeds "$(addresses 127.0.0.1:%g 7500)" \
 		--zone $((i % 3)) --auth-key "$dir/key.pub" --steer 2>"$dir/node-$i.log" &
 done

@@ -43,7 +43,7 @@ fi
 start() { # node $1
 	local cores=${NODE_CORES:-$all}
 	[ -z "${CORES:-}" ] || cores=$((${cores%%[-,]*} + $1 * CORES))-$((${cores%%[-,]*} + ($1 + 1) * CORES - 1))
-	taskset -c "$cores" "$bin" serve --found --data "$dir/n$1" --listen 127.0.0.1:$((port + $1)) \
+	taskset -c "$cores" "$bin" serve --data "$dir/n$1" --listen 127.0.0.1:$((port + $1)) \
 		--public-url $scheme://127.0.0.1:$((port + $1)) --peer-listen 127.0.0.1:$((port + 100 + $1)) --seeds "$seeds" \
 		--auth-key "$dir/shapeshift.key.pub" ${ZONES:+--zone $(($1 % ZONES))} "${tls[@]}" ${SERVE_FLAGS:-} >>"$dir/n$1.log" 2>&1 &
 	pids[$1]=$!

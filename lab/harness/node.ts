@@ -92,7 +92,7 @@ export class Node {
   /** Starts it on the disk that it has, and does not wait. */
   launch({ server, authKey, seeds, flags, env }: Launch): void {
     const { refusesWhenDown, onCrash } = this.options;
-    const args = ["serve", "--found", "--data", this.data, "--listen", `127.0.0.1:${this.port}`];
+    const args = ["serve", "--data", this.data, "--listen", `127.0.0.1:${this.port}`];
     args.push("--auth-key", authKey);
     if (seeds) {
       args.push("--seeds", seeds.map((node) => node.address).join());

@@ -206,7 +206,6 @@ export class World {
           : [];
       const args = [
         "serve",
-        "--found",
         "--data",
         this.at(dir),
         "--listen",

@@ -14,6 +14,6 @@ func TestFilesInS3StayInUse(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
 	start(t, "../../bin/versitygw", "--quiet", "--port", s3, "--access", "test", "--secret", "test-secret", "posix", dir+"/s3")
 	run(t, localtest.Binary(t), "upgrade", dir+"/node")
-	start(t, localtest.Binary(t), "serve", "--found", "--no-auth", "--data", dir+"/node", "--listen", address, "--files", "http://"+s3+"/photos/ours")
+	start(t, localtest.Binary(t), "serve", "--no-auth", "--data", dir+"/node", "--listen", address, "--files", "http://"+s3+"/photos/ours")
 	checkFiles(t, address)
 }

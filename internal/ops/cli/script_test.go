@@ -34,7 +34,6 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("FERNHOLLOW", fernhollow)
-			env.Setenv("SHAPESHIFT_FOUND", "true")
 			env.Setenv("PATH", env.WorkDir+string(filepath.ListSeparator)+env.Getenv("PATH"))
 			return os.Symlink(binary, filepath.Join(env.WorkDir, "shapeshift"))
 		},

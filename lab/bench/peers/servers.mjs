@@ -51,7 +51,7 @@ function serveShapeshift({ dir, port }) {
     shapeshift("gen", "--migrations", MIGRATIONS, "--version", n, "--out", `${dir}/v${n}.mjs`);
   }
   const flags = ["--data", join(dir, "data"), "--listen", `127.0.0.1:${port}`, "--auth-key", key];
-  const command = [settings.binary, "serve", "--found", ...flags, "--migrations", MIGRATIONS];
+  const command = [settings.binary, "serve", ...flags, "--migrations", MIGRATIONS];
   return start([...command, "--log-level=error"], { cores: settings.cores });
 }
 
