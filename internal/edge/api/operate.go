@@ -62,10 +62,10 @@ func (s *Server) clusterStatus(c *call) error {
 	return c.reply(status)
 }
 
-func (s *Server) addNodes(c *call) error { return s.changeMembers(c, oneByOne(s.Cluster.AddNode)) }
+func (s *Server) addNodes(c *call) error { return s.changeMembers(c, atLeastOne(s.Cluster.AddNodes)) }
 
 func (s *Server) removeNodes(c *call) error {
-	return s.changeMembers(c, oneByOne(s.Cluster.RemoveNode))
+	return s.changeMembers(c, atLeastOne(s.Cluster.RemoveNodes))
 }
 
 func (s *Server) abandonNodes(c *call) error { return s.changeMembers(c, s.Cluster.Abandon) }
@@ -80,17 +80,12 @@ func (s *Server) splitShard(c *call) error {
 	return s.changeCluster(c, in, func(ctx context.Context) error { return s.Shards.Split(ctx, in.Shard) })
 }
 
-func oneByOne(change func(context.Context, string) error) func(context.Context, []string) error {
+func atLeastOne(change func(context.Context, ...string) error) func(context.Context, []string) error {
 	return func(ctx context.Context, addresses []string) error {
 		if len(addresses) == 0 {
 			return model.BadRequest.With("addresses is missing")
 		}
-		for _, address := range addresses {
-			if err := change(ctx, address); err != nil {
-				return err
-			}
-		}
-		return nil
+		return change(ctx, addresses...)
 	}
 }
 

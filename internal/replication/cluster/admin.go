@@ -27,10 +27,10 @@ const (
 // ErrRefused wraps the error of a change to the cluster that cannot be made as asked.
 var ErrRefused = errors.New("refused")
 
-// AddNode admits the node at addr. A new node joins by itself when it is started with the
-// cluster's seeds, so this is needed only to undo RemoveNode.
-func (n *Node) AddNode(ctx context.Context, addr string) error {
-	return n.editMap(ctx, func(m *placement.Map) error {
+// AddNodes admits the nodes at some addresses. A new node joins by itself when it is started with the
+// cluster's seeds, so this is needed only to undo RemoveNodes.
+func (n *Node) AddNodes(ctx context.Context, addresses ...string) error {
+	return n.editNodes(ctx, addresses, func(m *placement.Map, addr string) error {
 		if m.Node(addr) == nil && n.config.Advertise == peer.LocalAddress {
 			return fmt.Errorf("%w: a single node becomes a cluster by a restart with --seeds", ErrRefused)
 		}
@@ -43,10 +43,10 @@ func (n *Node) AddNode(ctx context.Context, addr string) error {
 	})
 }
 
-// RemoveNode begins to move a node's replicas away. The node leaves Nodes once it has none, and
+// RemoveNodes begins to move the replicas of some nodes away. Each leaves Nodes once it has none, and
 // may then be shut down. It may be dead already.
-func (n *Node) RemoveNode(ctx context.Context, addr string) error {
-	return n.editMap(ctx, func(m *placement.Map) error {
+func (n *Node) RemoveNodes(ctx context.Context, addresses ...string) error {
+	return n.editNodes(ctx, addresses, func(m *placement.Map, addr string) error {
 		node := m.Node(addr)
 		if node == nil && slices.Contains(m.Removed, addr) {
 			return nil
@@ -61,6 +61,18 @@ func (n *Node) RemoveNode(ctx context.Context, addr string) error {
 			return fmt.Errorf("%w: %d replicas need as many nodes, so add one first", ErrRefused, m.Replicas)
 		case m.Replicas == 1 && slices.ContainsFunc(m.Groups, holds):
 			return fmt.Errorf("%w: a shard with one replica cannot move safely", ErrRefused)
+		}
+		return nil
+	})
+}
+
+// editNodes changes the map for all of some addresses, or for none.
+func (n *Node) editNodes(ctx context.Context, addresses []string, edit func(*placement.Map, string) error) error {
+	return n.editMap(ctx, func(m *placement.Map) error {
+		for _, addr := range addresses {
+			if err := edit(m, addr); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

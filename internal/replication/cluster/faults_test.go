@@ -114,7 +114,7 @@ func (s *storm) round() {
 	removes := s.size > 3 && s.random.IntN(2) == 0
 	if removes {
 		s.removals++
-		must.Do(s.t, s.node(victim).RemoveNode(s.context(), address(leaver)))
+		must.Do(s.t, s.node(victim).RemoveNodes(s.context(), address(leaver)))
 	}
 	s.linger(time.Second)
 	if s.random.IntN(2) == 0 {
@@ -145,7 +145,7 @@ func (s *storm) round() {
 		s.linger(time.Second)
 	}
 	if removes {
-		must.Do(s.t, s.node(victim).AddNode(s.context(), address(leaver)))
+		must.Do(s.t, s.node(victim).AddNodes(s.context(), address(leaver)))
 	}
 	s.settle()
 }

@@ -110,8 +110,8 @@ func TestFoundersThatArePutBackWaitForASeedThatHadNoReplicaYet(t *testing.T) {
 	f.zones = map[int]string{0: "first", 1: "first", 2: "first"}
 	f.start(0, 1, 2)
 	f.settle()
-	must.Do(t, f.node(0).AddNode(f.context(), address(3)))
-	must.Do(t, f.node(0).AddNode(f.context(), address(4)))
+	must.Do(t, f.node(0).AddNodes(f.context(), address(3)))
+	must.Do(t, f.node(0).AddNodes(f.context(), address(4)))
 	f.eventually(func() error {
 		if slices.ContainsFunc(f.running(), func(i int) bool { return !f.node(i).Knows(address(4)) }) {
 			return errors.New("a node has an old map")
@@ -146,7 +146,7 @@ func TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers(t *testing.T) {
 		f.crash(0, 1, 2)
 		f.start(0, 1, 2)
 		f.write(0, 5)
-		must.Do(t, f.node(0).AddNode(f.context(), address(10+i)))
+		must.Do(t, f.node(0).AddNodes(f.context(), address(10+i)))
 	}
 	f.crash(0, 1, 2)
 	friday := f.disks[0]

@@ -97,7 +97,7 @@ func (f *fleet) replace(old, new int) {
 	f.t.Helper()
 	f.start(new)
 	f.eventually(f.node(new).Ready)
-	must.Do(f.t, f.node(new).RemoveNode(f.context(), address(old)))
+	must.Do(f.t, f.node(new).RemoveNodes(f.context(), address(old)))
 }
 
 func (f *fleet) awaitGone(i int) {
@@ -107,10 +107,26 @@ func (f *fleet) awaitGone(i int) {
 	})
 }
 
+func TestARefusedChangeOfSeveralNodesChangesNone(t *testing.T) {
+	f := newFleet(t, 4, cluster.Config{Shards: 1})
+	n, ctx := f.node(0), f.context()
+	for i, err := range []error{
+		n.RemoveNodes(ctx, address(2), address(3)), n.RemoveNodes(ctx, address(2), "mistyped:1"), n.AddNodes(ctx, address(9), "no port"),
+	} {
+		if !errors.Is(err, cluster.ErrRefused) {
+			t.Errorf("change %d gave %v", i, err)
+		}
+	}
+	nodes := must.Get(n.Status(ctx)).Nodes
+	if len(nodes) != 4 || slices.ContainsFunc(nodes, func(n cluster.NodeStatus) bool { return n.Leaving || n.Address == address(9) }) {
+		t.Errorf("the nodes are %+v", nodes)
+	}
+}
+
 func TestRemoveAndAddAgain(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 2})
 	f.write(0, 5)
-	if err := f.node(0).RemoveNode(f.context(), address(2)); !errors.Is(err, cluster.ErrRefused) {
+	if err := f.node(0).RemoveNodes(f.context(), address(2)); !errors.Is(err, cluster.ErrRefused) {
 		t.Fatalf("removing one of three nodes gave %v", err)
 	}
 	f.replace(2, 5)
@@ -122,7 +138,7 @@ func TestRemoveAndAddAgain(t *testing.T) {
 		}
 		return nil
 	})
-	must.Do(t, f.node(1).AddNode(f.context(), address(2)))
+	must.Do(t, f.node(1).AddNodes(f.context(), address(2)))
 	f.awaitStatus("the node to be used again", func(s cluster.Status) bool { return s.Settled && holds(s, 2) })
 	f.verifyReplicas()
 }
@@ -137,7 +153,7 @@ func TestRemovingADeadNodeDuringARebalance(t *testing.T) {
 			f.start(3)
 			f.awaitStatus("a move", func(s cluster.Status) bool { return holds(s, 3) })
 			f.crash(victim)
-			must.Do(t, f.node(2).RemoveNode(f.context(), address(victim)))
+			must.Do(t, f.node(2).RemoveNodes(f.context(), address(victim)))
 			f.awaitGone(victim)
 			f.settle()
 			f.verifyReplicas()

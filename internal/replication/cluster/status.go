@@ -18,7 +18,7 @@ type NodeInfo struct {
 	URL     string `json:"url"`
 	Zone    string `json:"zone"`
 	Live    bool   `json:"live"`
-	// Leaving is set from RemoveNode until the node's replicas have moved.
+	// Leaving is set from RemoveNodes until the node's replicas have moved.
 	Leaving bool `json:"leaving,omitempty"`
 	// Slow is set while it is far slower than the others, which then lead its shards.
 	Slow bool `json:"slow,omitempty"`

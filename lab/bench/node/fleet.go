@@ -170,7 +170,7 @@ func slice(name string, scale float64, own ...string) *scenario.Scenario {
 }
 
 func (c *cluster) options() fleet.Options {
-	options := fleet.Options{URLs: c.URLs(), Signer: c.signer, Workers: 1, Loaders: 16, Progress: io.Discard}
+	options := fleet.Options{URLs: c.URLs(), AuthorityFile: c.authority, Signer: c.signer, Workers: 1, Loaders: 16, Progress: io.Discard}
 	if *verbose {
 		options.Progress = os.Stderr
 	}

@@ -1,7 +1,7 @@
 // Command node measures real nodes from outside, with auth on and default settings. It runs on Linux,
 // from the repository's root. lab/bench/README.md describes each benchmark.
 //
-//	go run ./lab/bench/node [-binary FILE] live|storm|overload|catchup|disk|idle|reads|contain|outage|costs
+//	go run ./lab/bench/node [-binary FILE] live|storm|overload|sweep|catchup|disk|idle|reads|contain|outage|costs
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -44,6 +45,7 @@ var ctx = context.Background()
 var benchmarks = map[string]func(){
 	"live": measureLive, "storm": measureStorm, "overload": measureOverload, "catchup": measureCatchUp, "disk": measureDisk,
 	"idle": measureIdle, "reads": measureReads, "contain": measureContainment, "outage": measureOutages, "costs": searchCosts,
+	"sweep": sweepOverload,
 }
 
 func main() {
@@ -80,10 +82,11 @@ func must[T any](v T, err error) T {
 // A cluster is fresh nodes with Fernhollow's five versions.
 type cluster struct {
 	*local.Cluster
-	dir      string
-	signer   *auth.Signer
-	servers  []*server
-	profiles int // how many it has saved of its runs
+	dir       string
+	signer    *auth.Signer
+	servers   []*server
+	authority string // the file of the certificate to trust, if they serve TLS
+	profiles  int    // how many it has saved of its runs
 }
 
 // A server is one of those nodes.
@@ -108,6 +111,21 @@ func newCluster(nodes int, args ...string) *cluster {
 		s.admin = admin.New(s.URL, s.token(auth.Grant{Subject: "ops", Admin: true}))
 		s.admin.Patience = time.Minute
 		c.servers = append(c.servers, s)
+	}
+	return c
+}
+
+// newSecureCluster is newCluster with TLS for devices and peers, and with no versions.
+func newSecureCluster(nodes int) *cluster {
+	c := newCluster(nodes, "--tls-cert=") // the file is named below, once the nodes have their host
+	c.PublishNothing()
+	host, _, _ := strings.Cut(c.Nodes[0].Peer, ":")
+	check(exec.Command(*binary, "cluster", "certs", host, "--dir", c.dir).Run())
+	c.authority = filepath.Join(c.dir, "ca.crt")
+	cert, key := filepath.Join(c.dir, host+".crt"), filepath.Join(c.dir, host+".key")
+	for _, s := range c.servers {
+		s.Args = append(s.Args, "--tls-cert", cert, "--tls-key", key, "--peer-cert", cert, "--peer-key", key, "--peer-ca", c.authority)
+		s.admin.HTTP = local.HTTP
 	}
 	return c
 }
