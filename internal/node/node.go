@@ -177,7 +177,8 @@ func Start(config Config) (*Node, error) {
 	n.Files.GuardStore(member)
 	n.Files.Yield = n.Gateway.Yield
 	eraser := erasure.New(erasure.Config{
-		Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin, Logger: config.Cluster.Logger,
+		Cluster: member, Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin,
+		Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Logger: config.Cluster.Logger,
 	})
 	decisions := lasting.New(lasting.Config{
 		Cluster: member, Shards: shards, Revocations: revoked, Files: n.Files, Eraser: eraser, Dir: config.Cluster.Dir, Logger: config.Cluster.Logger,

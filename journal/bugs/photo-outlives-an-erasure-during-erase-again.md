@@ -6,8 +6,8 @@
 
 **Cause.** This came with [holding kept files](restore-erases-a-photo-that-another-record-names.md), whose bug destroyed photos and was worse. A held file is spared by every erasure, and not only by those that are repeated.
 
-**Fix.** **It is still open.** No fix has been tried.
+**Fix.** The order to erase a file now says whether its erasure is new, and passes that on to other spaces. A new one ignores the hold, and ends it. By reasoning, a file that only a rejected edit or an erased field named is still held.
 
-**Test.** `lab/bugs/kept-photos.test.js` is expected to fail.
+**Test.** [kept-photos.test.js](../../lab/bugs/kept-photos.test.js).
 
 **Cost.** None.

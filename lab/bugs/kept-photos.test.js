@@ -3,7 +3,7 @@
 // Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
-import { knownBug, show, SPACE, story, World } from "./world.js";
+import { show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
@@ -24,24 +24,20 @@ async function start() {
   return w;
 }
 
-knownBug(
-  "a photo goes with its last job, if that is erased while `erase again` runs",
-  /^the photo can still be downloaded/,
-  async () => {
-    const w = await start();
-    // The command takes these two steps first and last.
-    const take = async (step) => {
-      const body = show({ space: SPACE, file: HASH, step });
-      const reply = await fetch(`${w.url}/v1/admin/erasures/file`, { method: "POST", body });
-      assert.equal(reply.status, 200);
-    };
-    await take("hold");
-    await w.http("records/jobs/2/erase?version=1", {});
-    await take("release");
-    assert.deepEqual(await w.list(1, "jobs"), []);
-    assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
-  },
-);
+story("a photo goes with its last job, if that is erased while `erase again` runs", async () => {
+  const w = await start();
+  // The command takes these two steps first and last.
+  const take = async (step) => {
+    const body = show({ space: SPACE, file: HASH, step });
+    const reply = await fetch(`${w.url}/v1/admin/erasures/file`, { method: "POST", body });
+    assert.equal(reply.status, 200);
+  };
+  await take("hold");
+  await w.http("records/jobs/2/erase?version=1", {});
+  await take("release");
+  assert.deepEqual(await w.list(1, "jobs"), []);
+  assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
+});
 
 story("a backup is restored although a quarantined space has a kept photo", async () => {
   const w = await start();

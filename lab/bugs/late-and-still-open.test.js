@@ -26,7 +26,7 @@ knownBug("a restore keeps the order of entries that nobody placed", /changed ord
   assert.equal(order[0], "first", "the visits have changed order");
 });
 
-knownBug("an erasure after a restore spares a photo that had left", /photo is gone/, async () => {
+knownBug("an erasure waits for devices newer than the backup", /photo is gone/, async () => {
   const w = await World.start([
     [
       "{create: jobs, fields: {title: string}}",

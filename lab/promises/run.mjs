@@ -580,7 +580,9 @@ async function mover(job) {
 }
 async function erase(collection, id, job, space) {
   const t0 = now(),
-    res = await c.call(`/v1/spaces/${space}/records/${collection}/${id}/erase?version=2`, {});
+    res = await c.call(`/v1/spaces/${space}/records/${collection}/${id}/erase?version=2`, {
+      now: true,
+    });
   if (res.status === 200 || res.doubt)
     log("erase", {
       job,

@@ -49,6 +49,8 @@ func (s *Server) erase(c *call) error {
 	switch {
 	case errors.Is(err, erasure.ErrUnknown):
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
+	case isRefused && refusal.IsEarly:
+		return model.DevicesAbsent.With("%s %.80q cannot be erased yet: %v", q.Collection, q.ID, err)
 	case isRefused && !refusal.IsErased:
 		return model.Refused.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	case err != nil && !isRefused:

@@ -210,6 +210,7 @@ paths:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
                 home: { type: string, description: From the list of erasures. The erasure then spares any other record that has the id in the space. }
                 succeeds: { type: string, description: From the list of erasures. The record that had the id before is then spared. }
+                now: { type: boolean, description: Erase even if some devices have not synced since a restore. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
                 spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
                 epoch: { type: integer, description: From the list of erasures. A lost child that had left the record in that history is then spared. }
@@ -1365,7 +1366,7 @@ components:
             [bad_request, unpublished, needs_auth, forbidden, writer_taken, no_route, no_collection,
              no_record, wrong_method, gap, number_used, trimmed, restored, too_large, refused,
              upgrade_required, rate_limited, unavailable, no_rejection, quarantined, id_taken, rule_refused, rule_undecided,
-             not_arrived, file_lost, erased, wrong_hash, no_file_store, quota_exceeded, store_full]
+             not_arrived, file_lost, erased, wrong_hash, no_file_store, quota_exceeded, store_full, devices_absent]
         next: { type: integer, description: "With 409: the number of the writer's next edit, or the offset from which to send a file." }
         verdicts:
           description: "With 409: the verdicts on the request's first edits, if it got that far."

@@ -25,7 +25,7 @@ var doomMethod = lead.Method[sentence, struct{}]{Name: "condemn files"}
 func (s *Service) takeSentence(ctx context.Context, shard uint32, q sentence) (none struct{}, _ error) {
 	return none, s.Leader.Do(ctx, shard, q.Space, func(tx *lead.Tx) error {
 		for _, d := range q.Dooms {
-			rows.Condemn(tx, rows.Mentions{d.Hash: true}, d.Sender, "")
+			rows.Doom{Sender: d.Sender, IsNew: d.IsNew}.Put(tx, rows.Mentions{d.Hash: true})
 		}
 		return nil
 	})
@@ -69,7 +69,9 @@ func (s *Service) carryOut(
 		return nil, err
 	}
 	dooms, unasked := s.askBorrowers(ctx, name, dooms, before, found.named)
-	goes := func(d rows.Doom, f rows.File) bool { return !found.named[d.Hash] && !d.Spares(&f) && !isHeld[d.Hash] }
+	goes := func(d rows.Doom, f rows.File) bool {
+		return !found.named[d.Hash] && !d.Spares(&f) && (d.IsNew || !isHeld[d.Hash])
+	}
 	var fates []model.Erasure
 	for _, d := range dooms {
 		if f := before[d.Hash]; f.Generation != 0 {
@@ -107,7 +109,7 @@ func (s *Service) carryOut(
 				if f.IsLent != before[d.Hash].IsLent || found.named[d.Hash] && !isSure {
 					continue // it must be looked at again
 				} else if rows.ForgetDoom(tx, d); f.Erased || !goes(d, f) {
-					rows.Spare(tx, d.Hash)
+					rows.Spare(tx, d)
 					continue
 				}
 				rows.Put(tx, rows.File{Hash: d.Hash, Erased: true, IsLent: f.IsLent})

@@ -2,6 +2,8 @@ package presence
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
@@ -49,4 +51,29 @@ func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absen
 		}
 	}
 	return all, nil
+}
+
+// A Return asks which of a space's devices have not synced since a time. It leaves out those that were last heard before another.
+type Return struct {
+	Space        string
+	Since, Heard time.Time
+}
+
+var unreturned = query.Read[Return, []string]{Name: "unreturned", Run: func(r *space.Reader, q Return) (subjects []string, _ error) {
+	for s := range census.Sightings(r, census.Sighting{}) {
+		last := s.Synced
+		if last.IsZero() {
+			last = s.Connected
+		}
+		if last.Before(q.Since) && s.Time.After(q.Heard) && slices.Contains(s.Spaces, census.Tag(q.Space)) {
+			subjects = append(subjects, strings.Clone(s.Subject))
+		}
+	}
+	return subjects, nil
+}}
+
+// Unreturned returns the subject of each such device.
+func Unreturned(ctx context.Context, c *routing.Client, q Return) ([]string, error) {
+	parts, err := askEachHome(ctx, c, unreturned, q)
+	return slices.Concat(parts...), err
 }

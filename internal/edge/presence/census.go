@@ -17,7 +17,7 @@ import (
 )
 
 // Reads are the reads that a census needs every store to have.
-var Reads = []query.Runner{count, list, absent, sdksBelow, ofSubject}
+var Reads = []query.Runner{count, list, absent, unreturned, sdksBelow, ofSubject}
 
 // latest ranges over the last sighting of each device after a place. A device has one for each of its users.
 func latest(r *space.Reader, after place) iter.Seq[census.Sighting] {

@@ -58,6 +58,7 @@ changed. To run the command again is safe.`,
 		}),
 	}, &version, "a version that has a collection of that name")
 	cmd.Flags().BoolVar(&how.Reserve, "reserve", false, "erase it even if the space has no trace of it, or if other records keep some of its values")
+	cmd.Flags().BoolVar(&how.Now, "now", false, "erase it even if some devices have not synced since a restore, and may have given its children to other records")
 	return cmd
 }
 

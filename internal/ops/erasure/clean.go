@@ -103,7 +103,7 @@ func (s *site) addRelatives(after uint64) (isNew bool, _ error) {
 	} else if len(found.orphans) == 0 {
 		return s.watch(found.strangers)
 	}
-	_, err = s.mark(subject, erase.Origin{IsInferred: true}, nil, func(v *space.View) []lens.Address {
+	_, err = s.mark(cause{subject: subject, origin: erase.Origin{IsInferred: true}}, nil, func(v *space.View) []lens.Address {
 		return slices.DeleteFunc(slices.Clone(found.orphans), func(a lens.Address) bool { return !isOrphanable(v, a) })
 	})
 	return true, err

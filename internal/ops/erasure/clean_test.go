@@ -47,7 +47,7 @@ func TestARecordThatArrivesAndIsErasedDuringAnotherSearchLeavesNoHistory(t *test
 	if !isLogged() {
 		t.Fatal("the record has arrived without its history")
 	}
-	shard.Do(away, func(tx *lead.Tx) { mark(tx, "", Origin{}, []lens.Address{{Key: job, Home: home}}, nil) })
+	shard.Do(away, func(tx *lead.Tx) { mark(tx, cause{subject: ""}, []lens.Address{{Key: job, Home: home}}, nil) })
 
 	s := &site{&Eraser{Config: Config{Leader: shard.Leader, Upkeep: shard.Leading().Store.Upkeep}}, t.Context(), shardtest.ID, away}
 	must.Do(t, s.blankEdits(0, false)) // the last step of a search that began before the record arrived

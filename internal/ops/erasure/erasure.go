@@ -25,6 +25,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -44,13 +45,16 @@ const (
 
 // Config describes one node's part in erasure.
 type Config struct {
-	Shards *routing.Client
-	Leader *lead.Leader
-	Upkeep *upkeep.Upkeep
-	Files  *files.Service
+	Cluster *cluster.Node
+	Shards  *routing.Client
+	Leader  *lead.Leader
+	Upkeep  *upkeep.Upkeep
+	Files   *files.Service
 	// Within is how soon after an erasure the node's files must be rid of the values.
 	Within time.Duration
-	Logger *slog.Logger
+	// Retention is how long a silent device may still be expected back.
+	Retention time.Duration
+	Logger    *slog.Logger
 }
 
 // An Eraser begins erasures, and finishes those of the shards that its node leads. It is safe for concurrent use.
@@ -85,6 +89,8 @@ type Order struct {
 	Subject string
 	// Reserve erases an id of which there is no trace, and a record whose items are also in the history of another.
 	Reserve bool
+	// Patient refuses the order while devices have yet to send again what the cluster has lost: see absent.go.
+	Patient bool `json:",omitempty"`
 	// Childless refuses a record that has a child, or one of the items that an [erase.Erasure] has Spared.
 	Childless bool
 	Spared    []string
@@ -107,6 +113,8 @@ var ErrUnknown = errors.New("the space has no such record, and no trace of one")
 type Refusal struct {
 	Reason   string
 	IsErased bool
+	// IsEarly says that only the patience of the order stands against it.
+	IsEarly bool `json:",omitempty"`
 }
 
 func (r *Refusal) Error() string { return r.Reason }

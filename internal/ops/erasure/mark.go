@@ -34,7 +34,7 @@ type orderAnswer struct {
 
 func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answer orderAnswer, _ error) {
 	s := &site{e, ctx, shard, order.Space}
-	var hasTrace, needsTrace bool
+	var hasTrace, needsTrace, needsDevices bool
 	work := func(tx *lead.Tx) {
 		if order.From != "" {
 			order.Home = seat.Renamed(tx.View, lens.Address{Key: order.Record, Home: order.Home}, order.From).Home
@@ -57,8 +57,11 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 		} else if answer.Gifts = giftsTo(tx.View, family); answer.Gifts != nil && len(answer.Gifts.Items) > order.CheckedGifts {
 			return
 		}
+		if needsDevices = order.Patient && canGive(tx.Translator().Catalog(), a.Table); needsDevices {
+			return
+		}
 		origin := cmp.Or(order.Repeats, erase.Origin{IsInferred: order.OnlyUnborn}, erase.Origin{Epoch: tx.Epoch()})
-		if answer.Gifts = nil; !mark(tx, order.Subject, origin, family, nil) {
+		if answer.Gifts = nil; !mark(tx, cause{order.Subject, origin, origin.IsNew(tx.View)}, family, nil) {
 			answer.Pointer = s.name
 			return
 		}
@@ -67,10 +70,25 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 		}
 		answer.Marked = encodeAddresses(family)
 	}
-	if err := s.do(work); err != nil || !needsTrace {
-		return answer, err
+	err := s.do(work)
+	if err == nil && needsTrace {
+		hasTrace, err = s.findTrace(&order)
+		if answer.IsUnknown = !hasTrace; err == nil && hasTrace {
+			err = s.do(work)
+		}
 	}
-	// The record may have expired, or only rejected edits may have named it.
+	if err != nil || !needsDevices {
+		return answer, err
+	} else if refusal, err := s.awaitDevices(); err != nil || refusal != nil {
+		return orderAnswer{Home: answer.Home, Refusal: refusal}, err
+	}
+	order.Patient = false
+	err = s.do(work)
+	return answer, err
+}
+
+// findTrace gives an order the home of a record that has expired, or that only rejected edits have named.
+func (s *site) findTrace(order *Order) (hasTrace bool, _ error) {
 	err := s.read(func(v *space.View) {
 		for m := range mentionsAfter(v, 0) {
 			if hasTrace = m.Key == order.Record; hasTrace {
@@ -79,10 +97,7 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 			}
 		}
 	})
-	if answer.IsUnknown = !hasTrace; err == nil && hasTrace {
-		err = s.do(work)
-	}
-	return answer, err
+	return hasTrace, err
 }
 
 func seatOf(v *space.View, a lens.Address) seat.Seat { return seat.Read(v, a.Key).Of(a.Home) }
@@ -133,9 +148,16 @@ func describe(v *space.View, key lens.Key) string {
 	return fmt.Sprintf("%s %.80q", v.Translator().Describe(key.Table.Version(), &lens.Op{Address: lens.Address{Key: key}}).Collection, key.ID)
 }
 
+// A cause says who has asked for an erasure, what it knew, and whether it [erase.Origin.IsNew] at its seat.
+type cause struct {
+	subject string
+	origin  erase.Origin
+	isNew   bool
+}
+
 // mark erases some addresses in a space. It does nothing, and reports false, while any of them is moving out. items are the
 // hashes of the items that their records have had in another space.
-func mark(tx *lead.Tx, subject string, origin erase.Origin, family []lens.Address, items []string) bool {
+func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 	if slices.ContainsFunc(family, func(a lens.Address) bool { s := seatOf(tx.View, a); return s.IsHere() && s.Frozen != 0 }) {
 		return false
 	}
@@ -148,7 +170,7 @@ func mark(tx *lead.Tx, subject string, origin erase.Origin, family []lens.Addres
 		} else if s.Erased = true; s.IsHere() {
 			s.Bound = s.Bound || move.MayHave(tx.View, a)
 			erase.Tell(tx, a)
-			origin.Put(tx, a)
+			why.origin.Put(tx, a)
 		}
 		seat.Put(tx, a.Key, s)
 		held := heldItems(a.Key, record)
@@ -159,7 +181,7 @@ func mark(tx *lead.Tx, subject string, origin erase.Origin, family []lens.Addres
 		erased = append(erased, erase.Erasure{Address: a, Items: held, Spared: givenItems(a.Key, record)})
 		named.Add(encodeRecord(tx.View, a.Key, record))
 		for _, f := range slices.Collect(erase.FormerFiles(tx.View, a)) {
-			files.Condemn(tx, files.Mentions{f.Hash: false}, f.Sender, "")
+			files.Doom{Sender: f.Sender, IsNew: why.isNew}.Put(tx, files.Mentions{f.Hash: false})
 			f.Delete(tx)
 		}
 	}
@@ -167,8 +189,8 @@ func mark(tx *lead.Tx, subject string, origin erase.Origin, family []lens.Addres
 		return true
 	}
 	erased[0].Items = append(erased[0].Items, items...)
-	files.Condemn(tx, named, "", "")
-	erase.Announce(tx, subject, erased)
+	files.Doom{IsNew: why.isNew}.Put(tx, named)
+	erase.Announce(tx, why.subject, erased)
 	erase.Search(tx, 0)
 	return true
 }

@@ -205,7 +205,7 @@ func (w *world) erase(j *job) {
 	if j.isDoomed && !j.isErased {
 		w.T.Log("erase", j.id)
 		j.isErased = true
-		must.Get(w.EraseRecord(w.Context(), j.home, "jobs", j.id, 2, model.Erase{Reserve: true}))
+		must.Get(w.EraseRecord(w.Context(), j.home, "jobs", j.id, 2, model.Erase{Reserve: true, Now: true}))
 	}
 }
 

@@ -38,6 +38,7 @@ type notice struct {
 	Items          []string // see [erase.Erasure]
 	// OnlyWatch says that they are not erased yet, and that the space is only to make sure of hearing when they are.
 	OnlyWatch bool
+	IsNew     bool `json:",omitempty"` // see [cause]
 }
 
 func encodeAddresses(all []lens.Address) []byte { return wire.AppendList(nil, all, wire.AppendAddress) }
@@ -98,8 +99,8 @@ func (e *Eraser) holdersOf(ctx context.Context, addresses []lens.Address) (all [
 	return all, cmp.Or(failure, ctx.Err())
 }
 
-// tell has every space mark some erasures of one subject's, which name their homes. It returns the spaces for which that was news.
-func (e *Eraser) tell(ctx context.Context, erased []erase.Erasure) (marked []string, _ error) {
+// tell has every space mark some erasures of one cause, which name their homes. It returns the spaces for which that was news.
+func (e *Eraser) tell(ctx context.Context, why cause, erased []erase.Erasure) (marked []string, _ error) {
 	var addresses []lens.Address
 	items := map[lens.Address][]string{}
 	for _, each := range erased {
@@ -108,7 +109,7 @@ func (e *Eraser) tell(ctx context.Context, erased []erase.Erasure) (marked []str
 	notices, failure := e.holdersOf(ctx, addresses)
 	for _, n := range notices {
 		for _, a := range decodeAddresses(n.Addresses) {
-			n.Subject, n.Items = erased[0].Subject, append(n.Items, items[a]...)
+			n.Subject, n.IsNew, n.Items = why.subject, why.isNew, append(n.Items, items[a]...)
 		}
 		isNew, err := routing.Call(ctx, e.Shards, n.Space, markMethod, n)
 		if failure = cmp.Or(failure, err); isNew {
@@ -129,15 +130,15 @@ func (e *Eraser) takeNotice(ctx context.Context, shard uint32, n notice) (isNew 
 	if n.OnlyWatch {
 		return s.watch(addresses)
 	}
-	return s.mark(n.Subject, erase.Origin{}, n.Items, func(*space.View) []lens.Address { return addresses })
+	return s.mark(cause{subject: n.Subject, isNew: n.IsNew}, n.Items, func(*space.View) []lens.Address { return addresses })
 }
 
 // mark marks the addresses that a function gives, once none of them is moving out. It reports whether any was not erased before.
-func (s *site) mark(subject string, origin erase.Origin, items []string, addresses func(*space.View) []lens.Address) (isNew bool, err error) {
+func (s *site) mark(why cause, items []string, addresses func(*space.View) []lens.Address) (isNew bool, err error) {
 	for isDone := false; !isDone && err == nil; {
 		err = s.do(func(tx *lead.Tx) {
 			family := familyOf(tx.View, addresses(tx.View))
-			isNew, isDone = len(family) > 0, mark(tx, subject, origin, family, items)
+			isNew, isDone = len(family) > 0, mark(tx, why, family, items)
 		})
 		if err == nil && !isDone && !pause.For(s.ctx, rest) {
 			err = s.ctx.Err()
@@ -148,19 +149,20 @@ func (s *site) mark(subject string, origin erase.Origin, items []string, address
 
 // tellOthers tells of the seats that have been erased here. It returns the spaces for which that was news.
 func (s *site) tellOthers() (others []string, _ error) {
-	bySubject := map[string][]erase.Erasure{}
+	byCause := map[cause][]erase.Erasure{}
 	err := s.read(func(v *space.View) {
 		for _, e := range erase.Untold(v) {
+			why := cause{subject: e.Subject, isNew: erase.OriginOf(v, e.Address).IsNew(v)}
 			e.Address = seat.Rebase(e.Address, s.name, "")
-			bySubject[e.Subject] = append(bySubject[e.Subject], e)
+			byCause[why] = append(byCause[why], e)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, all := range bySubject {
+	for why, all := range byCause {
 		for some := range slices.Chunk(all, addressesAtOnce) {
-			marked, err := s.tell(s.ctx, some)
+			marked, err := s.tell(s.ctx, why, some)
 			if others = append(others, marked...); err == nil {
 				err = s.do(func(tx *lead.Tx) {
 					for _, e := range some {
@@ -220,7 +222,7 @@ func (s *site) watch(strangers []lens.Address) (isNew bool, err error) {
 		if err != nil {
 			return false, err
 		} else if len(erased) > 0 {
-			return s.mark("", erase.Origin{}, nil, func(*space.View) []lens.Address { return erased })
+			return s.mark(cause{}, nil, func(*space.View) []lens.Address { return erased })
 		}
 	}
 	return false, nil

@@ -18,6 +18,9 @@ type Origin struct {
 	IsInferred bool
 }
 
+// IsNew reports whether the erasure was first ordered in a space's present history, and so repeats none.
+func (o Origin) IsNew(v *space.View) bool { return o.Epoch == v.Epoch() }
+
 // Append appends the origin's bytes.
 func (o Origin) Append(b []byte) []byte {
 	return wire.AppendBool(wire.AppendUint(b, o.Epoch), o.IsInferred)

@@ -17,8 +17,10 @@ var ChoreRows = space.NewKind('W', "chores for files")
 const (
 	wantedRow = "w" // a hash -> nothing; the file is to be copied from a source
 	trashRow  = "t" // a hash, a generation -> when its bytes were first deleted, or 0
-	doomRow   = "d" // a hash, a subject, a space -> nothing; see [Doom]
+	doomRow   = "d" // a hash, a subject, a space -> newDoom or nothing; see [Doom]
 )
+
+const newDoom = "new"
 
 // Wanted ranges over the files that the space has yet to copy.
 func Wanted(v *space.View) iter.Seq[File] {
@@ -69,6 +71,8 @@ type Doom struct {
 	Sender string
 	// Via is the space to which that edit was sent, if it is another. The file may have been uploaded there.
 	Via string
+	// IsNew says that the erasure repeats no earlier one, so that it takes even a file that is held.
+	IsNew bool `json:",omitempty"`
 }
 
 func (d *Doom) row() string {
@@ -80,11 +84,21 @@ func (d *Doom) Spares(f *File) bool {
 	return d.Sender != "" && (f.IsShared || f.Uploader != "" && f.Uploader != d.Sender)
 }
 
-// Condemn stores a doom for each of some files. A bare hash gets one only if it is a file's.
+// Condemn is [Doom.Put] for an erasure that is not known to be new.
 func Condemn(tx *lead.Tx, mentions Mentions, sender, via string) {
+	Doom{Sender: sender, Via: via}.Put(tx, mentions)
+}
+
+// Put stores a doom like this one for each of some files. A bare hash gets one only if it is a file's.
+func (d Doom) Put(tx *lead.Tx, mentions Mentions) {
 	for hash, isRef := range mentions {
-		if f := Read(tx.View, hash); f.Generation != 0 || isRef && (!f.Erased || via != "") {
-			tx.Put(ChoreRows, (&Doom{hash, sender, via}).row(), "")
+		if f := Read(tx.View, hash); f.Generation != 0 || isRef && (!f.Erased || d.Via != "") {
+			d.Hash = hash
+			stored, _ := tx.Get(ChoreRows, d.row())
+			if d.IsNew {
+				stored = newDoom
+			}
+			tx.Put(ChoreRows, d.row(), stored)
 		}
 	}
 }
@@ -95,9 +109,9 @@ func ForgetDoom(tx *lead.Tx, d Doom) { tx.Delete(ChoreRows, d.row()) }
 // Dooms ranges over a space's dooms.
 func Dooms(v *space.View) iter.Seq[Doom] {
 	return func(yield func(Doom) bool) {
-		for row := range v.Rows(ChoreRows, doomRow, "") {
+		for row, stored := range v.Rows(ChoreRows, doomRow, "") {
 			r := wire.NewReader(row[len(doomRow)+schema.HashDigits:])
-			if !yield(Doom{row[len(doomRow):][:schema.HashDigits], r.Text(), r.Text()}) {
+			if !yield(Doom{row[len(doomRow):][:schema.HashDigits], r.Text(), r.Text(), stored == newDoom}) {
 				return
 			}
 		}

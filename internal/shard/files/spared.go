@@ -12,10 +12,10 @@ import (
 
 const held = "held"
 
-// Spare notes that an erasure has spared a file.
-func Spare(tx *lead.Tx, hash string) { Hold(tx, hash, IsHeld(tx.View, hash)) }
+// Spare notes that an erasure has spared a file. A new one ends the hold, since it may have taken what the file was held for.
+func Spare(tx *lead.Tx, d Doom) { Hold(tx, d.Hash, IsHeld(tx.View, d.Hash) && !d.IsNew) }
 
-// Hold is [Spare], and also says whether every erasure is to spare the file for now. It does nothing if the space lacks the file.
+// Hold notes the same, and says whether repeated erasures are to spare the file for now. It does nothing if the space lacks the file.
 func Hold(tx *lead.Tx, hash string, isHeld bool) {
 	if Read(tx.View, hash).Generation == 0 {
 		return

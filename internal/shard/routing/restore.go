@@ -51,6 +51,8 @@ type Restore struct {
 	Epochs  []uint64 // the lineage of those parts
 	// SetAside is this restore or an earlier one, if that had lost edits handed back to their devices.
 	SetAside decide.SetAside
+	// Time is when the shards opened, in Unix milliseconds. It is 0 if release 0.2 made the restore.
+	Time uint64
 
 	steps uint64
 }
@@ -67,6 +69,7 @@ type restoreStep struct {
 	Finished bool            `json:"finished,omitempty"`
 	Erasing  bool            `json:"erasing,omitempty"`
 	SetAside decide.SetAside `json:"setAside,omitzero"`
+	Time     uint64          `json:"time,omitempty"`
 }
 
 func (c *Client) restore(ctx context.Context) (r Restore, err error) {
@@ -84,7 +87,7 @@ func (c *Client) restore(ctx context.Context) (r Restore, err error) {
 			r.Epochs, step.Epochs = step.Epochs, r.Epochs
 		}
 		r.Epochs = machine.Lineage(r.Epochs, step.Epochs)
-		r.SetAside, r.Erasing = step.SetAside, step.Erasing
+		r.SetAside, r.Erasing, r.Time = step.SetAside, step.Erasing, max(r.Time, step.Time)
 		r.steps++
 	}
 	return r, err
@@ -224,7 +227,8 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 	if err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Finished: true, Erasing: erasing, SetAside: setAside}, func(Restore) bool { return false })
+	end := restoreStep{Finished: true, Erasing: erasing, SetAside: setAside, Time: uint64(max(time.Now().UnixMilli(), 0))}
+	return c.record(ctx, end, func(Restore) bool { return false })
 }
 
 // restoreCatalog puts entries in the directory, and returns the commands that put them in a shard.

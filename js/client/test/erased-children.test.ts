@@ -108,7 +108,7 @@ async function withVisit() {
       await shapeshift("erase", "again", list, "--url", url);
     },
     eraseJob: (id: string) =>
-      shapeshift("erase", "record", SPACE, "jobs", id, "--version", "2", "--url", url),
+      shapeshift("erase", "record", SPACE, "jobs", id, "--version", "2", "--now", "--url", url),
     kept: async () => (await fetch(`${url}/v1/spaces/${SPACE}/rejections?version=2`)).text(),
   };
 }

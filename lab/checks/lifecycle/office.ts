@@ -104,7 +104,9 @@ export class Office {
     const row = this.random.pick(await this.rows(space, collection));
     if (!row) return;
     this.ledger.erased.add(addressOf(collection, row));
-    await this.api.must(`/v1/spaces/${space}/records/${collection}/${row.id}/erase?version=1`, {});
+    await this.api.must(`/v1/spaces/${space}/records/${collection}/${row.id}/erase?version=1`, {
+      now: true,
+    });
     this.ledger.note("erasures", addressOf(collection, row));
   }
 

@@ -8,6 +8,8 @@ type Erase struct {
 	// It also erases what has been written to an entity that other records go on implying, and a record whose items
 	// are also in the history of another. The answer to that is still an error, which says what is left.
 	Reserve bool `json:"reserve,omitempty"`
+	// Now erases the record even if devices have yet to send again the edits that a restore has lost.
+	Now bool `json:"now,omitempty"`
 	// Home is that of an [Erasure]. With it, the erasure spares any other record that has the id in the space.
 	Home string `json:"home,omitempty"`
 	// Succeeds is that of an [Erasure].
@@ -63,7 +65,7 @@ type FileAgain struct {
 	Step  string `json:"step"`
 }
 
-// The steps. No erasure takes a file while it is held, and EraseFile takes one only if nothing names it.
+// The steps. No repeated erasure takes a file while it is held, and EraseFile takes one only if nothing names it.
 const (
 	HoldFile    = "hold"
 	ReleaseFile = "release"

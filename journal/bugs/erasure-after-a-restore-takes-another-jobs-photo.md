@@ -1,0 +1,15 @@
+# An erasure after a restore took the photo of another job
+
+**Found by** a review of the guides, and then by an independent test of what they admitted.
+
+**How it showed.** After a backup, Ana added a photo to the wrong job, and Bo gave it to the right one. The cluster was restored, and the wrong job was erased. Ana reconnected 15 s before Bo. The photo was gone from the server and from both tablets.
+
+**Cause.** The server took Ana's create for the last word on the photo's parent. Until Bo is back, it cannot tell this story from the one in which he did nothing, and in which the photo must go within the hour.
+
+**Fix.** The erasure is refused as `devices_absent` until the devices that the backup lists for the space have synced, unless it says `now`. Two other designs were weighed, and not built. To keep the child hidden until everybody is back would report an erasure as done while its values stay for weeks. To bring the child back from Bo's copy would need an erased id to be usable again on every device, and could not bring back a file that he had not downloaded.
+
+**One case is still open.** A device that first followed the space after the backup is on no list, so nothing waits for it.
+
+**Test.** [erasure-after-a-restore.test.js](../../lab/bugs/erasure-after-a-restore.test.js). The open case is expected to fail in [late-and-still-open.test.js](../../lab/bugs/late-and-still-open.test.js).
+
+**Cost.** After a restore, a tablet that never returns blocks such erasures in its spaces for the retention, unless the admin passes `now` or forgets it. For that long, each also reads the list of devices.

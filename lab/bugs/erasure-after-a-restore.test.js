@@ -1,0 +1,58 @@
+// Promised (docs/backups.md): the edits that devices made after a backup come back. An erasure must not take what they gave away.
+import assert from "node:assert/strict";
+import { SPACE, story, World } from "./world.js";
+
+const create = (collection, id) => ({ op: "create", collection, id });
+const erase = (w, record, how = {}) => w.http(`records/${record}/erase?version=1`, how);
+
+/** After the backup, Ana adds a photo to the wrong job, and Bo gives it to the right one. */
+async function restored() {
+  const w = await World.start(
+    [
+      [
+        "{create: jobs, fields: {title: string}}",
+        "{create: notes, fields: {text: string}}",
+        "{create: photos, fields: {caption: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
+      ],
+    ],
+    { auth: true },
+  );
+  await w.post(1, [
+    ...["wrong", "right", "old"].map((id) => create("jobs", id)),
+    create("notes", "n"),
+  ]);
+  const known = async (user) => {
+    const device = await w.device(1, [SPACE], w.token(user, "--write", SPACE));
+    await w.until(() => /last_?synced/i.test(w.cli("devices", "--subject", user, "--json")));
+    return device;
+  };
+  const [ana, bo] = [await known("ana"), await known("bo")];
+  ana.off();
+  assert.ok((await erase(w, "jobs/old")).spaces, "nothing has been lost yet");
+  w.backup();
+  await ana.s.photos.create({ id: "p", job: "wrong", caption: "Crack" });
+  await w.settle();
+  ana.off();
+  await bo.s.photos.update("p", { job: "right" });
+  await bo.sync();
+  bo.off();
+  await w.restore();
+  return { w, ana };
+}
+
+story("an erasure after a restore waits for the devices, and spares what had left", async () => {
+  const { w, ana } = await restored();
+  assert.equal((await erase(w, "jobs/wrong")).code, "devices_absent");
+  await ana.sync();
+  assert.equal((await erase(w, "jobs/wrong", { reserve: true })).code, "devices_absent");
+  await w.settle();
+  await w.until(async () => (await erase(w, "jobs/wrong")).spaces);
+  assert.deepEqual(await w.list(1, "photos"), [{ id: "p", job: "right", caption: "Crack" }]);
+});
+
+story("it does not wait if told not to, or if it can take nothing that is another's", async () => {
+  const { w } = await restored();
+  assert.equal((await erase(w, "notes/n")).spaces.length, 1);
+  assert.equal((await erase(w, "jobs/old")).spaces.length, 0);
+  assert.equal((await erase(w, "jobs/wrong", { now: true })).spaces.length, 1);
+});
