@@ -42,6 +42,8 @@ type table struct {
 	slot  schema.Slot
 	name  string
 	rules []*rule
+	// childRules are those about the values of its records' children that read these.
+	childRules []*rule
 	// parent is set if the rules may need a record's parent, whose id is in link. If the table is a list, a change
 	// to an item is also an update of that parent.
 	parent *table
@@ -140,6 +142,9 @@ func (b *Book) Concerns(op *lens.Op) bool {
 		return true
 	}
 	isRead := func(w lens.Write) bool { return tb.index(w.Slot) >= 0 || tb.parent != nil && w.Slot == tb.link }
+	if len(tb.childRules) > 0 && (op.Kind() != lens.Update || slices.ContainsFunc(op.Writes, isRead)) {
+		return true
+	}
 	return slices.ContainsFunc(tb.rules, func(r *rule) bool {
 		return op.Kind() != lens.Update || r.misfit != "" ||
 			len(r.fields) == 0 && slices.Contains(r.On, schema.OnUpdate) || slices.ContainsFunc(op.Writes, isRead)
@@ -184,6 +189,9 @@ func (b *Book) add(from *schema.Rule) (err error) {
 		if in.Slot != 0 {
 			owner.slots = append(owner.slots, in.Slot)
 		}
+	}
+	if r.Valid && r.usesParent {
+		tb.parent.childRules = append(tb.parent.childRules, r)
 	}
 	return nil
 }

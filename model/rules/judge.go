@@ -22,6 +22,8 @@ type Judge struct {
 	Book *Book
 	// Record returns a record as it was before the edit, or nil if there is none. The judge does not change it.
 	Record func(lens.Key) *lens.Record
+	// Children returns some ids of a table, among which are all whose link held parent before the edit.
+	Children func(table, link schema.Slot, parent string) []string
 	// Claims are those of the writer's token. An admin is bound only by the rules about values.
 	Claims map[string]any
 	Admin  bool
@@ -29,6 +31,7 @@ type Judge struct {
 	steps   int                  // how much work is left to the edit, in the steps of package expr
 	touched map[lens.Key]version // the records as the ops so far have left them
 	orphans []orphan
+	kin
 	verdict Verdict
 	args    []any
 	cells   []lens.Cell // backs the first excerpt of each record, until the next edit
@@ -78,6 +81,8 @@ type change struct {
 	unborn bool
 	// isRelink says that the record only leaves or enters a parent.
 	isRelink bool
+	// isOfParent says that only the values of its parent change.
+	isOfParent bool
 }
 
 // An orphan is an item whose parent does not exist. An app that shows the list as a collection can make one.
@@ -107,6 +112,9 @@ func (j *Judge) Edit(ops []lens.Op, effects []lens.Effect, edit lens.Stamp) Verd
 		j.judge(&outer)
 		j.judgeParents(&outer)
 	}
+	for i := 0; i < len(j.parents) && j.verdict.Code != lens.RuleRefused; i++ {
+		j.judgeChildren(j.parents[i].table, j.parents[i].before)
+	}
 	return j.verdict
 }
 
@@ -130,6 +138,7 @@ func (j *Judge) begin() {
 		j.touched = map[lens.Key]version{}
 	}
 	clear(j.touched)
+	j.kin = kin{}
 	j.verdict, j.orphans, j.cells, j.steps = Verdict{}, j.orphans[:0], j.cells[:0], expr.Budget
 }
 
@@ -147,6 +156,7 @@ func (j *Judge) step(tb *table, step *lens.Step) {
 	}
 	c.after = j.after(tb, c.before, &added)
 	j.touched[step.Key] = c.after
+	j.noteKin(&c)
 	switch {
 	case step.Op != nil && step.Op.Settle != nil && len(added.Cells) == 0:
 		return // whoever may write to the space may accept the winner of a conflict

@@ -204,7 +204,11 @@ func (j *Judge) fail(r *rule, c *change, action schema.Action, code lens.Code, w
 	if code == lens.RuleUndecided {
 		verb = "cannot judge"
 	}
-	reason := fmt.Sprintf("rule %s %s the %s of %s %.60q", r.Name, verb, nouns[action], r.collection.Name, c.after.id)
+	noun := nouns[action]
+	if c.isOfParent {
+		noun = "change to the parent"
+	}
+	reason := fmt.Sprintf("rule %s %s the %s of %s %.60q", r.Name, verb, noun, r.collection.Name, c.after.id)
 	if why != "" {
 		reason += ": " + why
 	}

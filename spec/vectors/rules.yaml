@@ -318,3 +318,25 @@
     - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: j}}], refused named]
     - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: k}}], allowed]
     - [tom, 4, [{op: update, collection: photos, id: p, set: {inspection_id: i}}], refused sealed]
+
+- about: a change to a parent must leave its children valid
+  rules: |
+    version: 5
+    rules:
+      - {name: named, collection: photos, valid: url != parent.title}
+      - {name: far, collection: photos, valid: url != parent.site.city}
+      - {name: sealed, collection: photos, on: update, allow: parent.title != "sealed"}
+  edits:
+    - [tom, 1, [{op: create, set: {title: t, photos: [{id: p, url: u}]}}, {op: create, id: j, set: {title: u}}], allowed]
+    - [tom, 1, [{op: update, set: {title: u}}], refused named]
+    - [root, 5, [{op: update, set: {title: u}}], refused named]
+    - [tom, 1, [{op: update, set: {address: "5 High St, u, LS1"}}], refused far] # through a lens
+    - [tom, 1, [{op: update, set: {title: sealed}}], allowed] # only rules about values are asked
+    - [tom, 4, [{op: update, set: {title: u}}, {op: update, collection: photos, id: p, set: {url: v}}], allowed]
+    - [tom, 4, [{op: create, collection: photos, id: q, set: {inspection_id: i, url: w}}, {op: update, set: {title: w}}], refused named]
+    - [tom, 4, [{op: update, set: {title: v}}, {op: delete, collection: photos, id: p}], allowed]
+    - [tom, 1, [{op: create, id: k, set: {title: y, photos: [{id: r, url: x}]}}], allowed]
+    - [tom, 4, [{op: delete, id: k}], allowed]
+    - [tom, 4, [{op: create, id: k, set: {title: x}}], allowed] # it stays deleted
+    - [tom, 4, [{op: restore, id: k}], refused named]
+    - [tom, 4, [{op: restore, id: k}, {op: update, id: k, set: {title: z}}], allowed]

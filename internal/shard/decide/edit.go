@@ -308,7 +308,7 @@ func (w *work) obeyRules(isJudged bool, effects []lens.Effect) *lens.Error {
 		return nil
 	} else if w.judge.Book == nil {
 		w.judge.Book, w.judge.Admin, w.judge.Claims = w.book, w.request.Admin, map[string]any{}
-		w.judge.Record = w.marks.Cells
+		w.judge.Record, w.judge.Children = w.marks.Cells, w.marks.ChildIDs
 		if w.request.Claims != "" {
 			w.judge.Claims, _ = w.request.Claims.Decode().(map[string]any)
 		}

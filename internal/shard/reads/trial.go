@@ -66,6 +66,9 @@ func (p *pasts) rehearse(book *rules.Book, request *model.TryRules, trial *model
 				}
 				return nil
 			}
+			judge.Children = func(table, link schema.Slot, parent string) []string { // as they are now
+				return slices.Collect(maps.Keys(maps.Collect(p.Children(table, link, parent))))
+			}
 			maps.Copy(judge.Claims, claims)
 			trial.Edits++
 			countVerdict(trial, judge.Edit(at.Ops, at.Effects, at.Stamp), at, given)

@@ -139,6 +139,14 @@ func (s *Space) Children(table, link schema.Slot, parent string) iter.Seq2[strin
 	}
 }
 
+// ChildIDs returns some ids of a table, among which are all whose link holds parent. It reads none of those records.
+func (s *Space) ChildIDs(table, link schema.Slot, parent string) (ids []string) {
+	for _, n := range s.children(table, link, parent) {
+		ids = append(ids, s.keyOf(n).ID)
+	}
+	return ids
+}
+
 // children returns, in order of id, some records of a table among which are all whose link holds parent.
 func (s *Space) children(table, link schema.Slot, parent string) (found []uint32) {
 	s.indexTable(table)

@@ -111,6 +111,14 @@ func (s *script) edit(subject string, version uint32, named []lens.NamedOp, forc
 		return ""
 	}
 	judge := rules.Judge{Book: s.book, Record: func(key lens.Key) *lens.Record { return before[key] }, Claims: map[string]any{"sub": subject}, Admin: subject == "root"}
+	judge.Children = func(table, _ schema.Slot, _ string) (ids []string) {
+		for key := range before {
+			if key.Table == table {
+				ids = append(ids, key.ID)
+			}
+		}
+		return ids
+	}
 	if role, ok := roles[subject]; ok {
 		judge.Claims["role"] = role
 	}
