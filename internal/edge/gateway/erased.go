@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// erasedTimeout is how long a space that a device does not follow can hold up its sync. It asks again at the next.
-const erasedTimeout = 5 * time.Second
+// A question that has failed, or has taken erasedTimeout, is asked again after erasedRest.
+const (
+	erasedTimeout = 5 * time.Second
+	erasedRest    = 500 * time.Millisecond
+)
 
 // erased answers a device that asks which of some records have been erased. It may ask one question at a time.
 func (c *conn) erased(frame *wire.Erased) error {
@@ -36,21 +41,32 @@ func (c *conn) erased(frame *wire.Erased) error {
 	return nil
 }
 
+// answerErased waits for a shard that is down, as a feed does, since a device takes any answer for the whole truth.
+// A quarantine may last for days, so it does not wait for that.
 func (c *conn) answerErased(id uint64, q reads.ErasedQuestion) {
-	ctx, cancel := context.WithTimeout(c.ctx, erasedTimeout)
-	defer cancel()
-	var answer []byte
-	done, err := c.subject.account.Turn(ctx, budget.Pulls(c.gateway.Shards.Of(q.Space)), budget.Query)
-	if err == nil {
-		answer, err = routing.AskAbout(ctx, c.gateway.Shards, q.Space, reads.Erased, q)
-		done()
+	answer, err := c.askErased(q)
+	for ; err != nil && !space.Is(err, space.ErrQuarantined); answer, err = c.askErased(q) {
+		c.gateway.Logger.Debug("a question about erasures failed", "space", q.Space, "error", err)
+		if !pause.For(c.ctx, erasedRest) {
+			return
+		}
 	}
 	if err != nil {
-		c.gateway.Logger.Debug("a question about erasures failed", "space", q.Space, "error", err)
 		answer = wire.AppendFrame(nil, &wire.Erased{ID: id, Space: q.Space})
 	}
 	c.locked(func() {
 		c.asking = false
 		c.enqueue(wire.Freeze(answer))
 	})
+}
+
+func (c *conn) askErased(q reads.ErasedQuestion) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, erasedTimeout)
+	defer cancel()
+	done, err := c.subject.account.Turn(ctx, budget.Pulls(c.gateway.Shards.Of(q.Space)), budget.Query)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return routing.AskAbout(ctx, c.gateway.Shards, q.Space, reads.Erased, q)
 }

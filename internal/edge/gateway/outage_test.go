@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -42,6 +44,29 @@ func TestAShardWithNoQuorumDoesNotStopADevicesOtherFeeds(t *testing.T) {
 	}
 	d.send(&wire.Follow{Space: healthy + ":crew"})
 	await[*wire.CaughtUp](d)
+}
+
+// A device would take an answer to mean that nothing has been erased, and would call itself synced.
+func TestAQuestionAboutErasuresHasNoAnswerWhileItsShardHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	survivor, _ := outage(t)
+	d := survivor.dial(t, hello("ana:*", 5), &wire.Erased{ID: 1, Space: crew})
+	for end := time.Now().Add(7 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) { // which outlasts a first try
+		d.send(&wire.Ping{})
+		for isPong := false; !isPong; {
+			frame := d.next()
+			if _, isAnswer := frame.(*wire.Erased); isAnswer {
+				t.Fatalf("the node answers %+v", frame)
+			}
+			_, isPong = frame.(*wire.Pong)
+		}
+	}
+}
+
+func TestAQuestionAboutErasuresDoesNotWaitForAQuarantine(t *testing.T) {
+	s := startNodes(t, 1, nil)[0]
+	must.Do(t, s.Shards.Quarantine(t.Context(), crew, true))
+	await[*wire.Erased](s.dial(t, hello("ana:north", 5), &wire.Erased{ID: 1, Space: crew}))
 }
 
 func TestBacklogsThatGoOnToAShardWithNoQuorumHoldUpNoOthers(t *testing.T) {

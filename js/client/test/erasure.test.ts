@@ -331,6 +331,10 @@ test("a sync fails until the erased values have left the file", async () => {
   onTestFinished(() => cramped.mockRestore());
   await erase("record", SPACE, "inspections", "x", "--version", "5");
   await expect(ana.db.synced()).rejects.toMatchObject({ code: "storage" });
+  expect(await ana.db.syncOnce({ timeoutMs: Infinity })).toMatchObject({
+    done: false,
+    received: true,
+  });
   expect(ana.marks()).toEqual(["gone-name"]);
   cramped.mockRestore();
   await ana.db.synced();
@@ -393,8 +397,7 @@ test("a photo that is erased just as its upload ends leaves the device", async (
   await vi.waitFor(() => expect(marks()).toEqual([]), { timeout: 60_000 });
 });
 
-// The copy may have the only trace of an unsent edit that the repair could not read.
-test.fails("an erased record leaves the damaged copy of a device's file", async () => {
+test("an erased record leaves the damaged copy of a device's file", async () => {
   const { erase, device } = await start(MIGRATIONS);
   const before = await device(1);
   await before.inspections.create({ id: "x", title: "gone-name" });

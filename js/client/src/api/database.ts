@@ -356,6 +356,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       keeper: this.fileKeeper,
       milestones: () => this.milestones(),
       until: (holds) => this.until(holds),
+      swept: () => this.store.swept(),
       status: () => statusOf(this.situation),
       pending: () => this.pending.length,
       awaitsAccess: () => awaitingAccess(this.store.rows, this.user).length > 0,

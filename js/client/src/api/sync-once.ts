@@ -23,6 +23,8 @@ export interface SyncOnceHost {
   milestones(): Promise<Milestones>;
   /** Resolves once something holds. It rejects if the database is closed or the app needs an upgrade. */
   until(holds: () => boolean): Promise<void>;
+  /** Resolves once the storage is rid of erased values. */
+  swept(): Promise<void> | undefined;
   status(): Pick<SyncResult, "status" | "reason">;
   pending(): number;
   /** Reports whether some of the user's edits wait for a token that may write them. */
@@ -77,11 +79,13 @@ export class SyncOnce {
     try {
       await inTime(exchange()).finally(() => this.beforeUploads--);
       if (keeper && !mustStop()) await inTime(keeper.files.uploaded(), host.until(mustStop));
+      let isSwept = false;
+      await inTime(Promise.resolve(host.swept()).then(() => (isSwept = true)));
       const edits = host.pending();
       const state = host.status();
       const uploads = keeper ? (await keeper.files.uploads()).length : 0;
       const isRefused = REFUSALS.includes(state.status) || host.awaitsAccess();
-      const done = received && edits + uploads === 0 && !isRefused;
+      const done = received && isSwept && edits + uploads === 0 && !isRefused;
       return { done, edits, received, uploads, ...state };
     } finally {
       end();

@@ -87,7 +87,7 @@ export interface Details {
 
 /** What `syncOnce` has left for the next time. */
 export interface SyncResult {
-  /** Nothing is left. */
+  /** Nothing is left to send, to receive or to erase from the storage. */
   readonly done: boolean;
   /** How many of the user's edits have no verdict. */
   readonly edits: number;

@@ -58,11 +58,17 @@ export interface DamagedFile {
   setAside(): Promise<unknown>;
   /** Returns the bytes of those that were set aside, if any were. */
   read(): Promise<{ file: Uint8Array; wal?: Uint8Array } | undefined>;
+  /** Deletes those that were set aside, if any were. Without it, they keep the values that are erased later. */
+  discard?(): Promise<unknown>;
 }
 
 /** Keeps data in three tables of the database that `connect` opens. Without `damaged`, a corrupt file fails. */
 export function sql(connect: Connect, damaged?: DamagedFile): Storage {
-  const storage = sealedSql(connect, () => "");
+  const storage = sealedSql(
+    connect,
+    () => "",
+    async () => damaged?.discard?.(),
+  );
   if (!damaged) return storage;
   // A database stays at revision 0 until it has all that can be saved, so a kill on the way loses nothing more.
   const open = async (revision: number) => {
@@ -80,8 +86,12 @@ export function sql(connect: Connect, damaged?: DamagedFile): Storage {
 }
 
 /** The same, but it begins the line of each object with a seal: see sqlite.ts. */
-export function sealedSql(connect: Connect, seal: () => string) {
-  return { open: async () => new SqlStorage(await setUp(connect), seal) };
+export function sealedSql(
+  connect: Connect,
+  seal: () => string,
+  discardDamaged: () => Promise<unknown>,
+) {
+  return { open: async () => new SqlStorage(await setUp(connect), seal, discardDamaged) };
 }
 
 // A synchronous driver that waits for a lock stops the very thread that would release it, so the
@@ -115,6 +125,7 @@ export class SqlStorage implements OpenStorage {
   constructor(
     private readonly driver: SqlDriver,
     private readonly seal: () => string,
+    private readonly discardDamaged: () => Promise<unknown>,
   ) {
     if (!driver.querySync) return;
     const first = (select: string, ...parameters: string[]) =>
@@ -237,6 +248,7 @@ export class SqlStorage implements OpenStorage {
   /** Overwrites old copies of rows, if that is owed. If it fails, as on a full disk, it is still owed. */
   async sweep(): Promise<void> {
     if ((await inTurn(() => this.query(`SELECT id ${OWED_VACUUM}`))).length === 0) return;
+    await this.discardDamaged();
     await this.transaction("BEGIN IMMEDIATE", () => this.purge());
     await inTurn(async () => {
       await this.query(EMPTY_JOURNAL);

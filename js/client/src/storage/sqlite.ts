@@ -11,7 +11,7 @@ import type { Row, Storage } from "./storage.js";
 
 /**
  * Keeps data in a SQLite file, through better-sqlite3. The file is made if it is missing. If SQLite
- * finds it corrupt, what can be read goes into a new file, and the old one is kept as FILE.damaged.
+ * finds it corrupt, what can be read goes into a new file, and the old one is kept as FILE.damaged until the next erasure.
  */
 export function sqlite(file: string): Storage {
   const identity = () => statSync(file, { throwIfNoEntry: false, bigint: true })?.ino;
@@ -53,7 +53,11 @@ async function connect(file: string): Promise<SqlStorage> {
     };
     return { query, querySync: query, close: () => db.close() };
   };
-  const storage = await sealedSql(open, () => seal).open();
+  const discardDamaged = async () => {
+    for (const suffix of db.memory ? [] : [".damaged-wal", ".damaged"])
+      await rm(file + suffix, { force: true });
+  };
+  const storage = await sealedSql(open, () => seal, discardDamaged).open();
   try {
     seal = sealOf(db);
   } catch (error) {
