@@ -24,6 +24,7 @@ const (
 	// What one node has in flight to one shard. The limits are by shard so that one which has
 	// stalled, or is hot, holds up nobody else.
 	backlogsPerShard    = 2
+	latePerShard        = 16 // backlogs to records that have moved
 	pullsPerShard       = 16
 	livePerShardAndCore = 128
 
@@ -66,15 +67,15 @@ func (a *admission) hold(p *push, bytes int) error {
 }
 
 type lanes struct {
-	short, long, begun, pulls *lane
-	live                      rota
+	short, long, begun, late, pulls *lane
+	live                            rota
 }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
 	l, ok := a.lanes.Load(shard)
 	if !ok {
 		l, _ = a.lanes.LoadOrStore(shard, &lanes{
-			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(pullsPerShard),
+			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(latePerShard), newLane(pullsPerShard),
 			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
 		})
 	}
@@ -104,11 +105,13 @@ type backlog struct {
 
 // next runs the work for a part in its turn. The first waits in its shard's lane, and then for room for the whole push in the node's
 // window. That queue is bounded by [admission.hold]. A later part waits only for other backlogs that have begun, so one that
-// goes to and fro between shards queues once.
-func (b *backlog) next(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
+// goes to and fro between shards queues once. Late edits have a lane of their own, since they may wait for another shard.
+func (b *backlog) next(ctx context.Context, shard uint32, space string, isLate bool, work func(context.Context) error) error {
 	lanes := b.lanesOf(shard)
 	l := lanes.long
-	if b.leave != nil {
+	if isLate {
+		l = lanes.late
+	} else if b.leave != nil {
 		l = lanes.begun
 	} else if isShort(b.edits, b.bytes) {
 		l = lanes.short

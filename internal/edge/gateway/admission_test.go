@@ -199,21 +199,21 @@ func TestTheBacklogsOfManySubjectsLeaveMemoryForPeopleAtWork(t *testing.T) {
 func (a *admission) backlog(ctx context.Context, shard uint32, space string, edits, bytes int, work func(context.Context) error) error {
 	b := backlog{admission: a, edits: edits, bytes: bytes}
 	defer b.end()
-	return b.next(ctx, shard, space, work)
+	return b.next(ctx, shard, space, false, work)
 }
 
 func TestABacklogThatGoesToAndFroQueuesOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, start := newAdmission(0), time.Now()
 		b, instantly := backlog{admission: a, edits: 2000}, func(context.Context) error { return nil }
-		must.Do(t, b.next(t.Context(), 0, "north:crew", instantly))
+		must.Do(t, b.next(t.Context(), 0, "north:crew", false, instantly))
 		var others sync.WaitGroup
 		for range 100 {
 			others.Go(func() { sendEverywhere(t, a, 2, func(uint32) { time.Sleep(time.Second) }) })
 		}
 		synctest.Wait()
 		for part := range uint32(20) {
-			must.Do(t, b.next(t.Context(), part%2, "north:crew", instantly))
+			must.Do(t, b.next(t.Context(), part%2, "north:crew", false, instantly))
 		}
 		if b.end(); time.Since(start) > 0 {
 			t.Errorf("it waited for %v behind those that came later", time.Since(start))

@@ -56,3 +56,6 @@ func (g *Gateway) Closing() <-chan struct{} { return g.all()[0].ctx.Done() }
 
 // LiveBytes is the size over which a push is a backlog.
 const LiveBytes = liveBytes
+
+// ShardTimeout is how long a shard may take to answer.
+const ShardTimeout = shardTimeout

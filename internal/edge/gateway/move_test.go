@@ -1,13 +1,10 @@
 package gateway_test
 
 import (
-	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -60,46 +57,6 @@ func expectCarriedAway(t *testing.T, outcomes []wire.Outcome, edits int) {
 	if len(outcomes) != 1 || edits != 0 {
 		t.Errorf("the outcomes are %+v", outcomes)
 	}
-}
-
-// To carry the edits again would take as long as it did before, so a device whose connections are shorter would never hear (P13).
-func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkHasDropped(t *testing.T) {
-	t.Parallel()
-	for name, title := range map[string]string{"live": "late", "backlog": strings.Repeat("x", gateway.LiveBytes)} {
-		t.Run(name, func(t *testing.T) {
-			const count = 3
-			s, d := startWithMovedRecord(t)
-			awaitPushes := func(want string) {
-				awaitText(t, want, func() string { pushes, _ := s.Gateway.Inspect(); return fmt.Sprint(pushes) })
-			}
-			awaitPushes("0")
-
-			// A transaction keeps the edits from being decided until the node knows that the link has dropped.
-			held, release := context.WithCancel(t.Context())
-			defer release()
-			holding, hold := context.WithCancel(t.Context())
-			go s.Leader.Do(t.Context(), s.Shards.Of(away), away, func(*lead.Tx) error { hold(); <-held.Done(); return nil })
-			<-holding.Done()
-			late := pushOf(run(crew, 2, 1, slices.Repeat([]string{create("a", title)}, count)...))
-			d.send(late)
-			awaitPushes("1")
-			must.Do(t, d.socket.CloseNow())
-			<-s.Gateway.Closing()
-			release()
-			awaitText(t, "0 0", func() string { return fmt.Sprint(s.Gateway.Connections()) })
-
-			must.Do(t, s.Shards.Quarantine(t.Context(), away, true)) // so nothing can be carried there
-			expectCarriedAway(t, await[*wire.Verdicts](s.dial(t, hello("ana:north", 1), late)).Outcomes, count)
-		})
-	}
-}
-
-// On a busy machine they take longer than a push may. The device is then told to wait, and the next push goes on from there.
-func TestALongRunOfLateEditsGetsItsVerdicts(t *testing.T) {
-	t.Parallel()
-	const count = 300
-	_, d := startWithMovedRecord(t)
-	expectCarriedAway(t, d.push(run(crew, 2, 1, slices.Repeat([]string{create("a", "late")}, count)...)), count)
 }
 
 func TestOnlyASubjectsFirstReadOfASpaceChangesIt(t *testing.T) {

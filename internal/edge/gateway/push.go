@@ -219,7 +219,7 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 		verdicts.Wait = p.wait(busyWait)
 	case errors.Is(err, errQueueFull):
 		verdicts.Wait = p.wait(fullWait)
-	case errors.Is(err, errPartsLost) || errors.Is(err, errPartlyDecided): // the device can go on at once
+	case errors.Is(err, errPartsLost) || errors.Is(err, routing.ErrPartlyDecided): // the device can go on at once
 	case err != nil:
 		g.Logger.Debug("a push was not decided", "author", p.Author, "error", err)
 		verdicts.Wait = p.wait(retryWait)
@@ -259,35 +259,38 @@ func (c *conn) submit(p *push) (outcomes []wire.Outcome, _ error) {
 	if outcomes := c.repeated(p); len(outcomes) == len(p.Runs) {
 		return outcomes, nil
 	} else if len(outcomes) > 0 {
-		return outcomes, errPartlyDecided
+		return outcomes, routing.ErrPartlyDecided
 	}
 	done, err := c.awaitTurn(p)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
+	revision := g.Shards.Revision()
 	defer func() { // before the next copy of the push has its turn
 		if c.ctx.Err() != nil {
-			g.unheard.keep(c.epoch, &p.Submission, outcomes)
+			g.unheard.keep(c.epoch, revision, &p.Submission, outcomes)
 		}
 	}()
 	if err := p.grant.Revoked(); err != nil { // it may have waited long, and its connection may have gone
 		return nil, err
 	}
 	if !p.isLive() {
-		if known := g.unheard.find(c.epoch, &p.Submission); len(known) == len(p.Runs) {
+		if known := g.unheard.find(c.epoch, revision, &p.Submission); len(known) == len(p.Runs) {
 			return known, nil
 		}
-		return c.submitInTurns(ctx, p.Submission)
+		return c.submitBacklog(ctx, p)
 	}
 	places, err := g.admission.enterLive(g.Shards.Of(p.Runs[0].Space), p.Runs[0].Space)
 	if err != nil {
 		return nil, err
 	}
 	defer places.release()
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-	defer cancel()
-	return g.Shards.Submit(ctx, p.Submission)
+	return g.Shards.SubmitInTurns(p.Submission, func(_ bool, work func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+		defer cancel()
+		return work(ctx)
+	})
 }
 
 // awaitTurn waits until a push's subject may have it decided.
@@ -300,14 +303,12 @@ func (c *conn) awaitTurn(p *push) (done func(), _ error) {
 	return c.subject.account.Turn(ctx, budget.Writes(c.gateway.Shards.Of(p.Runs[0].Space)), p.Price())
 }
 
-var errPartlyDecided = errors.New("an earlier connection has had only a part of the push decided")
-
 // repeated returns what is known already of a push that an earlier connection may have sent. To propose even one run again could take
 // longer than the device's connections last, and it would then never get a verdict (P13).
 func (c *conn) repeated(p *push) []wire.Outcome {
 	if p.grant.Revoked() != nil {
 		return nil
-	} else if outcomes := c.gateway.unheard.find(c.epoch, &p.Submission); len(outcomes) > 0 || c.hasProposed {
+	} else if outcomes := c.gateway.unheard.find(c.epoch, c.gateway.Shards.Revision(), &p.Submission); len(outcomes) > 0 || c.hasProposed {
 		return outcomes
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
@@ -320,9 +321,9 @@ func (c *conn) repeated(p *push) []wire.Outcome {
 	return outcomes
 }
 
-// submitInTurns is Submit for a backlog. It holds no place in one shard's lane while it waits for another.
-func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outcomes []wire.Outcome, err error) {
-	g := c.gateway
+// submitBacklog holds no place in one shard's lane while it waits for another.
+func (c *conn) submitBacklog(ctx context.Context, p *push) (outcomes []wire.Outcome, _ error) {
+	g, rest := c.gateway, p.Submission
 	b := backlog{admission: g.admission}
 	b.edits, b.bytes = rest.Size()
 	defer b.end()
@@ -331,15 +332,16 @@ func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outc
 		if n := slices.IndexFunc(rest.Runs, func(run routing.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
 			part.Runs = rest.Runs[:n]
 		}
-		err = b.next(ctx, shard, part.Runs[0].Space, func(ctx context.Context) error {
-			decided, err := g.Shards.Submit(ctx, part)
-			outcomes = append(outcomes, decided...)
-			return err
+		decided, err := g.Shards.SubmitInTurns(part, func(isLate bool, work func(context.Context) error) error {
+			if err := p.grant.Revoked(); err != nil {
+				return err
+			}
+			return b.next(ctx, shard, part.Runs[0].Space, isLate, work)
 		})
-		if err != nil || outcomes[len(outcomes)-1].Status != wire.Decided {
-			break
+		if outcomes = append(outcomes, decided...); err != nil || outcomes[len(outcomes)-1].Status != wire.Decided {
+			return outcomes, err
 		}
 		rest.Runs = rest.Runs[len(part.Runs):]
 	}
-	return outcomes, err
+	return outcomes, nil
 }

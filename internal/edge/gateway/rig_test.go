@@ -234,7 +234,9 @@ func run(space string, seq uint64, version uint32, bodies ...string) wire.Run {
 }
 
 // create returns the body of an edit that is valid in every version if title is a string.
-func create(id string, title any) string {
-	op := lens.NamedOp{Op: "create", Collection: "inspections", ID: id, Set: map[string]any{"title": title}}
+func create(id string, title any) string { return bodyOf("create", id, title) }
+
+func bodyOf(kind, id string, title any) string {
+	op := lens.NamedOp{Op: kind, Collection: "inspections", ID: id, Set: map[string]any{"title": title}}
 	return string((&wire.Edit{Ops: must.Get(apps.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -25,23 +24,23 @@ type unheard struct {
 
 func newUnheard() *unheard { return &unheard{outcomes: map[string]wire.Outcome{}} }
 
-func unheardKey(epoch uint64, subject string, run *routing.Run) string {
-	b := wire.AppendString(wire.AppendString(wire.AppendUint(nil, epoch), subject), run.Space)
+// unheardKey has the revision of the catalog, since a device asks about its held edits afresh when the rules have changed.
+func unheardKey(epoch, revision uint64, subject string, run *routing.Run) string {
+	b := wire.AppendString(wire.AppendString(wire.AppendUint(wire.AppendUint(nil, epoch), revision), subject), run.Space)
 	return wire.Freeze(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, run.Writer), run.Seq), uint64(run.Count())))
 }
 
-// keep takes the outcomes of the first runs of a submission. It stops at a held edit, whose verdict the device will ask to hear afresh.
-func (u *unheard) keep(epoch uint64, s *routing.Submission, outcomes []wire.Outcome) {
+// keep takes the outcomes of the first runs of a submission.
+func (u *unheard) keep(epoch, revision uint64, s *routing.Submission, outcomes []wire.Outcome) {
 	isLate := func(v wire.Verdict) bool { return v.Space != "" }
-	isHeld := func(v wire.Verdict) bool { return v.Code == lens.RuleUndecided }
 	if !slices.ContainsFunc(outcomes, func(o wire.Outcome) bool { return slices.ContainsFunc(o.Verdicts, isLate) }) {
 		return
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for i, outcome := range outcomes {
-		key := unheardKey(epoch, s.Subject, &s.Runs[i])
-		if outcome.Status != wire.Decided || slices.ContainsFunc(outcome.Verdicts, isHeld) || u.verdicts+weigh(outcome) > unheardVerdicts {
+		key := unheardKey(epoch, revision, s.Subject, &s.Runs[i])
+		if outcome.Status != wire.Decided || u.verdicts+weigh(outcome) > unheardVerdicts {
 			return
 		} else if _, isKept := u.outcomes[key]; !isKept {
 			u.outcomes[key], u.verdicts = outcome, u.verdicts+weigh(outcome)
@@ -58,11 +57,11 @@ func (u *unheard) forget(key string) {
 }
 
 // find returns the outcomes of as many of a submission's first runs as it has.
-func (u *unheard) find(epoch uint64, s *routing.Submission) (outcomes []wire.Outcome) {
+func (u *unheard) find(epoch, revision uint64, s *routing.Submission) (outcomes []wire.Outcome) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for i := 0; len(u.outcomes) > 0 && i < len(s.Runs); i++ {
-		outcome, isKept := u.outcomes[unheardKey(epoch, s.Subject, &s.Runs[i])]
+		outcome, isKept := u.outcomes[unheardKey(epoch, revision, s.Subject, &s.Runs[i])]
 		if !isKept {
 			break
 		}

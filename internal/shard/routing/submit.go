@@ -75,14 +75,8 @@ func (s *Submission) Price() time.Duration {
 // have been decided all the same, in whole or in part.
 func (c *Client) Submit(ctx context.Context, s Submission) ([]wire.Outcome, error) {
 	k := carrier{Client: c, Submission: &s, rest: s.Runs}
-	for len(k.rest) > 0 {
-		if status, err := k.step(ctx); err != nil {
-			return k.outcomes, err
-		} else if status != wire.Decided {
-			return append(k.outcomes, wire.Outcome{Status: status, Next: k.begun.Next}), nil
-		}
-	}
-	return k.outcomes, nil
+	err := k.stepWhile(ctx, func() bool { return true })
+	return k.outcomes, err
 }
 
 // A carrier takes one submission to its leaders. It stores nothing, so it may stop at any step, and may race with its twins.
@@ -93,6 +87,10 @@ type carrier struct {
 	// rest are the runs that have no outcomes. The first has lost the edits whose verdicts are in begun.
 	rest  []Run
 	begun wire.Outcome
+	// search is nil unless the next edit's own space has just sent it elsewhere.
+	search *decide.Search
+	// hasMetMove says that some edit so far has named a record that has moved, or is moving.
+	hasMetMove bool
 	// found is nil unless the records of the next edit have been looked for.
 	found *finding
 	waits int // how often that edit has had to wait for a move
@@ -100,8 +98,28 @@ type carrier struct {
 	hasRejected bool
 }
 
-// step sends the next stretch to its leader, and deals with whatever stops that.
+// stepWhile leaves no runs in rest if the submission can go no further.
+func (k *carrier) stepWhile(ctx context.Context, goesOn func() bool) error {
+	for len(k.rest) > 0 && goesOn() {
+		if status, err := k.step(ctx); err != nil {
+			return err
+		} else if status != wire.Decided {
+			k.outcomes, k.rest = append(k.outcomes, wire.Outcome{Status: status, Next: k.begun.Next}), nil
+		}
+	}
+	return nil
+}
+
+// step follows an edit that was sent elsewhere, or else sends the next stretch to its leader. It deals with whatever stops that.
 func (k *carrier) step(ctx context.Context) (wire.Status, error) {
+	if search := k.search; search != nil {
+		k.search = nil
+		reply, err := k.follow(ctx, search)
+		if err != nil {
+			return wire.Decided, err
+		}
+		return k.heed(ctx, reply.Stop)
+	}
 	home := k.home(k.rest[0].Space)
 	if !k.knows(k.rest[0].Version) {
 		if err := k.Learn(ctx, home.Shard); err != nil || !k.knows(k.rest[0].Version) {
@@ -116,11 +134,11 @@ func (k *carrier) step(ctx context.Context) (wire.Status, error) {
 	if err == nil {
 		err = k.take(reply.Outcomes)
 	}
-	if err == nil && reply.Stop == decide.Elsewhere {
-		reply, err = k.follow(ctx, &reply.Search)
-	}
 	if err != nil {
 		return wire.Decided, err
+	} else if reply.Stop == decide.Elsewhere {
+		k.search, k.hasMetMove = new(reply.Search), true
+		return wire.Decided, nil
 	}
 	return k.heed(ctx, reply.Stop)
 }
@@ -199,7 +217,7 @@ func (k *carrier) heed(ctx context.Context, stop decide.Stop) (wire.Status, erro
 	switch stop {
 	case decide.NotStopped, decide.Behind, decide.ShardSplit, decide.Full:
 	case decide.Moving:
-		err = k.awaitMove(ctx)
+		k.hasMetMove, err = true, k.awaitMove(ctx)
 	case decide.Gap:
 		return wire.Gap, nil
 	case decide.NumberUsed:
