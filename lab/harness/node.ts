@@ -5,6 +5,8 @@ import { send } from "./api.ts";
 import { freePorts, reservePorts } from "./ports.ts";
 import { start, type Child } from "./process.ts";
 import { Proxy } from "./proxy.ts";
+import { witnesses } from "./stuck.js";
+import { signToken } from "./token.js";
 
 export interface NodeOptions {
   data: string;
@@ -25,7 +27,7 @@ export interface NodeOptions {
 export interface Launch {
   /** The binary. */
   server: string;
-  /** The file of the public key for tokens. */
+  /** The file of the public key for tokens. The private one is beside it, without ".pub". */
   authKey: string;
   /** All the nodes of its cluster, unless it runs alone. */
   seeds?: readonly Node[];
@@ -35,6 +37,7 @@ export interface Launch {
 
 const INTERNAL_ERROR = /(a panic was contained|the server has met an internal error).*/;
 const READY_CALL_MS = 1000;
+const STACKS_CALL_MS = 5000;
 
 export class Node {
   data: string;
@@ -100,7 +103,10 @@ export class Node {
     }
     for (const proxy of this.proxies) proxy.accept();
     const child = (this.process = start(server, [...args, ...flags], { log: this.log, env }));
+    const witness = async () => `## The node of ${this.log}\n${await this.stacks(authKey)}`;
+    witnesses.add(witness);
     child.on("exit", (code, signal) => {
+      witnesses.delete(witness);
       if (refusesWhenDown) for (const proxy of this.proxies) proxy.refuse();
       if (!child.meant) onCrash(code ?? signal!);
     });
@@ -121,5 +127,20 @@ export class Node {
   async close(): Promise<void> {
     await this.stop();
     for (const proxy of this.proxies) proxy.close();
+  }
+
+  private async stacks(authKey: string): Promise<string> {
+    const [key, iat] = [
+      fs.readFileSync(authKey.replace(/\.pub$/, "")),
+      Math.floor(Date.now() / 1000),
+    ];
+    const token = signToken(key, {
+      sub: "harness",
+      iat,
+      exp: iat + 600,
+      scope: "shapeshift:admin",
+    });
+    const url = `${this.direct}/debug/pprof/goroutine?debug=2`;
+    return (await send(url, token, undefined, STACKS_CALL_MS))?.body ?? "It does not answer.";
   }
 }

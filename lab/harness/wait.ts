@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { inTime, stuck } from "./stuck.js";
 
 /** How long anything may take before the harness reports that the product is stuck. */
 export const PATIENCE_MS = 180_000;
@@ -9,20 +10,15 @@ export async function until<T>(what: string, attempt: () => Promise<T | undefine
     const result = await attempt();
     if (result !== undefined) return result;
   }
-  throw new Error(`gave up waiting for ${what}`);
+  throw await stuck(`gave up waiting for ${what}`);
 }
 
 /** Waits for `work`, and calls `nudge` five times a second meanwhile. */
 export async function nudging<T>(what: () => string, work: Promise<T>, nudge: () => void) {
   const nudges = setInterval(nudge, 200);
-  let limit: NodeJS.Timeout | undefined;
-  const stuck = new Promise<never>((_, reject) => {
-    limit = setTimeout(() => reject(new Error(`gave up waiting for ${what()}`)), PATIENCE_MS);
-  });
   try {
-    return await Promise.race([work, stuck]);
+    return await inTime(PATIENCE_MS, () => `gave up waiting for ${what()}`, work);
   } finally {
     clearInterval(nudges);
-    clearTimeout(limit);
   }
 }

@@ -7,6 +7,7 @@ import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { start } from "../harness/process.ts";
 import { Proxy } from "../harness/proxy.ts";
+import { stuck } from "../harness/stuck.js";
 import { check, load, report, tamper } from "./check.mjs";
 import { hardwareFaults, rig, setClock } from "./hardware.mjs";
 import { Cluster, internalErrors } from "./cluster.mjs";
@@ -137,7 +138,7 @@ function device(a, v, state) {
           urls: d.r.shuffle(a === "d5" ? brief : c.urls),
         }),
       ],
-      { log: `${w.dir}/${a}.log`, channel: "ipc" },
+      { log: `${w.dir}/${a}.log`, channel: "ipc", holdsDevices: true },
     ));
     const heard = (d.heard = {});
     p.on("message", (m) => (m.child ? eraseChild(m) : Object.assign(heard, m)));
@@ -881,22 +882,24 @@ tellAll({ writing: false, storm: null });
 await Promise.all(work);
 await Promise.all(errands);
 
+async function unfinished(d) {
+  const { message } = await stuck(`${d.a} is ${d.heard.status}`);
+  wrong("P13", "a device did not finish syncing", message);
+}
+
 say("edits have stopped, and every device reconnects");
 await Promise.all(
   devices.map(async (d) => {
     await d.upgrade();
     d.set({ online: true });
-    if (!(await d.ask({ drain: true }, "drained", 240000)))
-      wrong("P13", "a device did not finish syncing", `${d.a} is ${d.heard.status}`);
+    if (!(await d.ask({ drain: true }, "drained", 240000))) await unfinished(d);
   }),
 );
 const fresh = live().map((v) => device(`new${v}`, v));
 await Promise.all(fresh.map((d) => d.start()));
 await Promise.all(
   [...devices, ...fresh].map(
-    async (d) =>
-      (await d.ask({ finish: true }, "finished", 120000)) ||
-      wrong("P13", "a device did not finish syncing", `${d.a} is ${d.heard.status}`),
+    async (d) => (await d.ask({ finish: true }, "finished", 120000)) || unfinished(d),
   ),
 );
 following = false;

@@ -1,6 +1,7 @@
 import { randomFillSync } from "node:crypto";
 import { createHash } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { stuck } from "../../harness/stuck.js";
 
 const POLL_MS = 50;
 /** How long anything may take that is promised to happen in the end. */
@@ -26,7 +27,7 @@ export async function until(what, ask) {
     if (answer) return answer;
     await sleep(POLL_MS);
   }
-  throw new Error(`gave up waiting until ${what}`);
+  throw await stuck(`gave up waiting until ${what}`);
 }
 
 export const getPath = (object, path) => path.split(".").reduce((at, key) => at?.[key], object);

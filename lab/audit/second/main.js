@@ -57,6 +57,7 @@ const fleet = {
     const all = { dir, seed, urls: cluster.urls, ...this.told, ...settings };
     const child = start(process.execPath, [`${HERE}lib/${script}.js`, JSON.stringify(all)], {
       channel: "ipc",
+      holdsDevices: script === "device",
     });
     child.drained = Promise.race([once(child, "message"), child.done]);
     this.workers.add(child);

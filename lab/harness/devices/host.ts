@@ -21,7 +21,7 @@ export class DeviceHost {
     args: string[] = [],
     private readonly log?: string,
   ) {
-    this.process = start(file, args, { log, channel: "pipes" });
+    this.process = start(file, args, { log, channel: "pipes", holdsDevices: true });
     const lines = createInterface(this.process.stdout!);
     lines.on("line", (line) => {
       const reply: Reply = JSON.parse(line);

@@ -2,7 +2,11 @@
 
 import { createRequire } from "node:module";
 import { pathToFileURL } from "node:url";
+import { inspect } from "node:util";
 import { ROOT } from "../product.js";
+import { keepState, TELL_STATE, witnesses } from "../stuck.js";
+
+process.on(TELL_STATE, () => keepState(`the devices of process ${process.pid}`));
 
 /** Requires a package that the SDK depends on. */
 export const requireDependency = createRequire(`${ROOT}js/client/`);
@@ -34,6 +38,24 @@ function network(blocksWebSockets) {
 }
 
 /**
+ * Has a database described whenever a wait runs out, for as long as anybody holds it.
+ * @param {object} db
+ */
+function watched(db) {
+  /** @type {WeakRef<any>} */
+  const held = new WeakRef(db);
+  witnesses.add(async () => {
+    const { user, status, details, spaces, unsent, pending } = held.deref() ?? {};
+    const state = { status, details, spaces, unsent, pending };
+    return (
+      status &&
+      `## The SDK device of ${user}\n${inspect(state, { depth: 5, maxArrayLength: 5, breakLength: Infinity })}`
+    );
+  });
+  return db;
+}
+
+/**
  * Returns the exports of the SDK, of its storage in memory and of `modules`. Its `open` also takes `blocksWebSockets`.
  * @param {import("../product.js").Product} product
  * @param {string[]} modules
@@ -46,6 +68,8 @@ export async function loadSdk(product, ...modules) {
   const sdk = Object.assign({}, ...loaded);
   /** @param {{ blocksWebSockets?: boolean }} options */
   const open = ({ blocksWebSockets, ...options }) =>
-    sdk.open("WebSocket" in options ? options : { ...network(blocksWebSockets), ...options });
+    sdk
+      .open("WebSocket" in options ? options : { ...network(blocksWebSockets), ...options })
+      .then(watched);
   return { ...sdk, open };
 }

@@ -85,7 +85,9 @@ func (d *device) open(c command) error {
 	}
 	d.config.Bundle, d.config.Spaces, d.config.Network.URLs = catalog.Bundle(c.Version), c.Spaces, c.URLs
 	d.config.Network.Token = func(context.Context) (string, error) { return c.Token, nil }
-	d.client, err = openClient(d.config)
+	if d.client, err = openClient(d.config); err == nil {
+		clients.Store(c.User, d.client)
+	}
 	return err
 }
 

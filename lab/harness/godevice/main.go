@@ -34,6 +34,7 @@ type reply struct {
 }
 
 func main() {
+	tellStates()
 	devices := map[string]*device{}
 	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	var writing sync.Mutex

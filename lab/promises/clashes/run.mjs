@@ -6,6 +6,7 @@ import fs from "node:fs";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { DeviceHost, HostEnded } from "../../harness/devices/host.ts";
+import { stuck } from "../../harness/stuck.js";
 import { report } from "../check.mjs";
 import { DAY, hardwareFaults, rig, setClock } from "../hardware.mjs";
 import { Cluster, startGoDevice, internalErrors, withOps } from "../cluster.mjs";
@@ -118,7 +119,7 @@ function device(a, lane) {
       if (e instanceof HostEnded) throw e;
       throw Object.assign(new Error(`${name} failed in ${what}: ${e.message}`), { refused: true });
     });
-    if (!(await within(240000, answer))) throw new Error(`P13: ${name} did not finish ${what}`);
+    if (!(await within(240000, answer))) throw await stuck(`P13: ${name} did not finish ${what}`);
     return (await answer) ?? [];
   };
   d.open = async (v, kill) => {

@@ -2,6 +2,7 @@
 import fs from "node:fs";
 import { parseArgs } from "node:util";
 import { start } from "../../harness/process.ts";
+import { stuck } from "../../harness/stuck.js";
 import { Cluster, internalErrors } from "../cluster.mjs";
 import { now, rng, sleep, within, workspace } from "../lib.mjs";
 import { check, load, report } from "./check.mjs";
@@ -76,7 +77,7 @@ function device(a, state) {
     }
   };
   d.ask = async (ask) => {
-    if (!(await within(120000, answered(ask)))) throw new Error(`${a} did not finish "${ask}"`);
+    if (!(await within(120000, answered(ask)))) throw await stuck(`${a} did not finish "${ask}"`);
   };
   d.start = () => {
     const o = { a, state, began, seed: opt.seed, dir: w.dir, urls: c.urls, token: w.token(a) };
@@ -85,6 +86,7 @@ function device(a, state) {
     d.p = start(process.execPath, [`${import.meta.dirname}/device.mjs`, JSON.stringify(o)], {
       log: `${w.dir}/${a}.log`,
       channel: "ipc",
+      holdsDevices: true,
     });
     d.up = new Promise((done) => d.p.once("message", done));
     d.p.done.then(d.start);

@@ -2,6 +2,7 @@
 // device.mjs and record them alike, but never retry. An HTTP writer does not send again what a restore has lost.
 import fs from "node:fs";
 import { HostEnded } from "../../harness/devices/host.ts";
+import { stuck } from "../../harness/stuck.js";
 import { startGoDevice, withOps } from "../cluster.mjs";
 import { now, rng, sleep, within } from "../lib.mjs";
 import { choose, collections, judge, SPACES, VERSIONS } from "./model.mjs";
@@ -72,7 +73,7 @@ export function goDevice(a, setting) {
         return { killed: true };
       },
     );
-    if (!(await within(120000, reply))) throw new Error(`${a} did not finish "${what}"`);
+    if (!(await within(120000, reply))) throw await stuck(`${a} did not finish "${what}"`);
     return reply;
   }
   async function launch() {

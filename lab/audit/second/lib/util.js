@@ -4,6 +4,7 @@ import { fileURLToPath } from "node:url";
 import { signToken } from "../../../harness/token.js";
 
 export { setTimeout as sleep } from "node:timers/promises";
+import { inTime } from "../../../harness/stuck.js";
 
 export const HERE = fileURLToPath(new URL("..", import.meta.url));
 
@@ -37,13 +38,8 @@ export const jsonLines = (text) =>
 export const readEvents = (path) => (existsSync(path) ? jsonLines(readFileSync(path, "utf8")) : []);
 
 /** Waits for a promise, and fails with the name of what was awaited if that takes too long. */
-export function within(ms, what, promise) {
-  let timer;
-  const late = new Promise((_, reject) => {
-    timer = setTimeout(() => reject(new Error(`timed out after ${ms} ms: ${what}`)), ms);
-  });
-  return Promise.race([promise, late]).finally(() => clearTimeout(timer));
-}
+export const within = (ms, what, promise) =>
+  inTime(ms, () => `timed out after ${ms} ms: ${what}`, promise);
 
 /** Signs a token with the key in a run's directory. */
 export function tokenFor(dir, sub, claims) {
