@@ -69,7 +69,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 56 | An array outgrows a rule | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 57 | Erasures starve edits during a copy | [A limit](bugs/erasures-starve-edits-during-a-copy.md) | [`EditsHaveATurnDuringAPacedCopyThoughErasuresGoOn`](../internal/shard/store/known_test.go) |
 | 58 | Two nodes of three wait | [A limit](two-of-three.md) | [`TwoNodesOfThreeServeAlthoughOneHadLostItsVote`](../lab/sim/known_test.go) |
-| 59 | A refusal waits for a voter | **Open** | [`ACommandIsRefusedAlthoughAVoterDiesJustAfterItHasStoredIt`](../lab/sim/known_test.go) |
+| 59 | A refusal waits for a voter | Taken for open, and [later found to be gone](bugs/refusal-waits-for-a-voter.md) | [`AnInvalidCommandIsRefusedWhileAVoterIsSilent`](../internal/node/cutoff_test.go) |
 | 60 | A retry is hidden after a restore and two moves | Gone | [such a retry shows before it has been applied](../js/client/test/moves.test.ts) |
 | 61 | An upgrade before the verdict doubles an item | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
 | 62 | A create below a returned parent conflicts with its author | Told, by a kept rejection | [Records](../lab/bugs/late-edits-to-records.test.js) |

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http/httptest"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -118,4 +120,23 @@ func TestANodeWithOneLinkLeftServesEveryShard(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// P14. Each replica refuses such a command by itself, so none waits to hear what a silent voter has made of it.
+func TestAnInvalidCommandIsRefusedWhileAVoterIsSilent(t *testing.T) {
+	h, cut, urls := cabled(t, 3, 0)
+	cut.Store(true)
+	n := h.nodes[1]
+	h.eventually(func() error { // it is merely stale until this replica has the shard's latest facts
+		shard := n.Shards.Of(crew)
+		facts := n.Leader.Replica(shard).Facts()
+		invalid := command.Transaction{Space: crew + "\x00", Rows: []command.Row{{Key: "Yrow"}}}
+		invalid.Catalog, invalid.Epochs = facts.Revision(), uint64(len(facts.Epochs))
+		if result := must.Get(command.DecodeResult(must.Get(n.Cluster.Propose(h.ctx, shard, invalid.Encode())))); result.Refusal != command.Invalid {
+			return fmt.Errorf("the result is %+v", result)
+		}
+		return nil
+	})
+	h.URLs = urls[1:]
+	must.Get(h.Submit(h.ctx, crew, creations("office", 1, func() string { return "t" })))
 }

@@ -6,7 +6,7 @@
 
 **Fix.** None yet. The attempts were to do without [the replicas that have no vote](refusal-waits-for-every-replica.md), and without [the voters that cannot have applied the command](refusal-waits-for-a-voter-that-knows-nothing.md). Both work, and neither can be stretched further. Take a leader that applies the command, perhaps on a fixed release, acknowledges it and dies, and one that fails on it and dies. The others see the same in both runs, and to refuse would lose an acknowledged edit in the first. So no fix is possible while a follower acknowledges an entry before it has tried the command. Two other designs could tell the runs apart: a second durable round before every verdict and every read, or followers that try each command before it is committed, and undo it if it is not. We have built neither. An operator can end the wait with `cluster abandon`, or with a fixed release if [no replica has barred the command](refusal-on-an-old-word.md).
 
-**Test.** `TestACommandIsRefusedAlthoughAVoterDiesJustAfterItHasStoredIt` in `lab/sim/known_test.go` is expected to fail.
+**Test.** `TestACommandIsRefusedAlthoughAVoterDiesJustAfterItHasStoredIt` in `lab/sim/known_test.go` was expected to fail. The last section says what has replaced it.
 
 **Cost.** None.
 
@@ -15,3 +15,8 @@ A second reader found the argument sound, but its conclusion too wide: it had sa
 
 **On the second core.** Lenses, merges and rules run on the leader, before it proposes anything, so a fault while they run no longer leads here. But every replica still decodes each command, installs its rows and compiles each catalog (`internal/shard/machine`).
 A bug in one of those fails on all of them, and the test still fails as before. The leader still applies a command after a majority has stored it, so the argument above holds too.
+
+**That was a mistake.** The test failed because the simulator's stand-in for a shard still asks its fellow replicas before it refuses a command. No shard of the second core does: nothing outside the simulator implements `cluster.Refuser`, and nothing calls `AskDeciders`.
+Each replica refuses an invalid command by itself, so there is no voter to wait for. `TestAnInvalidCommandIsRefusedWhileAVoterIsSilent` in `internal/node` shows that on real nodes, and passes with no change to them. It has replaced the simulator's test.
+
+By reading, any other failure while a command is installed stops the node. So a bug that did that on every replica would keep their nodes down until it was fixed, whether or not a voter had died. No such bug is known. The guide had described the first core, and now says this.

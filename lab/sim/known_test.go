@@ -36,16 +36,3 @@ func TestFoundersThatArePutBackWhileCutOffAcknowledgeNothing(t *testing.T) {
 		}
 	}
 }
-
-// A bug makes two replicas fail on a command. The third has stored it, and dies before it has said what it made of it. The shard takes no edit
-// until the bug is fixed, or an operator abandons that node. That breaks P14.
-func TestACommandIsRefusedAlthoughAVoterDiesJustAfterItHasStoredIt(t *testing.T) {
-	var s story
-	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
-	for action := range strings.SplitSeq("task-takes C 1h; refuse; crash C; wait 1m; write 1", ";") {
-		s.act(strings.Fields(action))
-	}
-	if !strings.HasSuffix(s.said.String(), "1 of 1 writes acknowledged\n") {
-		must.KnownBug(t, "after a minute the shard still takes no write:\n%s", s.describeReplicas())
-	}
-}
