@@ -12,7 +12,7 @@ const firstHeldWait, longestHeldWait = time.Second, 5 * time.Minute
 
 func (c *Client) heldEdits() []*Edit {
 	return c.editsWhere(func(e *Edit) bool {
-		return c.own(e) && e.edit.Verdict != nil && e.edit.Verdict.Code == lens.RuleUndecided
+		return c.own(e) && e.edit.Verdict != nil && lens.IsHold(e.edit.Verdict.Code, e.edit.Verdict.Reason)
 	})
 }
 

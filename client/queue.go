@@ -257,13 +257,13 @@ func (c *Client) showEdits() {
 // decide gives an edit a verdict. Only a rejection can give way to another, as when a held edit is released.
 func (c *Client) decide(e *Edit, v wire.Verdict) {
 	old, wasFinal := e.verdict(), e.isFinallyRejected()
-	if e.isApplied() || e.edit.Verdict != nil && v.Code != "" && (old.Code != lens.RuleUndecided || v.Code == old.Code || v.Code == lens.Forgotten) {
+	if e.isApplied() || e.edit.Verdict != nil && v.Code != "" && (!lens.IsHold(old.Code, old.Reason) || isAlike(old, &v) || v.Code == lens.Forgotten) {
 		return
 	}
 	c.dequeue(e)
 	c.shown.Decide(&e.edit, v)
 	e.revision = c.catalog.Revision()
-	if e.notes.Rejection != nil && e.notes.Rejection.Code == v.Code {
+	if e.notes.Rejection != nil && isAlike(e.notes.Rejection, &v) {
 		e.edit.Verdict.Reason = e.notes.Rejection.Reason
 	} else if c.decided = append(c.decided, e); e.promise.isKept() {
 		e.promise = newPromise()
@@ -286,6 +286,11 @@ func (c *Client) decide(e *Edit, v wire.Verdict) {
 	case v.Code == "" && v.At.Position == 0:
 		c.placeSoon()
 	}
+}
+
+// isAlike reports whether two verdicts differ at most in their wording.
+func isAlike(a *Verdict, b *wire.Verdict) bool {
+	return a.Code == b.Code && lens.IsHold(a.Code, a.Reason) == lens.IsHold(b.Code, b.Reason)
 }
 
 // absorb moves an applied edit that need no longer be shown to the history of its space.

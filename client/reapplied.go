@@ -12,9 +12,9 @@ func (e *Edit) Reapplied() bool { return locked(e.client, &e.notes.Reapplied) }
 
 func (e *Edit) isListedAsRejected() bool { return e.isRejected() || e.notes.Reapplied }
 
-// isFinallyRejected leaves out an edit that a rule holds, which the server applies unasked.
+// isFinallyRejected leaves out a held edit, which the server applies unasked.
 func (e *Edit) isFinallyRejected() bool {
-	return e.isRejected() && e.verdict().Code != lens.RuleUndecided
+	return e.isRejected() && !lens.IsHold(e.verdict().Code, e.verdict().Reason)
 }
 
 func (c *Client) setReapplied(e *Edit, is bool) {

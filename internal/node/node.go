@@ -155,7 +155,10 @@ func Start(config Config) (*Node, error) {
 	shards := routing.New(member, catalog, leader)
 	var keeper atomic.Pointer[lasting.Keeper] // edits may arrive before it is made
 	setAside := func() ([]decide.SetAside, bool) { return keeper.Load().SetAside() }
-	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: setAside})
+	decider := decide.New(decide.Config{
+		Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: setAside,
+		MayAwaitReturns: func() bool { return member.Require(cluster.Gate{Name: "holds after a restore", Protocol: 20}) == nil },
+	})
 	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
 	census.Serve(leader, shards.FirstCount)
 	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, upgrading: upgrading, failed: make(chan error, 1)}

@@ -6,8 +6,8 @@
 
 **Cause.** By reasoning, edits are decided in the order in which they return.
 
-**Fix.** There is none yet.
+**Fix.** Such an edit is held, as one is that rests on a create which a rule holds, and the create releases it. It keeps its code, which stays true if the create never returns. `rule_undecided` would have needed no change to the clients, but would have blamed a rule. An SDK of release 0.2 is expected to list the edit as `reapplied` afterwards.
 
-**Test.** It is in [open-across-restores.test.js](../../lab/bugs/open-across-restores.test.js), and is expected to fail.
+**Test.** `lab/bugs/returning-edits.test.js`, and the twin stories, which no longer retry anything after a restore.
 
-**Cost.** None so far.
+**Cost.** The edit is applied up to a second after the create. Nothing is held while some node runs release 0.2.

@@ -6,8 +6,10 @@
 
 **Cause.** It has not been traced.
 
-**Fix.** There is none yet.
+**Fix.** A returning `keep` counts if the digest is the same but for its epoch, and no write that first came after both sides has gone into the conflict this time. One that returns before its conflict is held. By reasoning, a colleague's write that has yet to return can only have made the first conflict smaller, which the digest's counts show.
 
-**Test.** It is in [open-across-restores.test.js](../../lab/bugs/open-across-restores.test.js), and is expected to fail.
+We first made the digest cover the ops that raced with either side. The leader's shortcuts have no history, so they gave other digests than the full steps.
 
-**Cost.** None so far.
+**Test.** `lab/bugs/returning-edits.test.js`.
+
+**Cost.** A returning `keep` reads its record's history.

@@ -6,8 +6,8 @@
 
 **Cause.** By reasoning, the cursor of a create does not say which parent was meant.
 
-**Fix.** There is none yet.
+**Fix.** An op is rejected as `record_missing` if it names a parent, or a destination for an item, that was created after its copy, and that copy is older than the space's floor of histories. The floor now rises before a record expires. Without the second condition, a photo that names a job which the office has yet to create would be rejected too.
 
-**Test.** It is in [children-without-their-parents.test.js](../../lab/bugs/children-without-their-parents.test.js), and is expected to fail.
+**Test.** `lab/bugs/expired-parents.test.js`.
 
-**Cost.** None so far.
+**Cost.** One row is read for each transaction that writes a child or takes the full steps. A device that has been away for longer than the retention, and names a parent that it has never seen, must retry that edit.

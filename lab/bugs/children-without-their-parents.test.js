@@ -6,30 +6,6 @@ const op = (op, id, set) => ({ op, collection: "jobs", id, set });
 const JOBS = "{create: jobs, fields: {title: string}}";
 
 knownBug(
-  "a late photo of an expired job does not go to a new job with its id",
-  /new job has the photo/,
-  async () => {
-    const photos = "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
-    const w = await World.start([[JOBS, photos]], { settings: ["--retention", "1s"] });
-    await w.post(1, op("create", "j", { title: "Old pump" }));
-    const ana = (await w.device(1)).off();
-    await ana.s.photos.create({ id: "p", job: "j" });
-    await w.post(1, op("delete", "j"));
-    // A space expires nothing until it has this many deleted records.
-    for (const kind of ["create", "delete"])
-      await w.post(
-        1,
-        Array.from({ length: 1001 }, (_, i) => op(kind, `draft-${i}`)),
-      );
-    await w.until(async () => !(await w.http("records/jobs/j?version=1&deleted=true")));
-    await w.post(1, op("create", "j", { title: "New pump" }));
-    await ana.sync();
-    const isTold = ana.db.rejected.length + ana.db.conflicts.length > 0;
-    assert(isTold || (await w.get(1, "photos", "p"))?.job !== "j", "the new job has the photo");
-  },
-);
-
-knownBug(
   "a late reading with no job is shown after an embed, or somebody is told",
   /nobody is told/,
   async () => {

@@ -5,27 +5,6 @@ import { knownBug, SPACE, World } from "./world.js";
 
 const create = (collection, id, set = {}) => ({ op: "create", collection, id, set });
 
-knownBug("a restore keeps the order of entries that nobody placed", /changed order/, async () => {
-  const w = await World.start([
-    "{create: jobs, fields: {visits: {type: list, of: {note: string}}}}",
-    "{extract: jobs.visits, into: visits, parent: job_id}",
-  ]);
-  await w.post(1, create("jobs", "j"));
-  w.backup();
-  const [ana, bo] = [await w.device(2), await w.device(2)];
-  for (const [id, user] of Object.entries({ first: ana, second: bo })) {
-    await user.sync();
-    await user.s.visits.create({ id, job_id: "j" });
-    await user.sync();
-    user.off();
-  }
-  await w.restore();
-  for (const user of [bo, ana]) await user.sync();
-  const order = (await w.get(1, "jobs", "j")).visits.map(({ id }) => id);
-  assert.deepEqual(order.toSorted(), ["first", "second"]);
-  assert.equal(order[0], "first", "the visits have changed order");
-});
-
 knownBug("an erasure waits for devices newer than the backup", /photo is gone/, async () => {
   const w = await World.start([
     [
@@ -73,23 +52,4 @@ knownBug("a job shows in one of two spaces while they download", /neither space/
     assert.equal(gaps, 0, "a job showed in neither space");
     sue.off();
   }
-});
-
-knownBug("a moved order finds its customer's list", /has no contacts/, async () => {
-  const w = await World.start([
-    "{create: orders, fields: {customer: string}}",
-    [
-      "{extract: orders, key: customer, into: customers, reference: customer_id}",
-      "{add: customers.hazard, type: string}",
-      "{add: customers.contacts, type: list, of: {name: string}}",
-    ],
-  ]);
-  await w.post(1, create("orders", "o", { customer: "Wile" }));
-  const ana = await w.device(2);
-  await ana.s.customers.update("Wile", { hazard: "Dog", contacts: [{ name: "Mo" }] });
-  await ana.sync();
-  await w.http("records/orders/o/move?version=2", { to: "h:other" });
-  const copy = await w.http("records/customers/Wile?version=2", undefined, { space: "h:other" });
-  assert.equal(copy.hazard, "Dog");
-  assert.equal(copy.contacts.length, 1, "the customer has no contacts");
 });

@@ -1,6 +1,6 @@
 // Promised (docs/upgrading.md): a pending change whose item a colleague has removed becomes a conflict.
 //
-// It lands on an item that was added after the upgrade, if that shares one value with the removed one.
+// It must not land on an item that was added after the upgrade, and that shares one value with the removed one.
 // SHAPESHIFT_OLD must name a built checkout of release 0.1.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fileURLToPath, pathToFileURL } from "node:url";
-import { knownBug, SPACE, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
 const OLD = process.env.SHAPESHIFT_OLD;
 const NEW = fileURLToPath(new URL("../..", import.meta.url));
@@ -77,7 +77,7 @@ async function playIn(w) {
 }
 
 if (OLD) {
-  knownBug(NAME, /^the pump has her result/, () => {
+  story(NAME, () => {
     const w = new World();
     return playIn(w).finally(() => fs.rmSync(w.dir, { recursive: true }));
   });

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -53,7 +54,7 @@ func (r *rematcher) rematch(t schema.Type, route []string, first, present, base,
 			value = after
 		}
 		if IsList(t) {
-			r.rematchList(t, route, then, now, before, after)
+			r.rematchList(t, route, first, now, before, after)
 		}
 		for i := 0; !IsList(t) && i < min(len(now), len(before), len(after)); i++ {
 			before[i], after[i] = r.rematch(*t.Of, route, partAt(then, i), now[i], before[i], after[i])
@@ -89,10 +90,13 @@ func partAt(list []any, i int) any {
 }
 
 // rematchList replaces, in place, the items of a base and a value.
-func (r *rematcher) rematchList(t schema.Type, route []string, first, present, base, value []any) {
-	then := map[string]any{}
-	for _, item := range first {
-		then[ID(item)] = item
+func (r *rematcher) rematchList(t schema.Type, route []string, first any, present, base, value []any) {
+	var then map[string]any
+	if list, isKnown := first.([]any); isKnown {
+		then = map[string]any{}
+		for _, item := range list {
+			then[ID(item)] = item
+		}
 	}
 	pairs, unsure := pairWithPresent(t, r.keys.At(t, route), len(route) > 0, then, present, base)
 	touched, matched, taken := map[string]bool{}, map[string]bool{}, map[string]bool{}
@@ -157,7 +161,7 @@ func renamed(item any, id string) Item {
 const removed = Unpaired - 1
 
 // pairWithPresent returns the index of the present item that each item of a base is, or a negative number, and those in doubt.
-// then has items by their ids, as they were when they got those.
+// then has items by their ids, as they were when they got those. It is nil if that is not known.
 //
 // An id that came from content may have passed to another item, and so may the content. Where the two disagree, the one that accounts
 // for more items decides. The id of a nested item came from its place, and so says nothing by itself.
@@ -180,8 +184,14 @@ func pairWithPresent(t schema.Type, key string, isNested bool, then map[string]a
 	}
 	guesses, doubted := Match(*t.Of, present, base, pairs, key)
 	for i, j := range guesses {
-		// A newcomer may stand just where a removed item stood, so its place alone is no evidence.
-		if j != pairs[i] && areAlike(t, base[i], present[j]) {
+		if j == pairs[i] {
+			continue
+		}
+		// Of the items that have come since, the author knows only those that she has added. One that came before may stand just
+		// where a removed item stood, so its place alone is no evidence.
+		id := ID(present[j])
+		mayBeKnown := then == nil || then[id] != nil || strings.TrimRight(id, "+") == strings.TrimRight(ID(base[i]), "+")
+		if mayBeKnown && areAlike(t, base[i], present[j]) {
 			pairs[i] = j
 		}
 	}

@@ -48,3 +48,21 @@ func TestRematch(t *testing.T) {
 		}
 	}
 }
+
+func TestAnItemThatCameAfterTheIDsWereGivenIsNotMatchedByLikeness(t *testing.T) {
+	text := schema.Type{Kind: schema.String}
+	list := schema.Type{Kind: schema.Array, Of: &schema.Type{Kind: schema.Object, Fields: map[string]schema.Type{"name": text, "room": text}}}
+	only := func(id, name string) []any { return []any{items.Item{items.IDKey: id, "name": name, "room": "Cellar"}} }
+	for name, c := range map[string]struct {
+		first, present []any
+		want           string
+	}{
+		"a colleague's new item":             {[]any{}, only("p", "Pump"), "v"},
+		"the author's own, which is renamed": {[]any{}, only("v+", "Main valve"), "v+"},
+		"an older one, which is renamed":     {only("m", "Main valve"), only("m", "Main valve"), "m"},
+	} {
+		if base, _, _ := items.Rematch(list, nil, c.first, c.present, only("v", "Valve"), []any{}); items.IDs(base)[0] != c.want {
+			t.Errorf("%s: got %s, want %s", name, items.IDs(base), c.want)
+		}
+	}
+}

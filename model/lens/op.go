@@ -231,6 +231,14 @@ const (
 	Restored Code = "restored"
 )
 
+// AwaitsReturn begins the reason of a rejection for want of something that a restore has lost, and that a colleague may yet send again.
+const AwaitsReturn = "it is held until what it needs returns after the restore: "
+
+// IsHold reports whether an edit that is rejected on these grounds is held, so that the server will decide it again unasked.
+func IsHold(code Code, reason string) bool {
+	return code == RuleUndecided || (code == RecordMissing || code == ConflictClosed) && strings.HasPrefix(reason, AwaitsReturn)
+}
+
 // An Error is the rejection of an edit.
 type Error struct {
 	Code   Code

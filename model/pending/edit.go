@@ -127,7 +127,7 @@ func (e *Edit) Resend(later ...uint64) {
 		if ops[i].Again != nil {
 			again = *ops[i].Again
 		}
-		if v.Code != "" && v.Code != lens.RuleUndecided {
+		if v.Code != "" && !lens.IsHold(v.Code, v.Reason) {
 			again.Rejected = v.Code
 		} else if again.Rejected, again.First = "", cmp.Or(again.First, at); v.Code == "" && !v.Stray && at.Position != 0 {
 			for _, at.Epoch = range append([]uint64{at.Epoch}, later...) {

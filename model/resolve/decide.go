@@ -31,6 +31,8 @@ type Edit struct {
 	First uint64
 	// FirstEpoch is the epoch in which it was held, which a restore may since have ended. Zero stands for the present one.
 	FirstEpoch uint64
+	// Expired is the position through which the space's deletes may have expired.
+	Expired uint64
 	// Judge, unless nil, is called after each op for each record that it has written. before is nil for a new record.
 	// src is the space with the edit's ops so far. An error rejects the edit.
 	Judge func(op int, key lens.Key, before, after *lens.Record, src lens.Source) *lens.Error
@@ -43,7 +45,7 @@ type Edit struct {
 type Outcome struct {
 	// Rejection is nil if the edit is applied. Otherwise only Op and Missing are set.
 	Rejection *lens.Error
-	// Op is the index of the op that was rejected, and Missing the record whose absence was the cause, if one was.
+	// Op is the index of the op that was rejected, and Missing the record whose absence, or whose lack of a conflict, was the cause.
 	Op      int
 	Missing lens.Key
 
@@ -157,6 +159,8 @@ func (d *decision) decideOp() *lens.Error {
 		err = d.settle(s)
 	case s.record.Exists():
 		s.run()
+	default:
+		d.placeInTurn(s)
 	}
 	if err != nil {
 		return err
@@ -164,6 +168,20 @@ func (d *decision) decideOp() *lens.Error {
 	d.reviveEntities(s)
 	d.reportHidden(s)
 	return d.commit()
+}
+
+// placeInTurn gives a new entry of a list, if it comes late and nobody has placed it, the position that it had or would have had.
+func (d *decision) placeInTurn(s *step) {
+	turn := d.by.Turn().Position
+	if turn == d.by.Position || turn >= lens.PendingPosition {
+		return
+	}
+	for _, slot := range d.t.Slots(d.op.Table) {
+		if slot.IsOrder() && d.op.Text(slot.ID) == "" {
+			position := lens.BornKey(turn*lens.MaxOps + uint64(d.by.Op.Index))
+			s.effect.Cells = append(s.effect.Cells, lens.Cell{Set: lens.Set{Slot: slot.ID, Value: encode(position)}})
+		}
+	}
 }
 
 // step returns the present op's step on a record, which it starts if there is none yet.

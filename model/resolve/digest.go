@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -11,9 +12,38 @@ import (
 // the sides of a merged value have. It then covers the epoch, so that a settlement from a lost history is not applied to others.
 func (s *step) setDigest(c *lens.Conflict) {
 	c.SetDigest(s.ifWon)
-	if c.Kind == lens.Overwrite && c.Item == "" && slices.ContainsFunc(c.Lost.Sets, s.mayBeMerged) {
-		c.Digest += uint32(s.by.Epoch) + uint32(s.by.Epoch>>32)
+	if s.coversEpoch(c) {
+		c.Digest += digestOfEpoch(s.by.Epoch)
 	}
+}
+
+func (s *step) coversEpoch(c *lens.Conflict) bool {
+	return c.Kind == lens.Overwrite && c.Item == "" && slices.ContainsFunc(c.Lost.Sets, s.mayBeMerged)
+}
+
+func digestOfEpoch(epoch uint64) uint32 { return uint32(epoch) + uint32(epoch>>32) }
+
+// isAsShown reports whether a conflict is the one that the author of the step's settlement was shown. One that has arisen again
+// after a restore is, if its sides differ by as much as before, and if no write has gone into them that had not done so then.
+func (s *step) isAsShown(c *lens.Conflict) bool {
+	shown, later := s.op.Settle.Digest, c.Won.Stamp
+	if c.Lost.Position > later.Position {
+		later = c.Lost.Stamp
+	}
+	if c.Digest == shown {
+		return true
+	} else if !s.coversEpoch(c) || c.Digest-digestOfEpoch(later.Epoch) != shown-digestOfEpoch(s.op.Seen.Cursor.Epoch) {
+		return false
+	}
+	arose := field.Later(s.loggedActor(&c.Lost.Stamp).Turn(), s.loggedActor(&c.Won.Stamp).Turn())
+	isNew := func(e *entry) bool { return e.stamp.Position <= later.Position && arose.Before(e.actor().Turn()) }
+	return arose.IsLost && !slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool {
+		if !s.mayBeMerged(set) {
+			return false
+		}
+		entries, _ := s.turnsAt(s.fieldOf(set.Slot))
+		return slices.ContainsFunc(entries, isNew)
+	})
 }
 
 // mayBeMerged reports whether a value may have parts from several ops.

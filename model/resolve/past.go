@@ -36,6 +36,9 @@ func (r *Record) At(position uint64, prune func([]lens.Cell) []lens.Cell) (then 
 	return then, exact
 }
 
+// Earliest returns the cells that the record had where its history begins.
+func (r *Record) Earliest() []lens.Cell { return r.start() }
+
 // replay installs some steps of a history as they were logged.
 func replay(then *lens.Record, steps []rawEntry, prune func([]lens.Cell) []lens.Cell) {
 	const spareCells = 64

@@ -140,7 +140,7 @@ func (res *Resolver) replay(key lens.Key, r *Record, e *entry, how *repairing, i
 func (s *step) settleAnew() {
 	settle := s.op.Settle
 	c := s.conflict(settle.Conflict)
-	isChanged := c != nil && c.Digest != settle.Digest
+	isChanged := c != nil && !s.isAsShown(c)
 	if isAboutItems(settle.Conflict) {
 		if isChanged {
 			s.effect.Closed = nil

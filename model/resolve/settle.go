@@ -17,7 +17,7 @@ func (d *decision) settle(s *step) *lens.Error {
 	if c == nil {
 		return d.settleAgain()
 	}
-	if c.Digest != settle.Digest {
+	if !s.isAsShown(c) {
 		return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " has changed since it was shown, so look at it again and keep a side"}
 	}
 	s.close(settle.Conflict)
@@ -62,6 +62,7 @@ func (d *decision) settleAgain() *lens.Error {
 	case isKnown:
 		return &lens.Error{Code: lens.ConflictClosed, Reason: "somebody has already kept the other side of this conflict in " + d.name(d.op.Key)}
 	}
+	d.out.Missing = d.op.Key
 	return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " no longer exists, so its lost side cannot be kept"}
 }
 

@@ -53,7 +53,9 @@ func (s *sweep) run() error {
 	if err := s.announce(conflicted, s.closeConflicts); err != nil {
 		return err
 	}
-	if err := s.announce(deleted, s.drop); err != nil {
+	if err := s.do(func(tx *lead.Tx) { tx.RaiseHistoryFloor(s.horizon) }); err != nil {
+		return err
+	} else if err := s.announce(deleted, s.drop); err != nil {
 		return err
 	}
 	notices := func(tx *lead.Tx, _ uint64, most int) bool { return notice.Expire(tx, s.conflictsThrough, most) }

@@ -42,6 +42,8 @@ type Config struct {
 	Lower Lowerer
 	// SetAside, unless it is nil, returns the restores whose operators had lost edits set aside.
 	SetAside func() (_ []SetAside, isKnown bool)
+	// MayAwaitReturns, unless it is nil, reports whether every node can release an edit that is held as [lens.AwaitsReturn].
+	MayAwaitReturns func() bool
 }
 
 // A Decider decides the edits to the shards that its node leads. It is safe for concurrent use.

@@ -189,13 +189,14 @@ func (w *work) apply(e *edit) *lens.Error {
 	w.repair(isJudged)
 	w.findItems(e)
 	w.doubtCreates(e)
+	w.passLostPositions()
 	if w.place(e); e.isRewritten {
 		w.endForecast()
 	}
 	var out resolve.Outcome
 	isShortcut := !w.noShortcuts && !w.isGuest()
 	for i := 0; isShortcut && i < len(ops); i++ {
-		isShortcut = !w.resolver.DeletesEntity(&ops[i])
+		isShortcut = !w.resolver.DeletesEntity(&ops[i]) && !w.mayMeanExpiredParent(&ops[i])
 	}
 	if isShortcut {
 		out.Effects, isShortcut = m.Shortcut(ops, &w.stamp, w.standing.rejected)
@@ -219,6 +220,7 @@ func (w *work) apply(e *edit) *lens.Error {
 	}
 	w.noteLosers(out.Effects)
 	w.noteCreates()
+	w.noteConflicts(out.Effects)
 	w.bindCreated()
 	w.written, w.reply.Work = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Work+budget.Ops(max(len(ops)-1, 0))
 	e.verdict = w.verdictAt(e, w.stamp.Position)
@@ -245,9 +247,10 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 	w.repair(true)
 	w.place(e)
 	ops, rejected := w.edit.Ops, w.standing.rejected
-	return w.resolver.Decide(w.marks, &resolve.Edit{Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, FollowsRejection: func(op int, _ schema.Slot) bool {
-		return ops[op].Seen.Cursor.Position < rejected
-	}})
+	return w.resolver.Decide(w.marks, &resolve.Edit{
+		Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, Expired: w.expired(),
+		FollowsRejection: func(op int, _ schema.Slot) bool { return ops[op].Seen.Cursor.Position < rejected },
+	})
 }
 
 // repair decides the histories of the edit's records again, if a lens that resolved them has been amended, and logs the results.

@@ -19,6 +19,8 @@ import (
 // that needs a record which a held edit would create. Once the catalog has changed, or that record is no longer awaited, the edit is due.
 // It is then decided again under its own stamp, as of the position at which it was held. If that rejects it, nothing is logged.
 //
+// An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned.
+//
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
 
 // HeldRows is the kind of row that a space has only while it holds edits.
@@ -211,7 +213,7 @@ func wake(tx *lead.Tx, record lens.Key) bool {
 type holding struct{ isKnown, hasAny bool }
 
 func (w *work) holdsAny() bool {
-	if !w.holding.isKnown && (w.tx.Translator().Catalog().Rules() != nil || w.tx.Layout().Converted != 0) { // an upgrade holds edits too
+	if !w.holding.isKnown && (w.tx.Translator().Catalog().Rules() != nil || w.tx.Layout().Converted != 0 || len(w.tx.Epochs()) > 1) { // an upgrade and a restore hold edits too
 		w.holding.isKnown = true
 		for range w.tx.Rows(HeldRows, heldRow, "") {
 			w.holding.hasAny = true
@@ -232,17 +234,28 @@ func (w *work) noteCreates() {
 	}
 }
 
-// awaitsHeldCreate turns a rejection for want of a record into a hold, if an earlier held edit would create that record.
-func (w *work) awaitsHeldCreate(e *edit, problem *lens.Error) *lens.Error {
-	if problem.Code != lens.RecordMissing || !w.holdsAny() {
-		return problem
+// noteConflicts wakes the held settlements of the records on which the edit just applied has opened conflicts.
+func (w *work) noteConflicts(effects []lens.Effect) {
+	for _, effect := range effects {
+		if len(effect.Opened)+len(effect.Overwrote) > 0 && w.holdsAny() && wake(w.tx, cmp.Or(effect.Record.Key, w.edit.Ops[effect.Op].Key)) {
+			w.hasUnblocked = true
+		}
 	}
-	for row := range w.tx.Rows(HeldRows, rowsAbout(creatorRow, e.missing), "") {
-		if lastNumber(row) < cmp.Or(e.first, w.position()) {
+}
+
+// holdIfAwaited turns a rejection for want of a record into a hold, if a held edit would create that record, or if it may yet return.
+func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
+	if problem.Code == lens.RecordMissing && w.holdsAny() {
+		for row := range w.tx.Rows(HeldRows, rowsAbout(creatorRow, e.missing), "") {
+			if lastNumber(row) >= cmp.Or(e.first, w.position()) {
+				continue
+			} else if creator := KeptAt(w.tx.View, lastNumber(row)); creator != nil && creator.Code != lens.RuleUndecided {
+				return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
+			}
 			return rejection(lens.RuleUndecided, "it depends on an earlier edit, which the rules cannot judge yet")
 		}
 	}
-	return problem
+	return w.awaitsReturn(e, problem)
 }
 
 // Held ranges over the positions of the held edits after one, in order, and says of each whether it is due.
@@ -318,7 +331,7 @@ func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
 // updateKept records the new verdict on a kept edit.
 func (w *work) updateKept(kept *Kept, e *edit) {
 	v := e.verdict
-	if v.Code == lens.RuleUndecided {
+	if lens.IsHold(v.Code, v.Reason) {
 		setWait(w.tx, kept.Position, w.tx.Facts().Revision(), e.missing)
 	} else if kept.IsHeld() {
 		w.hasUnblocked = unhold(w.tx, kept) || w.hasUnblocked

@@ -77,8 +77,8 @@ type Kept struct {
 	ReappliedIn string
 }
 
-// IsHeld reports whether the edit waits for the rules to be mended.
-func (k *Kept) IsHeld() bool { return k.Code == lens.RuleUndecided && k.Reapplied == 0 }
+// IsHeld reports whether the edit waits for the rules to be mended, or for a colleague's work to return after a restore.
+func (k *Kept) IsHeld() bool { return lens.IsHold(k.Code, k.Reason) && k.Reapplied == 0 }
 
 // size is what the edit counts for against its subject's quota.
 func (k *Kept) size() uint64 {
@@ -194,7 +194,7 @@ func ExpireKept(tx *lead.Tx, through uint64, most int) (isDone bool) {
 
 // reject gives an edit a position and its verdict, and keeps it. If the edit must be kept and there is no room, it gets no verdict.
 func (w *work) reject(e *edit, problem *lens.Error) Stop {
-	if problem = w.awaitsHeldCreate(e, problem); problem.Code == lens.RuleUndecided && w.request.OnlyNew {
+	if problem = w.holdIfAwaited(e, problem); problem.Code == lens.RuleUndecided && w.request.OnlyNew {
 		problem.Code = lens.RuleRefused
 	}
 	if w.isGuest() && len(w.run.Drafts) > 0 && problem.Code == lens.Invalid { // its ops were made from records that it may not be allowed to read
@@ -226,10 +226,10 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		kept.Caller = w.request.Caller
 	}
 	if room := w.config.Quotas.Rejected; room != 0 && w.standing.kept+kept.size() > room {
-		if kept.IsHeld() || kept.Code == lens.QuotaExceeded { // there is nothing wrong with the edit, so it waits on its device
+		if kept.Code == lens.RuleUndecided || kept.Code == lens.QuotaExceeded { // there is nothing wrong with the edit, so it waits on its device
 			return Spent
 		}
-		kept.Body, kept.Text = "", ""
+		kept.Body, kept.Text, kept.Claims, kept.Reason = "", "", "", strings.TrimPrefix(kept.Reason, lens.AwaitsReturn)
 	}
 	w.place(e)
 	kept.Position, kept.Epoch = w.stamp.Position, w.stamp.Epoch

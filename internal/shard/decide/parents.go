@@ -36,3 +36,8 @@ func (w *work) isOutOfReach(key lens.Key) bool {
 	address := seat.Rebase(lens.Address{Key: key, Home: record.Home}, w.tx.Name(), "")
 	return address.Home != w.run.Space && !slices.Contains(w.request.Visit.Named, address)
 }
+
+// mayMeanExpiredParent reports whether an op is so old that a parent which it names may have expired, and left its id to another.
+func (w *work) mayMeanExpiredParent(op *lens.Op) bool {
+	return len(w.tx.Translator().BoundAbove(op.Table)) > 0 && op.Seen.Cursor.Position != 0 && op.Seen.Cursor.Position < w.expired()
+}

@@ -115,10 +115,13 @@ func (w *work) valueOf(key lens.Key, s *lens.Slot) any {
 	return w.tx.Translator().FoldField(s, w.marks.Record(key.Table, key.ID).Cells)[s.Index].Value
 }
 
-// valueAtUpgrade returns what a slot held when its items got their hidden ids, or nil if the space did not have the record then.
+// valueAtUpgrade returns what a slot held when its items got their hidden ids, or nil if the record is newer than that.
 func (w *work) valueAtUpgrade(key lens.Key, s *lens.Slot) any {
-	t := w.tx.Translator()
-	then, _ := w.marks.Record(key.Table, key.ID).At(w.tx.Layout().Converted, func(cells []lens.Cell) []lens.Cell { return t.Prune(key.Table, cells) })
+	t, record, converted := w.tx.Translator(), w.marks.Record(key.Table, key.ID), w.tx.Layout().Converted
+	if record.Arrived > converted { // it was converted in another space, at a position that this one does not know
+		return t.FoldField(s, record.Earliest())[s.Index].Value
+	}
+	then, _ := record.At(converted, func(cells []lens.Cell) []lens.Cell { return t.Prune(key.Table, cells) })
 	if then.Born == 0 {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // hasReturned reports whether the edit was applied or held in a history that has been lost. Its ops then say where, and the resolver
@@ -76,4 +77,54 @@ func (w *work) doubtCreates(e *edit) {
 			w.rewrite(e)
 		}
 	}
+}
+
+// A log skips skipSlack positions further than it must, so that it seldom has to. A device may name any position, so it never skips
+// beyond maxSkip, which leaves nearly all positions free.
+const skipSlack, maxSkip = 1 << 10, lens.PendingPosition >> 6
+
+// passLostPositions has the log skip beyond the part of a lost history in which the edit added or placed entries of a list. Those keep
+// their places, which came from that history's positions, and an entry that is added from now on must stand after them.
+func (w *work) passLostPositions() {
+	var last uint64
+	for i := 0; len(w.tx.Epochs()) > 1 && i < len(w.edit.Ops); i++ {
+		op := &w.edit.Ops[i]
+		places := func(s *lens.Slot) bool { return s.IsOrder() && (op.Create || op.Find(s.ID) != nil) }
+		if !slices.ContainsFunc(w.tx.Translator().Slots(op.Table), places) {
+			continue
+		}
+		cursors := []lens.Cursor{op.Seen.Cursor}
+		if op.Again != nil {
+			cursors = append(append(cursors, op.Again.First), op.Again.Former...)
+		}
+		for _, c := range cursors {
+			if c.Epoch != w.tx.Epoch() && c.Position <= maxSkip {
+				last = max(last, c.Position)
+			}
+		}
+	}
+	if last > w.position() || last == w.position() && !w.hasReturned() {
+		w.endForecast()
+		w.flush()
+		skip := wire.OwnChange()
+		skip.Position = last + skipSlack
+		w.tx.Append(&skip)
+		w.marks.CatchUp()
+	}
+}
+
+// awaitsReturn turns a rejection into a hold, if the edit lacks a record or a conflict that a restore has lost. A colleague's device
+// may have yet to send that again.
+func (w *work) awaitsReturn(e *edit, problem *lens.Error) *lens.Error {
+	// A device's own create comes before the edits that need it, so it is either held or gone for good.
+	hadIt := func(op lens.Op) bool {
+		isOwn := !op.Needs.IsZero() && op.Key == e.missing ||
+			slices.ContainsFunc(op.Parents, func(p lens.Parent) bool { return !p.Needs.IsZero() && p.Key == e.missing })
+		return !isOwn && !op.Program && op.Seen.Cursor.Epoch != 0 && op.Seen.Cursor.Epoch != w.tx.Epoch()
+	}
+	if e.missing.ID == "" || e.isSetAside || !w.hasReturned() && slices.ContainsFunc(w.edit.Ops, func(op lens.Op) bool { return !hadIt(op) }) ||
+		w.config.MayAwaitReturns != nil && !w.config.MayAwaitReturns() {
+		return problem
+	}
+	return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
 }

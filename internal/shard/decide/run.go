@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"sync"
+
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
@@ -42,6 +44,8 @@ type work struct {
 	standing standing
 	judge    rules.Judge
 	holding  holding
+	// expired returns the position through which deletes may have expired.
+	expired func() uint64
 
 	// These are about the run that is being decided.
 	run   *Run
@@ -57,6 +61,7 @@ type work struct {
 // decideAll decides runs in order, and stops at the first edit that it cannot decide, so that none is decided before an earlier one.
 func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
 	w.seats, w.standing = seat.IndexOf(w.tx), readStanding(w.tx, w.request.Subject)
+	w.expired = sync.OnceValue(func() uint64 { return w.tx.HistoryFloor().Through })
 	began := w.standing
 	for i := 0; i < len(runs) && w.reply.Stop == NotStopped && w.tx.Err() == nil; i++ {
 		var outcome wire.Outcome

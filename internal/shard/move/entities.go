@@ -1,6 +1,7 @@
 package move
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -12,29 +13,62 @@ import (
 // Each space has its own entity of any id, so one does not move with a record that refers to it. But the record should not find it
 // blank in the new space. So a parcel has a copy of its values, which that space takes unless somebody has written to its own.
 
-// entitiesOf returns a put of each live entity to which some travellers refer, and that is not among them.
+// entitiesOf returns a put of each live entity to which some travellers refer, and that is not among them. The puts of the entries of
+// its lists come after its own, and so do those of the entities to which any of these refer.
 func entitiesOf(v *space.View, travellers []Traveller) (puts []lens.Effect) {
 	references := referencesToEntities(v.Translator().Catalog())
 	if len(references) == 0 {
 		return nil
 	}
-	isKnown := map[lens.Key]bool{}
+	isKnown, lists := map[lens.Key]bool{}, linksOfLists(v.Translator().Catalog())
+	add := func(key lens.Key) {
+		if isKnown[key] || key.ID == "" {
+			return
+		}
+		isKnown[key] = true
+		if r := v.Record(key.Table, key.ID); r.IsLive() {
+			puts = append(puts, lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &lens.Record{Born: r.Born, Cells: r.Cells}})
+		}
+	}
+	follow := func(table schema.Slot, r *lens.Record) {
+		for _, link := range references[table] {
+			add(lens.Key{Table: link.Table, ID: r.Text(link.Slot)})
+		}
+	}
 	for _, t := range travellers {
 		isKnown[t.Key] = true
 	}
 	for _, t := range travellers {
-		for _, link := range references[t.Table] {
-			key := lens.Key{Table: link.Table, ID: t.Record.Public().Text(link.Slot)}
-			if isKnown[key] || key.ID == "" || !t.Record.IsLive() {
+		if t.Record.IsLive() {
+			follow(t.Table, t.Record.Public())
+		}
+	}
+	for i := 0; i < len(puts); i++ {
+		key := puts[i].Record.Key
+		for _, link := range v.Translator().BoundBelow(key.Table) {
+			if lists[link.Table].Slot != link.Slot {
 				continue
 			}
-			isKnown[key] = true
-			if entity := v.Record(key.Table, key.ID); entity.IsLive() {
-				puts = append(puts, lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &lens.Record{Born: entity.Born, Cells: entity.Cells}})
+			for _, id := range slices.Sorted(maps.Keys(maps.Collect(v.Children(link.Table, link.Slot, key.ID)))) {
+				add(lens.Key{Table: link.Table, ID: id})
+			}
+		}
+		follow(key.Table, puts[i].Whole)
+	}
+	return puts
+}
+
+// linksOfLists returns the link of each table that some version, which has not been rolled back, shows as a list.
+func linksOfLists(catalog *schema.Catalog) map[schema.Slot]schema.Link {
+	links := map[schema.Slot]schema.Link{}
+	for _, version := range catalog.Versions() {
+		for _, table := range version.Tables {
+			if table.List != nil && !catalog.Withdrawn(version.Number) {
+				links[table.Slot] = *table.Link
 			}
 		}
 	}
-	return puts
+	return links
 }
 
 // referencesToEntities returns, by table, those that any version has which has not been rolled back.
@@ -53,14 +87,32 @@ func referencesToEntities(catalog *schema.Catalog) map[schema.Slot][]schema.Link
 	return references
 }
 
-// newEntities returns the puts of those of a parcel's entities of which a space has never had a record.
+// wantedCopies returns the puts of those of a parcel's entities of which a space has never had a record, with those of their entries.
+// clashes says that it has left out an entry, since the space has another record with that id.
+func (p *Parcel) wantedCopies(v *space.View) (puts []lens.Effect, clashes bool) {
+	if len(p.Entities) == 0 {
+		return nil, false
+	}
+	isWanted, lists := map[lens.Key]bool{}, linksOfLists(v.Translator().Catalog())
+	for _, put := range p.Entities {
+		link, isEntry := lists[put.Record.Table]
+		if isEntry && !isWanted[lens.Key{Table: link.Table, ID: put.Whole.Text(link.Slot)}] {
+			continue
+		} else if v.Record(put.Record.Table, put.Record.ID).Exists() || seat.Read(v, put.Record.Key) != nil {
+			clashes = clashes || isEntry
+			continue
+		}
+		puts, isWanted[put.Record.Key] = append(puts, put), true
+	}
+	return puts, clashes
+}
+
+// newEntities returns the wanted copies as a space is to log them.
 // Anybody there could write to them already, so their cells take the position of the arrival: nobody who is behind that has seen them.
 func (p *Parcel) newEntities(v *space.View, position uint64) (puts []lens.Effect) {
 	erased := v.Translator().Catalog().Erased()
-	for _, put := range p.Entities {
-		if v.Record(put.Record.Table, put.Record.ID).Exists() || seat.Read(v, put.Record.Key) != nil {
-			continue
-		}
+	wanted, _ := p.wantedCopies(v)
+	for _, put := range wanted {
 		redactor := lens.Redactor{Fields: v.Translator().Catalog().ErasedItemFields()}
 		redactor.Cells(&put.Whole.Cells)
 		put.Whole.Cells = slices.DeleteFunc(slices.Clone(put.Whole.Cells), func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })

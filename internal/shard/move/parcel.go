@@ -23,7 +23,7 @@ type Parcel struct {
 	Travellers      []Traveller
 	// Staying are the parents of travellers that do not go with them.
 	Staying []lens.Address
-	// Entities are puts of those to which the travellers refer.
+	// Entities are puts of those to which the travellers refer, and of the entries of their lists.
 	Entities []lens.Effect
 	// Bytes is about how large it is.
 	Bytes int
@@ -81,7 +81,10 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 		}
 	}
 	p.Staying, p.Entities = family.staying, entitiesOf(v, p.Travellers)
-	return true
+	for _, put := range p.Entities {
+		p.Bytes += put.Whole.Weight()
+	}
+	return p.Bytes <= most
 }
 
 func (t *Traveller) append(b []byte) []byte {

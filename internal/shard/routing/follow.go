@@ -194,7 +194,7 @@ func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 		}
 		err := k.take([]wire.Outcome{{Verdicts: []wire.Verdict{*verdict}}})
 		// A held edit's verdict will change, and an invalid one's may quote a value that no erasure could follow.
-		if hasMore && verdict.Code != lens.RuleUndecided && verdict.Code != lens.Invalid {
+		if hasMore && !lens.IsHold(verdict.Code, verdict.Reason) && verdict.Code != lens.Invalid {
 			k.rest[0].Before = verdict
 		}
 		return err

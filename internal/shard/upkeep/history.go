@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // Records' histories usually expire with the retention. In a very busy space they would long before that fill its quota, and make
@@ -21,19 +20,6 @@ const (
 	ledgersPerRecords = 4
 )
 
-var expiredRow = space.NewKind('s', "expiry of histories")
-
-// expired says how far a space's histories have expired, and how many bytes its log had had by then.
-type expired struct{ through, end uint64 }
-
-func readExpired(v *space.View) (e expired) {
-	v.Decode(expiredRow, "", func(r *wire.Reader) { e = expired{r.Uint(), r.Uint()} })
-	return e
-}
-
-// HistoryFloor returns the position through which a space's records may have lost their histories.
-func HistoryFloor(v *space.View) uint64 { return readExpired(v).through }
-
 // ExpireHistories has the records that a space has folded forget their ops through a position. The node must lead the shard.
 func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64) error {
 	return u.dropHistories(ctx, leader, shard, name, through, (*resolve.Resolver).Expire)
@@ -44,8 +30,7 @@ type dropper func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool
 
 func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, drop dropper) error {
 	err := leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
-		floor := max(HistoryFloor(tx.View), through)
-		tx.Put(expiredRow, "", wire.Freeze(wire.AppendUint(wire.AppendUint(nil, floor), tx.Layout().FoldedEnd)))
+		tx.RaiseHistoryFloor(through)
 		return nil
 	})
 	if err != nil {
@@ -63,17 +48,17 @@ func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard u
 func (u *Upkeep) shortenHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string) error {
 	for begun := false; ; begun = true {
 		var l space.Layout
-		var last expired
+		var last space.HistoryFloor
 		err := leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
-			l, last = r.Space(name).Layout(), readExpired(r.Space(name))
+			l, last = r.Space(name).Layout(), r.Space(name).HistoryFloor()
 			return nil
 		})
 		limit := max(uint64(u.config.LedgerBytes), ledgersPerRecords*l.RecordBytes)
-		isDue := begun && l.LedgerBytes > limit-limit/4 || l.LedgerBytes > limit && l.FoldedEnd >= last.end+limit/8
-		if err != nil || !isDue || last.through+1 >= l.Folded {
+		isDue := begun && l.LedgerBytes > limit-limit/4 || l.LedgerBytes > limit && l.FoldedEnd >= last.End+limit/8
+		if err != nil || !isDue || last.Through+1 >= l.Folded {
 			return err
 		}
-		if err := u.dropHistories(ctx, leader, shard, name, last.through+(l.Folded-last.through)/2, (*resolve.Resolver).Trim); err != nil {
+		if err := u.dropHistories(ctx, leader, shard, name, last.Through+(l.Folded-last.Through)/2, (*resolve.Resolver).Trim); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ const MIN_SHARED_BYTES = 48;
 export interface DecidedEdit extends WrittenEdit {
   applied?: Applied;
   code?: Code;
-  /** Where a rule held it. */
+  /** Where it was held. */
   held?: Cursor;
 }
 
@@ -90,7 +90,7 @@ export function afterRestore(
     for (const epoch of epochs)
       if (!again.former?.some((each) => each.epoch === epoch))
         again.former = [...(again.former ?? []), { epoch, position: at!.position }];
-    again.rejected = code === "rule_undecided" ? undefined : code;
+    again.rejected = held || code === "rule_undecided" ? undefined : code;
     return { ...op, again };
   });
   // The cluster may have yet to repeat an erasure. An op with no values would then make an empty record, or sink the rest of its edit.

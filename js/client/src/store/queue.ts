@@ -119,13 +119,13 @@ export function asWritten(edit: WrittenEdit): WrittenEdit {
   return { space, user, version, fingerprint, writer, seq, ops, time, made };
 }
 
-/** Records where the server has applied an edit. One that a rule had held is no longer rejected, and any other stays listed. */
+/** Records where the server has applied an edit. One that was held is no longer rejected, and any other stays listed. */
 export function acknowledge(tx: Transaction, key: string, verdict: Applied): void {
   const applied = { ...verdict, revision: tx.before.all(CATALOG).size };
   const edit = tx.get(QUEUE, key)!;
   tx.put(QUEUE, key, extended(edit, edit.quiet ? { applied, quiet: false } : { applied }));
   const rejected = edit.quiet ? tx.get(REJECTED, key) : undefined;
-  if (rejected?.code === "rule_undecided") tx.delete(REJECTED, key);
+  if (rejected && isHold(rejected)) tx.delete(REJECTED, key);
   else if (rejected) markReapplied(tx, key, rejected);
   if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
 }
@@ -142,9 +142,16 @@ export function findReapplied(tx: Transaction, space: string): void {
 function markIfApplied(tx: Transaction, key: string, edit: StoredRejection, space: string): void {
   const isListed = (op: Op, i: number) =>
     hasRepeated(decodeHead(tx.records.peek(space, op)), keyOfOp(edit, op, i));
-  if (!edit.reapplied && edit.code !== "rule_undecided" && edit.ops.some(isListed))
-    markReapplied(tx, key, edit);
+  if (!edit.reapplied && !isHold(edit) && edit.ops.some(isListed)) markReapplied(tx, key, edit);
 }
+
+/** How the reason begins when an edit lacks something that a restore has lost, and that a colleague may yet send again. */
+const AWAITS_RETURN = "it is held until what it needs returns after the restore: ";
+
+/** Reports whether an edit that is rejected on these grounds is held, so that the server will decide it again unasked. */
+export const isHold = ({ code, reason }: Grounds): boolean =>
+  code === "rule_undecided" ||
+  (["record_missing", "conflict_closed"].includes(code) && reason.startsWith(AWAITS_RETURN));
 
 /** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
 const NO_ACCESS = "the token does not allow writing to ";
@@ -167,14 +174,11 @@ export function reject(
     edit.ops = edit.ops.map((op) => ({ ...withoutValues(op), erased: true }));
     noteErasure(tx);
   }
-  const held = code === "rule_undecided" && at.position ? at : undefined;
+  const held = isHold({ code, reason }) && at.position ? at : undefined;
   const awaitsAccess = code === "forbidden" && reason.startsWith(NO_ACCESS);
   const earlier = tx.get(REJECTED, key);
-  // The first grounds are the best, unless a rule was only holding the edit, or a restore has it held again.
-  if (
-    !queued.quiet ||
-    (earlier && (earlier.code === "rule_undecided") !== (code === "rule_undecided"))
-  )
+  // The first grounds are the best, unless the edit was only held, or a restore has it held again.
+  if (!queued.quiet || (earlier && isHold(earlier) !== isHold({ code, reason })))
     tx.put(REJECTED, key, {
       ...edit,
       code,
@@ -208,10 +212,10 @@ export function withoutValues({
   return { table, id, home, create, writes: deletion, seen, needs, parents, again, provisional };
 }
 
-/** Queues the edits that a rule holds once more, since the server's answer says whether it has released them. */
+/** Queues the held edits once more, since the server's answer says whether it has released them. */
 export function askAboutHeld(tx: Transaction, user: string): void {
   for (const [key, edit] of tx.all(REJECTED))
-    if (edit.code === "rule_undecided" && isOwn(edit, user) && !tx.get(QUEUE, key))
+    if (isHold(edit) && isOwn(edit, user) && !tx.get(QUEUE, key))
       tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
 }
 

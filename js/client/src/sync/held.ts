@@ -2,6 +2,7 @@
 // but the feeds bring no refusal, and nothing of a space that the device does not follow.
 
 import { CATALOG, REJECTED } from "../store/layout.js";
+import { isHold } from "../store/queue.js";
 import type { Rows } from "../store/rows.js";
 
 const FIRST_WAIT_MS = 1000;
@@ -21,6 +22,6 @@ export class HeldTimer {
       [this.revision, this.waitMs, this.waitedMs] = [revision, FIRST_WAIT_MS, 0];
     if ((this.waitedMs += ms) < this.waitMs || this.waitMs > LONGEST_WAIT_MS) return false;
     [this.waitMs, this.waitedMs] = [this.waitMs * 4, 0];
-    return [...rows.all(REJECTED).values()].some(({ code }) => code === "rule_undecided");
+    return [...rows.all(REJECTED).values()].some(isHold);
   }
 }

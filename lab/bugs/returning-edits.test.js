@@ -1,0 +1,92 @@
+// After a restore, devices send their edits again in any order. The story must end as it first did.
+import assert from "node:assert/strict";
+import { story, World } from "./world.js";
+
+const JOBS = `{create: jobs, fields: {status: string, notes: {type: string, merge: text}, used: {type: int, merge: sum},
+    visits: {type: list, of: {note: string}}}}`;
+
+/** Backs up one job, and returns three devices that are offline. */
+async function start() {
+  const w = await World.start([JOBS, "{extract: jobs.visits, into: visits, parent: job_id}"]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: { notes: "The seal is new" } });
+  w.backup();
+  for (let i = 0; i < 3; i++) (await w.device(1)).off();
+  return [w, ...w.devices];
+}
+
+async function visit(...users) {
+  for (const user of users) await user.sync().then(() => user.off());
+}
+
+async function change(user, id, how) {
+  await visit(user);
+  await user.s.jobs.update(id, how);
+  await visit(user);
+}
+
+const add = (user, id, at = Infinity) =>
+  change(user, "j", ({ visits }) => void visits.splice(at, 0, { id }));
+const order = async (w) => (await w.get(1, "jobs", "j")).visits.map(({ id }) => id).join(" ");
+const codes = ({ db }) => db.rejected.map(({ code }) => code);
+
+async function released(w, user) {
+  await user.sync();
+  await w.until(() => user.db.rejected.length === 0);
+}
+
+story("the entries of a list keep their order, and a new one comes last", async () => {
+  const [w, ana, bo, cy] = await start();
+  for (let i = 0; i < 9; i++)
+    await w.post(1, { op: "create", collection: "jobs", id: `lost-${i}` });
+  await add(ana, "a");
+  await add(bo, "c");
+  await add(cy, "b", 1);
+  await w.restore();
+  await visit(cy, bo, ana);
+  await add(ana, "d");
+  assert.equal(await order(w), "a b c d");
+  await w.restore();
+  await visit(ana, bo, cy);
+  assert.equal(await order(w), "a b c d");
+});
+
+for (const restores of [1, 2])
+  story(`edits wait for a colleague's create, through ${restores} restores`, async () => {
+    const [w, ana, bo] = await start();
+    await ana.s.jobs.create({ id: "k" });
+    await visit(ana);
+    await change(bo, "k", { status: "done", used: 3, visits: [{ id: "v" }] });
+    await bo.s.jobs.update("k", ({ visits }) => void visits.push({ id: "w" }));
+    await bo.s.jobs.update("k", ({ visits }) => void (visits[1].note = "pending"));
+    for (let i = 0; i < restores; i++) await w.restore().then(() => visit(bo));
+    assert.deepEqual(codes(bo), Array(3).fill("record_missing"));
+    for (const { reason } of bo.db.rejected) assert.match(reason, /^it is held/);
+    await bo.db.rejected[0].retry();
+    await visit(bo, ana);
+    await released(w, bo);
+    const { status, used, visits } = await w.get(1, "jobs", "k");
+    assert.deepEqual(
+      [status, used, visits.map(({ note }) => note)],
+      ["done", 3, [null, "pending"]],
+    );
+    assert.deepEqual(await w.conflicts(1), []);
+  });
+
+for (const isFirst of [true, false])
+  story(
+    `a kept side of a text is kept again if its user returns ${isFirst ? "first" : "last"}`,
+    async () => {
+      const [w, ana, bo] = await start();
+      await ana.s.jobs.update("j", { notes: "The seal is worn" });
+      await bo.s.jobs.update("j", { notes: "The seal is cracked" });
+      await visit(ana, bo, ana);
+      await ana.db.conflicts[0].keep("lost");
+      await visit(ana, bo);
+      await w.restore();
+      await (isFirst ? visit(ana, bo) : visit(bo, ana));
+      for (const { reason } of ana.db.rejected) assert.match(reason, /^it is held/);
+      await released(w, ana);
+      assert.equal((await w.get(1, "jobs", "j")).notes, "The seal is worn");
+      assert.deepEqual(await w.conflicts(1), []);
+    },
+  );
