@@ -49,7 +49,10 @@ func (e *Eraser) lastLoss(ctx context.Context) (time.Time, error) {
 	restored, err := e.Shards.Restored(ctx)
 	at := restored.Time
 	if epochs := e.Cluster.Epochs(); len(epochs) > 1 || len(epochs) == 1 && restored.Backup != "" {
-		at = max(at, epochs[len(epochs)-1])
+		// An epoch is named for about when it began, unless it has come from release 0.1.
+		if last := epochs[len(epochs)-1]; int64(last) < time.Now().Add(time.Hour).UnixMilli() {
+			at = max(at, last)
+		}
 	}
 	return time.UnixMilli(int64(at)), err
 }
