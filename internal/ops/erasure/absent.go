@@ -47,11 +47,12 @@ func hasItemsOrFiles(t schema.Type) bool {
 // lastLoss returns about when the cluster last went back to an earlier state. That is long ago if it never has.
 func (e *Eraser) lastLoss(ctx context.Context) (time.Time, error) {
 	restored, err := e.Shards.Restored(ctx)
-	at := restored.Time
-	if epochs := e.Cluster.Epochs(); len(epochs) > 1 || len(epochs) == 1 && restored.Backup != "" {
-		// An epoch is named for about when it began, unless it has come from release 0.1.
-		if last := epochs[len(epochs)-1]; int64(last) < time.Now().Add(time.Hour).UnixMilli() {
-			at = max(at, last)
+	var at uint64
+	for i, epoch := range e.Cluster.Epochs() { // each is named for about when it began
+		if i > 0 {
+			at = max(at, epoch)
+		} else if restored.Backup != "" && !e.Cluster.IsUpgraded() { // an upgrade takes the steps of a restore, and loses nothing
+			at = max(restored.Time, epoch)
 		}
 	}
 	return time.UnixMilli(int64(at)), err

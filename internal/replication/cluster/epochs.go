@@ -19,6 +19,12 @@ func (n *Node) Epochs() []uint64 {
 	return nil
 }
 
+// IsUpgraded reports whether the cluster has begun in the epoch of one of release 0.1.
+func (n *Node) IsUpgraded() bool {
+	m := n.layout.Load()
+	return m != nil && m.Inherited != 0
+}
+
 // epochs dates each recovery. Every id so far adds a random part of a minute, so two different sets are unlikely to end in one
 // epoch, even if their last recovery is the same or the clocks have stood still.
 func (set recoveries) epochs(founded uint64) []uint64 {
