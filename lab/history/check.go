@@ -158,7 +158,7 @@ func Check(h *History) *Report {
 
 // judging returns the settings of a judge whose findings go into the report.
 func (c *checker) judging(space string, first *lens.Translator) judge.Config {
-	promises := map[string]Promise{"P1": Durable, "P3": OneVerdict, "P4": Preserved, "P12": NoQuietOverwrite}
+	promises := map[string]Promise{"P1": Durable, "P3": OneVerdict, "P4": Preserved, "P12": NoQuietOverwrite, judge.Incomplete: Incomplete}
 	return judge.Config{Space: space, First: first, Last: c.versions.latest(), Fail: func(promise, format string, args ...any) {
 		c.fail(promises[promise], fmt.Sprintf(format, args...))
 	}}

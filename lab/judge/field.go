@@ -21,7 +21,7 @@ func (r *record) judgeField(writes []change) {
 		r.needValue(last)
 	}
 	if (len(writes) > 1 || isByItem) && (r.watched[r.key].isRebased(last.field()) || !r.judgeRaces(field, writes)) && isRaced {
-		r.tally.Unjudged++
+		r.judgeAnyField(field, writes)
 	}
 }
 

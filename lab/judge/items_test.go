@@ -63,7 +63,7 @@ func (r *trial) silence(id string, kind lens.ConflictKind) {
 }
 
 func TestItemsAreJudgedOnBothSidesOfAnExtraction(t *testing.T) {
-	if found, tally := raceOnItems().judge(); len(found) > 0 || tally.Items != 4 || tally.Unjudged > 0 {
+	if found, tally := raceOnItems().judge(); len(found) > 0 || tally.Items != 4 || tally.Others > 0 {
 		t.Fatalf("found %q, in %v", found, tally)
 	}
 	with := func(item set, name string, v any) set {
@@ -122,7 +122,7 @@ func strayOnItems(isRaced bool) *trial {
 
 func TestAnItemWhoseAdditionWasRejectedIsNotLost(t *testing.T) {
 	for _, isRaced := range []bool{false, true} {
-		if found, tally := strayOnItems(isRaced).judge(); len(found) > 0 || tally.Unjudged > 0 {
+		if found, tally := strayOnItems(isRaced).judge(); len(found) > 0 || tally.Others > 0 {
 			t.Errorf("found %q, in %v", found, tally)
 		}
 	}
@@ -145,7 +145,7 @@ func TestTheOnlyWriteToAnArrayIsJudgedThoughItLiesOnARejectedOne(t *testing.T) {
 		ana.Sync()
 		return r
 	}
-	if found, tally := play().judge(); len(found) > 0 || tally.Unjudged > 0 {
+	if found, tally := play().judge(); len(found) > 0 || tally.Others > 0 {
 		t.Errorf("found %q, in %v", found, tally)
 	}
 	findEach(t, play, map[string]func(*trial){

@@ -32,6 +32,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+// Incomplete stands for the promise in a failure that says that something could not be judged.
+const Incomplete = "incomplete"
+
 // Config describes a space.
 type Config struct {
 	Space string
@@ -79,22 +82,22 @@ type Tally struct {
 	Parts, Sums, Words, Items int
 	// Reported are words that a merge has kept too often, and that a conflict tells of.
 	Reported int
-	// Unjudged are fields that ended in a race, and whose lenses or merge settings no rule covers.
-	Unjudged int
+	// Others are fields that ended in a race, and that only the rule for any field covers.
+	Others int
 }
 
 // Add counts another space.
 func (t *Tally) Add(u Tally) {
 	*t = Tally{
 		t.Edits + u.Edits, t.Conflicts + u.Conflicts, t.Values + u.Values, t.Replaced + u.Replaced, t.Hidden + u.Hidden,
-		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Items + u.Items, t.Reported + u.Reported, t.Unjudged + u.Unjudged,
+		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Items + u.Items, t.Reported + u.Reported, t.Others + u.Others,
 	}
 }
 
 func (t Tally) String() string {
 	return fmt.Sprintf("%d edits and %d conflicts: %d last values, %d replaced unseen, %d hidden by deletes, "+
-		"%d merges of parts, %d sums, %d items, %d merged words (%d left to conflicts); no rule covers %d raced fields",
-		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Items, t.Words, t.Reported, t.Unjudged)
+		"%d merges of parts, %d sums, %d items, %d merged words (%d left to conflicts), %d other raced fields",
+		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Items, t.Words, t.Reported, t.Others)
 }
 
 // New returns the judge of a space that has no records yet.

@@ -132,7 +132,7 @@ func (r *trial) invent(kind lens.ConflictKind, id string, lost, lostIndex, won, 
 
 func TestAnHonestServerPassesEveryRule(t *testing.T) {
 	found, tally := race().judge()
-	if len(found) > 0 || min(tally.Values, tally.Replaced, tally.Hidden, tally.Parts, tally.Sums, tally.Words) == 0 || tally.Unjudged > 0 {
+	if len(found) > 0 || min(tally.Values, tally.Replaced, tally.Hidden, tally.Parts, tally.Sums, tally.Words) == 0 || tally.Others > 0 {
 		t.Errorf("found %q, in %v", found, tally)
 	}
 }

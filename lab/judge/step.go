@@ -153,7 +153,7 @@ func (s step) judgeChanges(f *fieldWatch, changes []change) {
 		isStale := c.base != "" && c.base != present
 		switch s.by.isStale = s.by.isStale || isStale; {
 		case c.slot.HasItems() && isStale:
-			s.tally.Unjudged++
+			s.fail(Incomplete, "%v changed %s, an array that it had not seen all of, and no rule judges such a step", s.by, c.slot.Def.Name)
 		case isSum:
 			s.judgeAddition(f, c, present, result)
 		case isStale && c.value != value.Null:

@@ -682,9 +682,12 @@ export function check(events, judged = () => true) {
     ...of("final"),
   ];
   // A notice has no values, so it stands for the server's conflict between the same two edits, if there is one.
-  const nameOf = (x) => [x.kind, x.id, x.lost.subject, x.lost.position, x.won.position].join(),
-    withValues = (x) =>
-      (x.lost.omitted && holders[0].conflicts.find((y) => nameOf(y) === nameOf(x))) || x;
+  // It does not name a member of another crew, but any name that it gives must be right.
+  const isSide = (told, side) =>
+      told.position === side.position && [side.subject, ""].includes(told.subject),
+    tellsOf = (x) => (y) =>
+      x.kind === y.kind && x.id === y.id && isSide(x.lost, y.lost) && isSide(x.won, y.won),
+    withValues = (x) => (x.lost.omitted && holders[0].conflicts.find(tellsOf(x))) || x;
   for (const { a, conflicts } of holders) {
     const has = new Set();
     for (const x of conflicts.map(withValues)) {
@@ -719,10 +722,7 @@ export function check(events, judged = () => true) {
       if (
         !has.has(pair) &&
         (a === "the server" ||
-          ([o.lost.e.a, o.won.e.a].includes(a) &&
-            [o.won.e.logged[0]?.space, stays[o.job].at(-1).space].every((s) =>
-              follows(a).includes(s),
-            )))
+          [o.lost.e, o.won.e].some((e) => e.a === a && follows(a).includes(e.space)))
       )
         bad(
           "P12",

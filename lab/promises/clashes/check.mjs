@@ -198,8 +198,22 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
       );
   }
   if (kind === "text" && !troubled) {
-    if (conflicts.length)
-      fail("P12", "a text in which no word moved has a conflict", show(conflicts[0]));
+    // Rivals have each put another word in the place of the same one.
+    const replacing = applied.filter(({ act }) => act.add && act.remove),
+      rivals = replacing.flatMap((x) =>
+        replacing.filter((y) => x.a !== y.a && x.act.remove === y.act.remove).map((y) => [x, y]),
+      ),
+      isBy = (side, x) => side.subject.startsWith(`${x.a}-`),
+      needless = conflicts.find(
+        ({ lost, won }) => !rivals.some(([x, y]) => isBy(lost, x) && isBy(won, y)),
+      );
+    if (needless) fail("P12", "a text in which no words are rivals has a conflict", show(needless));
+    for (const pair of rivals)
+      if (
+        pair.every(({ act }) => end.members.includes(act.add)) &&
+        !conflicts.some(({ lost }) => pair.some((x) => isBy(lost, x)))
+      )
+        fail("P12", "rival words are joined with no conflict", show(end.members));
     const order = end.members.filter((word) => first.includes(word));
     if (
       !same(
