@@ -103,6 +103,11 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 func (t *Translator) NoteStarts(version uint32, op *Op, saw, now Source) {
 	for i := range op.Writes {
 		w, s := &op.Writes[i], t.Slot(op.Writes[i].Slot)
+		if r := now.Record(op.Table, op.ID); r != nil && s != nil && w.Base != "" && t.MergeRule(s, version) == schema.MergeText {
+			if shown := encoded(t.FoldField(s, r.Cells)[s.Index].Value); shown != value.Null && shown != w.Base.Apply(w.Value) {
+				w.Start = shown
+			}
+		}
 		if !t.ShowsAsDifference(w, version) || !s.IsStarted() {
 			continue
 		}

@@ -14,7 +14,11 @@ import (
 func (t *Translator) besideOthers(s *Slot, w *Write, stamp *Stamp, cells []Cell) value.Raw {
 	cut := slices.IndexFunc(s.route, func(h *Hop) bool { return len(h.To) > 1 && len(h.From) == 1 && s.Def.Type.Kind == schema.String })
 	isText, isMap := t.MergeRule(s, stamp.Version) == schema.MergeText, s.Def.Type.Kind == schema.Map
-	if w.Base == "" || w.Value == value.Null || cut < 0 && !isText && !isMap || s.hasItems {
+	if isText && w.Start != "" && w.Value != value.Null {
+		return encoded(withWords(text(w.Base.Apply(w.Value).Decode()), text(w.Value.Decode()), text(w.Start.Decode())))
+	}
+	// Words that arrive later wait for the verdict. The device could only guess their order, and the next write would rest on that.
+	if w.Base == "" || w.Value == value.Null || isText || cut < 0 && !isMap || s.hasItems {
 		return w.Value
 	}
 	now := t.FoldField(s, cells)
@@ -22,8 +26,6 @@ func (t *Translator) besideOthers(s *Slot, w *Write, stamp *Stamp, cells []Cell)
 	switch {
 	case base == nil || present == nil || same(base, present):
 		return w.Value
-	case isText:
-		return encoded(withWords(text(base), text(v), text(present)))
 	case !isMap:
 		return t.withParts(s, s.route[cut].To, w, now)
 	}

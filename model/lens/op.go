@@ -132,7 +132,8 @@ type Write struct {
 	Retyped bool
 	// Items is nil unless the value has items of which there is more to say.
 	Items *ItemNotes
-	// Start is what the formula of a sum or a set gave, if Base had other writes in it. Only the write's device has it.
+	// Start is what the formula of a sum or a set gave, if Base had other writes in it, or the text that was on show, if that merges
+	// and was not Base. Only the write's device has it.
 	Start value.Raw
 }
 

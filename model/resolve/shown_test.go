@@ -25,3 +25,27 @@ func TestASavedFormShowsWhatItsVerdictWillGive(t *testing.T) {
 		t.Errorf("it showed %v, and is now %v", pending, decided)
 	}
 }
+
+func TestNoWordThatHasShownVanishesUnderPendingWrites(t *testing.T) {
+	s := story.NewSpace(translator(`{create: c, fields: {notes: {type: string, merge: text}}}`))
+	ana := s.NewDevice("ana")
+	must.Get(ana.Edit(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: values{"notes": "tap is worn"}}}, false))
+	ana.Sync()
+	bo := s.NewDevice("bo")
+	write := func(d *story.Device, notes string) {
+		must.Get(d.Edit(1, update("c", "r", values{"notes": notes}), false))
+	}
+	arrives := func(notes string) string {
+		write(ana, notes)
+		ana.Sync()
+		bo.Pull()
+		shown, _, _ := bo.Get(1, "c", "r")
+		return shown["notes"].(string)
+	}
+	write(bo, "old tap is worn")
+	typed := arrives("tap is not worn") + " out"
+	write(bo, typed)
+	if shown := arrives("The tap is not worn"); shown != typed {
+		t.Errorf("he typed %q, and it shows as %q", typed, shown)
+	}
+}

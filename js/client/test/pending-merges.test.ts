@@ -15,9 +15,6 @@ const joined = () =>
 test.each([
   ["address", "1 Elm, York", "2 Elm, York", "1 Elm, Hull", "2 Elm, Hull"],
   ["address", "1 Elm, York", "2 Elm, York", "3 Elm, Hull", "2 Elm, York"],
-  ["notes", "Valve is worn", "Valve is worn out", "Old Valve is worn", "Old Valve is worn out"],
-  ["notes", "Valve is worn", "Pump is worn", "Valve is new", "Pump is new"],
-  ["notes", "Set to 12.5 bar", "Set to 13.5 bar", "Set to 12.7 bar", "Set to 13.5 bar"],
 ])(
   "the %s %j, changed to %j here and to %j elsewhere, shows as %j",
   async (field, base, mine, theirs, shown) => {
@@ -29,6 +26,35 @@ test.each([
     expect(jobs.get("a")[field]).toBe(shown);
   },
 );
+
+test.each([
+  ["Valve is worn", "Valve is worn out", "Old Valve is worn", "Old Valve is worn out"],
+  ["Valve is worn", "Pump is worn", "Valve is new", "Pump is new"],
+  ["Set to 12.5 bar", "Set to 13.5 bar", "Set to 12.7 bar", "Set to 13.5 bar"],
+])(
+  "a form that changes %j to %j, after %j has shown, shows as %j",
+  async (base, mine, theirs, shown) => {
+    const schema = joined();
+    const { jobs, line } = await connected(scripted(), schema, memory());
+    await line.say(logged(schema, 1, [job(schema, CREATE, "a", "notes", base)]));
+    const form = jobs.get("a");
+    await line.say(logged(schema, 2, [job(schema, UPDATE, "a", "notes", theirs)]));
+    await jobs.update(form, { notes: mine });
+    expect(jobs.get("a").notes).toBe(shown);
+  },
+);
+
+test("no word that has shown vanishes under pending writes", async () => {
+  const schema = joined();
+  const { jobs, line } = await connected(scripted(), schema, memory());
+  await line.say(logged(schema, 1, [job(schema, CREATE, "a", "notes", "tap is worn")]));
+  await jobs.update("a", { notes: "old tap is worn" });
+  await line.say(logged(schema, 2, [job(schema, UPDATE, "a", "notes", "tap is not worn")]));
+  const typed = `${jobs.get("a").notes} out`;
+  await jobs.update("a", { notes: typed });
+  await line.say(logged(schema, 3, [job(schema, UPDATE, "a", "notes", "The tap is not worn")]));
+  expect(jobs.get("a").notes).toBe(typed);
+});
 
 test("a form does not hide what its user changed while it was open", async () => {
   const { jobs } = await launch(1, { schema: joined() });

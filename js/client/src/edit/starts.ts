@@ -1,8 +1,9 @@
 // A change to a sum or a set may be made on top of the writes that had ended its formula. If those are rejected, or lost
 // in a restore, the change shows as a difference from the formula's value, which it therefore notes.
+// A form's change to a text that merges notes the text on show, if that is newer than the form's, so as not to hide it.
 
 import { Reading, type Key, type SlotWrite } from "../lens/index.js";
-import { isDifference } from "../replica/lay.js";
+import { baseOf, isDifference } from "../replica/lay.js";
 import type { Basis } from "../replica/sight.js";
 import type { SpaceView } from "../view/space-view.js";
 
@@ -10,6 +11,10 @@ import type { SpaceView } from "../view/space-view.js";
 export function withStart(view: SpaceView, key: Key, basis: Basis, write: SlotWrite): SlotWrite {
   const { reader, version } = view.lenses;
   const { slot } = write;
+  if (write.base && reader.rules.of(slot, version) === "text") {
+    const start = reader.slotValue(slot, view.record(key.table, key.id).cells);
+    return start === null || start === baseOf(write) ? write : { ...write, start };
+  }
   if (!reader.nodes.get(slot)?.started || !isDifference(reader, write, version)) return write;
   const { cells } = view.record(key.table, key.id);
   const others = cells.filter((cell) => !reader.isWritten(slot, [cell]));

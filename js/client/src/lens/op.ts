@@ -82,7 +82,10 @@ export interface SlotWrite extends SlotValue {
   guessed?: string[];
   /** The hidden ids that are not in the base, and that existed before this write. */
   returned?: string[];
-  /** What the formula of a sum or a set gave, if the base had other writes in it. It is never sent. */
+  /**
+   * What the formula of a sum or a set gave, if the base had other writes in it, or the text that was on show, if that merges
+   * and was not the base. It is never sent.
+   */
   start?: SlotValue["value"];
   /** The hidden ids at which the pending writes on show had guessed. */
   presumed?: string[];

@@ -3,26 +3,27 @@
 
 import { equal } from "../base/data.js";
 import { makeCell } from "../lens/index.js";
-import type { Cell, SlotNode, Stamp, Translator, Value } from "../lens/index.js";
+import type { Cell, SlotNode, SlotWrite, Stamp, Translator, Value } from "../lens/index.js";
 import { at, type Item } from "../lens/items/index.js";
 
 export function besideOthers(
   reader: Translator,
   { slot, route, def, hasIds }: SlotNode,
   base: Value,
-  value: Value,
+  { value, start }: SlotWrite,
   stamp: Stamp,
   cells: Cell[],
 ): Value {
   const cut = route.find(
     ({ from, to }) => to.length > 1 && from.length === 1 && def.type.kind === "string",
   );
-  const isText = reader.rules.of(slot, stamp.version) === "text";
   const isMap = def.type.kind === "map";
-  if (base === null || value === null || !(cut || isText || isMap) || hasIds) return value;
+  // Words that arrive later wait for the verdict. The device could only guess their order, and the next write would rest on that.
+  if (value !== null && reader.rules.of(slot, stamp.version) === "text")
+    return typeof start === "string" ? withWords([base ?? "", value, start] as string[]) : value;
+  if (base === null || value === null || !(cut || isMap) || hasIds) return value;
   const present = reader.slotValue(slot, cells);
   if (present === null || equal(base, present)) return value;
-  if (isText) return withWords([base, value, present] as string[]);
   if (isMap) {
     // A colleague's map is replaced.
     const isOwn = cells.findLast((cell) => cell.slot === slot)?.stamp.op.writer === stamp.op.writer;
