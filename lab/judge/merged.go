@@ -14,12 +14,12 @@ import (
 func (r *record) judgeSum(writes []change) bool {
 	s := writes[0].slot
 	total, isKnown := figure(encode(s.Initial())), true
-	for _, w := range writes {
+	for i, w := range writes {
 		is, was := r.figureIn(s, w.slot, w.value), r.figureIn(s, w.slot, cmp.Or(w.base, value.Null))
 		if w.base == "" {
 			total, isKnown = 0, true
 		}
-		w.by.isDoubtful = w.by.isDoubtful || w.mayBeRecount(total, total+is-was)
+		w.by.isDoubtful = w.by.isDoubtful || w.mayBeRecount(writes[:i], total, total+is-was)
 		total, isKnown = total+is-was, isKnown && w.value != value.Null
 	}
 	if !isKnown || math.IsNaN(total) {
@@ -32,13 +32,31 @@ func (r *record) judgeSum(writes []change) bool {
 	return true
 }
 
-// mayBeRecount reports whether a change takes away more than a few, and so takes a sum below zero, where its author did not have it.
-// Two people who each type 12 over 500 do not mean -476. A device's increment is never one, but a program's may be a typed figure.
-func (c change) mayBeRecount(present, result float64) bool {
-	if w := c.by.Find(c.slot.ID); w != nil && w.Increment && !c.by.Program {
+// mayBeRecount reports whether a typed figure lowers a sum, and its author had missed an earlier change: another typed figure that may
+// have lowered it, or any change that lets hers take it below zero. Two people who each type 300 over 500 do not mean 100.
+// A device's increment is never a recount. A program's is one only if it overdraws the sum.
+func (c change) mayBeRecount(earlier []change, present, result float64) bool {
+	if c.base == "" || figure(c.value) >= figure(c.base) || c.isIncrement() && !c.by.Program {
 		return false
 	}
-	return c.base != "" && result < 0 && min(present, figure(c.value)) >= 0 && figure(c.base)-figure(c.value) > 10
+	overdraws := result < 0 && min(present, figure(c.value)) >= 0
+	for _, other := range slices.Backward(earlier) {
+		mayLower := !other.isIncrement() && (other.base == "" || figure(other.value) < figure(other.base))
+		if (overdraws || mayLower && !c.isIncrement() && other.by.author != c.by.author) && (!c.by.saw(other.by, c.slot) || c.by.Program && c.by.follows(other.by)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c change) isIncrement() bool {
+	w := c.by.Find(c.slot.ID)
+	return w != nil && w.Increment
+}
+
+// typesLowerFigure reports whether a change surely assigns a figure below the one that its author saw.
+func (c change) typesLowerFigure() bool {
+	return c.base != "" && c.value != value.Null && figure(c.value) < figure(c.base) && !c.isIncrement()
 }
 
 // figureIn returns a figure of one slot in the unit of another, or NaN if that cannot hold it.

@@ -2,6 +2,8 @@ package judge
 
 import (
 	"cmp"
+	"math"
+	"regexp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -26,7 +28,22 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 			s.fail("P12", "%v had not seen %v change %s, and has replaced its figure, and there is no conflict", s.by, lost.by, c.slot.Def.Name)
 		}
 	}
-	s.by.isDoubtful = s.by.isDoubtful || base != present && (c.mayBeRecount(figure(present), figure(result)) || s.by.Create || !s.wasOnShow(f, c))
+	s.by.isDoubtful = s.by.isDoubtful || base != present && (c.mayBeRecount(f.writes, figure(present), figure(result)) || s.by.Create || !s.wasOnShow(f, c))
+	if c.typesLowerFigure() && base != present && result != c.value {
+		s.needRecountTold(f, c)
+	}
+}
+
+// needRecountTold requires a conflict if the author of a lower figure had not seen the last one that a colleague typed.
+func (s step) needRecountTold(f *fieldWatch, c change) {
+	for _, last := range slices.Backward(f.writes[max(len(f.writes)-len(f.figures), 0):]) {
+		if !last.typesLowerFigure() {
+			continue
+		} else if last.by.author != s.by.author && !s.by.saw(last.by, c.slot) && !s.hasWon() {
+			s.fail("P12", "%v and %v have each typed a lower figure of %s, both are taken away, and there is no conflict", last.by, s.by, c.slot.Def.Name)
+		}
+		return
+	}
 }
 
 // wasOnShow reports whether the base of a change to a sum is surely the figure at its author's cursor.
@@ -45,6 +62,7 @@ func (s step) wasOnShow(f *fieldWatch, c change) bool {
 
 // judgeMerge judges a change whose author was not looking at the present value.
 func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
+	s.by.isDoubtful = s.by.isDoubtful || s.ruleOf(c.slot) == "" && s.keepsRejectedValue(c, present)
 	if !s.merges(c.slot) && !isCut(c.slot) {
 		if kind := c.slot.Def.Type.Kind; result != c.value && (kind == schema.Array || kind == schema.JSON) && s.followsRejection() {
 			f.isRebased = true
@@ -147,6 +165,22 @@ func (s step) hasRejectedWord(c change, present value.Raw) bool {
 	return slices.ContainsFunc(s.rejectedBefore(s.by, s.key), func(o *op) bool {
 		return slices.ContainsFunc(o.Writes, func(w lens.Write) bool {
 			return slices.ContainsFunc(c.slot.Field(), isSlot(w.Slot)) && slices.ContainsFunc(piecesOf(w.Value), isAbsent)
+		})
+	})
+}
+
+var wordOrMark = regexp.MustCompile(`[\pL\pN]+|\S`)
+
+// keepsRejectedValue reports whether the base of a change is what a rejected op of its author wrote, and its value has a word of that,
+// or is a figure that is nearer to it than to the present one.
+func (s step) keepsRejectedValue(c change, present value.Raw) bool {
+	words := wordOrMark.FindAllString(c.value.Text(), -1)
+	isKept := func(word string) bool { return slices.Contains(words, word) }
+	keeps := math.Abs(figure(c.value)-figure(c.base)) < math.Abs(figure(c.value)-figure(present)) ||
+		c.slot.Def.Type.Kind == schema.String && slices.ContainsFunc(wordOrMark.FindAllString(c.base.Text(), -1), isKept)
+	return keeps && slices.ContainsFunc(s.rejectedBefore(s.by, s.key), func(o *op) bool {
+		return slices.ContainsFunc(o.Writes, func(w lens.Write) bool {
+			return w.Value == c.base && w.Slot == c.slot.ID || len(c.slot.Field()) > 1 && slices.ContainsFunc(c.slot.Field(), isSlot(w.Slot))
 		})
 	})
 }

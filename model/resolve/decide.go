@@ -37,7 +37,7 @@ type Edit struct {
 	// src is the space with the edit's ops so far. An error rejects the edit.
 	Judge func(op int, key lens.Key, before, after *lens.Record, src lens.Source) *lens.Error
 	// FollowsRejection, unless nil, reports whether the base of a write may hold a value from a rejected edit.
-	// It is asked only about slots that still follow a formula.
+	// It is asked only about slots that still follow a formula, and about bases that no unseen write explains.
 	FollowsRejection func(op int, slot schema.Slot) bool
 }
 

@@ -84,6 +84,7 @@ type office struct {
 	smallest int
 	tablets  [4]*person
 	changes  []factChange
+	lowered  factChange // the last that typed a lower stock, which may have been a recount
 }
 
 type factChange struct {
@@ -263,6 +264,10 @@ func (o *office) judge(p *person, made factChange, shown, value string, before [
 		return slices.DeleteFunc(slices.Clone(o.changes), func(c factChange) bool { return c.fact != fact || c.position <= seen || c.author == p.Name })
 	}
 	hasClashed := len(rivals(fact)) > 0 && fact != "stock"
+	if fact == "stock" && must.Get(strconv.Atoi(value)) < must.Get(strconv.Atoi(shown)) {
+		hasClashed, o.lowered = slices.Contains(rivals(fact), o.lowered) && before[p.version][fact] != shown, made
+		law(!hasClashed || slices.Equal(told, []string{p.Name}), doubtsAreTold, told)
+	}
 	for _, other := range slices.Sorted(maps.Keys(changed)) {
 		if !changed[other] {
 			continue

@@ -26,7 +26,7 @@ func (s *step) scene(f *compiledField, own *fieldClaims, starts []lens.Cell) *ar
 	}
 	return &array.Scene{
 		Book: own.items, Now: s.t.FoldFieldWith(f.slots[0], s.cellsAfter(starts), s.shared), By: s.by, Lineage: s.lineage,
-		Crowded: f.count(s.claims.cells) >= maxArrayCells,
+		Crowded: f.count(s.claims.cells) >= maxArrayCells, FollowsRejection: func() bool { return s.followsRejection(f.id(0)) },
 	}
 }
 

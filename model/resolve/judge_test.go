@@ -256,7 +256,10 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 	} else if d.settle == nil && !d.isIncrement && now != base && (d.isCreate || book.isCalm && !isExplained) {
 		law(book.isTold(d, d), doubtsAreTold, d.key, c, "when the figure was", now)
 	}
-	if d.isCreate || explained < 4 {
+	mayRecountToo := func(a addition) bool {
+		return a.amount < 0 && !a.isIncrement && a.settle == nil && a.user != d.user && !view.sure[a.key]
+	}
+	if d.isCreate || explained < 4 || !d.isIncrement && number(c.value) < base && slices.ContainsFunc(j.sums, mayRecountToo) {
 		book.allow(d, d)
 	}
 	since := -1

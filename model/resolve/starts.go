@@ -50,9 +50,15 @@ func (s *step) evaluate(formula *lens.Slot, w *lens.Write) {
 // mayRestOnAbsentEdit reports whether the base of a write may hold an edit that the record lacks: one that was rejected, or lost by a restore.
 // A space does not hear of a rejection in another. There may have been one if the record has moved, or an earlier launch's edits were pending.
 func (d *decision) mayRestOnAbsentEdit(slot schema.Slot) bool {
-	cursor := d.op.Seen.Cursor
-	return cursor.Position != 0 && cursor.Epoch != d.by.Epoch || d.op.Home != "" || len(d.op.Seen.Mine) > 0 ||
-		d.edit.FollowsRejection != nil && d.edit.FollowsRejection(d.index, slot)
+	return d.crossesRestore() || d.op.Home != "" || len(d.op.Seen.Mine) > 0 || d.followsRejection(slot)
+}
+
+func (d *decision) crossesRestore() bool {
+	return d.op.Seen.Cursor.Position != 0 && d.op.Seen.Cursor.Epoch != d.by.Epoch
+}
+
+func (d *decision) followsRejection(slot schema.Slot) bool {
+	return d.edit.FollowsRejection != nil && d.edit.FollowsRejection(d.index, slot)
 }
 
 func (s *step) cellsAfter(starts []lens.Cell) []lens.Cell {

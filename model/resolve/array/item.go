@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -25,9 +26,25 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 		case r.writeParts(st, p, name, was, is, present):
 		case r.write(st, fieldWrite{r.form, p, name, is, true}):
 			item = with(item, name, is)
+			r.doubtCarried(st, inner, fieldWrite{r.form, p, name, is, true}, was, present)
 		}
 	}
 	return item
+}
+
+// doubtCarried reports the write of a field whose value keeps something that only a rejected edit had put in its base.
+func (r *resolution) doubtCarried(st *site, t schema.Type, w fieldWrite, base, present any) {
+	if r.sight != byCursorOrBase || r.isDecided || r.by != r.By || st.ghost != nil || r.FollowsRejection == nil ||
+		items.Equal(t, present, base) || items.Equal(t, present, w.value) || !field.Carries(&t, base, present, w.value) {
+		return
+	}
+	paths := r.paths(r.form, w.path)
+	explains := func(c claim) bool {
+		return c.kind == wrote && !r.saw(st, paths, &c, false) && (c.field == w.name || c.slot != r.slots[r.form].ID)
+	}
+	if !slices.ContainsFunc(r.node(r.form, w.path).claims, explains) && r.FollowsRejection() {
+		r.lose(r.by, r.by, r.form, w.path, map[string]any{w.name: present}, map[string]any{w.name: w.value})
+	}
 }
 
 // isWork reports whether two forms of an item differ in more than an empty array for null, which a form may make of any item.

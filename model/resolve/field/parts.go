@@ -72,8 +72,13 @@ func (r *resolution) mayMeanAnotherPiece(h *hop, part int, from, to State) bool 
 	if s := h.to[part]; r.slots[s].rule == schema.MergeText && h.literals != nil { // a merge of its words drops none
 		return h.separators(part, from[s].Value) != h.separators(part, r.now[s].Value)
 	}
-	return h.maySlide(part, from, r.now) ||
-		(h.maySlide(part, from, to) || h.reorders(from, to) || h.reorders(from, r.now) && r.missesAny()) && !r.missesAPart()
+	return h.maySlide(part, from, r.now) || (h.maySlide(part, from, to) || h.reorders(from, to) || r.wasReordered(h, from)) && !r.missesAPart()
+}
+
+// wasReordered reports whether an unseen or a rejected edit has given a base's pieces another order than the present one.
+// If neither has, the base was read through a lens that has been amended, and position is what counts.
+func (r *resolution) wasReordered(h *hop, base State) bool {
+	return h.reorders(base, r.now) && (r.missesAny() || r.restsOnRejected(change{slot: r.w.Slot, base: r.w.Base, value: r.w.Value}))
 }
 
 // reorders reports whether two states of a text have the same pieces in other parts. Mere figures often do so by chance.
@@ -137,21 +142,6 @@ func (r *resolution) loseWhole(by *Actor) {
 		return
 	}
 	r.lose(by, whole, r.before.raw(whole))
-}
-
-// reportCarriedPieces reports a text that stays whole, and so stores a piece that only a rejected edit had put there.
-func (r *resolution) reportCarriedPieces() {
-	if len(r.made) == 0 || !r.made[0].shifts || len(r.losses) > 0 || r.w.Keeps || !r.clashes(r.made[0]) {
-		return
-	}
-	c := r.made[0]
-	for _, h := range r.cutters {
-		pieces := func(v any) []string { return slices.Concat(h.pieces(r.alone(c.slot, v))...) }
-		absent := surplus(pieces(c.base), pieces(r.now[c.slot].Value), false)
-		if r.isForm(c.slot, h.from[0]) && len(surplus(absent, pieces(c.value), false)) < len(absent) && !r.missesAny() {
-			r.loseWhole(r.w.By)
-		}
-	}
 }
 
 // isPartOf reports whether lenses cut a slot from a whole, and from nothing else.

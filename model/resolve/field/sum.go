@@ -126,6 +126,7 @@ func (r *resolution) tally(next State) {
 		case r.w.Keeps: // a device does not show what a pending settlement will do
 		case isWritten:
 			a.slot, a.total = r.slots[r.w.Slot].ID, a.total+r.difference()
+			r.noteLowerFigure()
 		default:
 			a.total += number(next[forms[0]].Value) - number(r.now[forms[0]].Value)
 		}
@@ -158,20 +159,6 @@ func (r *resolution) isDoubtful(c change) bool {
 		}
 	}
 	return true
-}
-
-// fewUnits is the most that a typed figure may take away, and still surely be a withdrawal. Two people may each take the last part.
-const fewUnits = 10
-
-// mayBeRecount reports whether a typed figure, together with an unseen write, takes a sum below zero, where neither had it.
-// Two people who each count 12 where 500 was on show do not mean -476. A program's figure is typed if the sum has shown its base.
-func (r *resolution) mayBeRecount() bool {
-	w, now := r.w, number(r.now[r.w.Slot].Value)
-	if min(now, number(w.Value)) < 0 || r.difference() >= -fewUnits || now+r.difference() >= 0 || isNear(now, -r.difference()) || !r.missesAny() {
-		return false
-	}
-	_, wasShown := r.book.replaced.last(hashOf(r.slots[w.Slot].ID, encode(w.Base)))
-	return !w.Increment || w.By.Program && wasShown
 }
 
 // repeatsHeldFigure reports whether its author has typed the present figure twice, because the first was held and so left her screen.

@@ -270,10 +270,10 @@ vectors:
     - conflicts: []
     - v2 reads: {left: 12}
   two first writes add up:
-    - bo v2 writes: {left: 9}
-    - ana v2 writes: {left: 8}
+    - bo v2 writes: {left: 11}
+    - ana v2 writes: {left: 12}
     - conflicts: []
-    - v2 reads: {left: 7}
+    - v2 reads: {left: 13}
   a write on top of a rejected one starts from the formula:
     - ana v2 edits: [{op: update, collection: c, id: r, set: {left: 500}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing

@@ -117,11 +117,36 @@ vectors:
     - ana v1 posts: [{op: update, collection: c, id: r, set: {n: 12}, base: {n: 500}}]
     - api v1 posts: [{op: update, collection: c, id: r, set: {n: 11}, base: {n: 500}}]
     - v1 compares: [{lost: {n: 11}, won: {n: -477}}]
-  two withdrawals are not:
-    - ana v1 updates: {n: 490}
+  so are two that stay above zero:
+    - ana v1 updates: {n: 300}
+    - bo v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 100}}]
+  so are two small ones, and a backlog has that conflict once:
+    - ana v1 updates: {n: 499}
+    - bo v1 updates: {n: 498}
+    - v1 compares: [{lost: {n: 498}, won: {n: 497}}]
     - bo v1 updates: {n: 490}
     - conflicts: []
-    - v1 reads: {n: 480}
+  so is one that meets the office's figure, with an increment between them:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 300}}]
+    - ana v1 increments: {n: 5}
+    - bo v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 105}}]
+  two withdrawals by increment are not:
+    - ana v1 increments: {n: -200}
+    - bo v1 increments: {n: -200}
+    - conflicts: []
+    - v1 reads: {n: 100}
+  nor is one typed figure among increments, which gives one total whatever it meant:
+    - ana v1 increments: {n: -200}
+    - bo v1 updates: {n: 300}
+    - conflicts: []
+    - v1 reads: {n: 100}
+  nor is a lower figure beside a typed addition:
+    - ana v1 updates: {n: 510}
+    - bo v1 updates: {n: 300}
+    - conflicts: []
+    - v1 reads: {n: 310}
   nor is an increment that overdraws it:
     - ana v1 updates: {n: 12}
     - bo v1 increments: {n: -20}
@@ -130,7 +155,7 @@ vectors:
   nor are two who each take the last few:
     - v1 updates: {n: 2}
     - cy goes offline
-    - ana v1 updates: {n: 0}
-    - cy v1 updates: {n: 0}
+    - ana v1 increments: {n: -2}
+    - cy v1 increments: {n: -2}
     - conflicts: []
     - v1 reads: {n: -2}

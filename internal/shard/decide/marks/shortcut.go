@@ -159,7 +159,7 @@ func (v *view) isSimpleWrite(r *record, w *lens.Write, slot *slot) bool {
 		return false
 	case m == nil:
 		return v.sawUnmarked(r) && v.isTrusted && (!slot.mustMatch || base == slot.initial)
-	case slot.Kind == resolve.Plain && m.isSole():
+	case slot.Kind == resolve.Plain && m.isSole() && (v.isTrusted || m.hash == hashOf(base)):
 		// Values with different hashes differ. If the hashes are equal, the resolver compares the values.
 		differs := m.hash != hashOf(w.Value)
 		if differs && !v.saw(m) && !slot.isOrder {

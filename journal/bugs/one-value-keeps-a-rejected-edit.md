@@ -1,0 +1,15 @@
+# A text or a number kept what a rejected edit had put in it, with no conflict
+
+**Found by** a review of the limits that the documents admitted.
+
+**How it showed.** Ana changed "open" to "open approved", which was rejected, and then to "open approved today". The record kept "approved". After a rejected swap of "Lee Ada" to "Ada Lee", her correction to "Ida Lee" changed the wrong part.
+
+**Cause.** One value stood as it was written, whatever its base. The swap looked just like a base that was read through a lens which had swapped the parts, and the resolver did not ask whether there had been a rejection.
+
+**Fix.** The leader knows whether an author had yet to hear of a rejection. The resolver now asks that when no unseen write explains a base, and puts the answer in the op's note, so that a repair decides alike. The swapped text then stays whole. A value that keeps something of the rejected one has a conflict, which offers the value as it was. The fields of items follow the same rule.
+
+We did not merge the words instead. "Pump A", a rejected "Valve B" and then "Valve C" would give "Pump C", which nobody wrote. Nor is every such write doubted, since most are corrections of the very value that was rejected.
+
+**Test.** [rejected.yaml](../../spec/vectors/lenses/rejected.yaml).
+
+**Cost.** A number that only rises, such as a time in milliseconds, has a conflict if it is saved on top of a rejected edit that had changed it too. Only a rejection in the space that decides the write counts.
