@@ -122,6 +122,7 @@ func (c *Catalog) Apply(e Entry) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("version %d: %w", e.Number, err)
 	}
+	next.inheritErasedItemFields(c)
 	return next, nil
 }
 

@@ -74,10 +74,13 @@ func (t *Table) FullPath(f Field) string {
 // ItemFieldsOf is [Catalog.SlotsOf] for a field that version n has inside an array or a map, such as "inspections.photos.caption".
 // It fails if the values may also be in a slot from which they cannot be taken alone.
 func (c *Catalog) ItemFieldsOf(n uint32, path string) (fields []ItemField, _ error) {
+	known := map[Slot][][]string{}
 	add := func(names []string, slots ...Slot) {
 		for _, slot := range slots {
-			if f, ok := c.itemField(slot, names); ok && !slices.ContainsFunc(fields, f.Equal) {
-				fields = append(fields, f)
+			if slices.ContainsFunc(known[slot], func(other []string) bool { return slices.Equal(other, names) }) {
+				continue
+			} else if f, ok := c.itemField(slot, names); ok {
+				fields, known[slot] = append(fields, f), append(known[slot], names)
 			}
 		}
 	}
@@ -88,16 +91,28 @@ func (c *Catalog) ItemFieldsOf(n uint32, path string) (fields []ItemField, _ err
 			}
 		}
 	}
+	lenses := c.lensesBySlot()
 	for i := 0; i < len(fields); i++ {
-		for _, v := range c.Versions() {
-			for _, l := range v.Lenses {
-				if !l.carry(fields[i], add) || c.feeds(&l, fields[i]) {
-					return nil, fmt.Errorf("a step of version %d computes other values from %.80q, so its array or map can be erased only as a whole", v.Number, path)
-				}
+		for _, l := range lenses[fields[i].Slot] {
+			if !l.carry(fields[i], add) || c.feeds(l, fields[i]) {
+				return nil, fmt.Errorf("a step of version %d computes other values from %.80q, so its array or map can be erased only as a whole", l.Introduces[0].Version(), path)
 			}
 		}
 	}
 	return fields, nil
+}
+
+// lensesBySlot returns the lenses that consume or introduce each slot, oldest first.
+func (c *Catalog) lensesBySlot() map[Slot][]*Lens {
+	lenses := map[Slot][]*Lens{}
+	for _, v := range c.Versions() {
+		for i, l := range v.Lenses {
+			for _, slot := range slices.Concat(l.Consumes, l.Introduces) {
+				lenses[slot] = append(lenses[slot], &v.Lenses[i])
+			}
+		}
+	}
+	return lenses
 }
 
 // carry calls add with the places in which a lens can put the values of a field. It reports false if it can put them anywhere else.
@@ -164,6 +179,21 @@ func (c *Catalog) eraseItemFields(fields []ItemField) error {
 	}
 	c.erased, c.erasedItemFields = append(slices.Clip(c.erased), c.Slot(fields[0].Slot).Table), slices.Concat(c.erasedItemFields, fields)
 	return nil
+}
+
+// inheritErasedItemFields adds those of the catalog before. It leaves out a slot that a version in use depends on again,
+// as a new child of a retired version may, since the values that are written there from then on are wanted.
+func (c *Catalog) inheritErasedItemFields(before *Catalog) {
+	areNeeded := func(fields ...ItemField) bool {
+		trial := *c
+		trial.erasedItemFields = fields
+		return len(fields) > 0 && trial.checkErased() != nil
+	}
+	inherited := before.erasedItemFields
+	if areNeeded(inherited...) {
+		inherited = slices.DeleteFunc(slices.Clone(inherited), func(f ItemField) bool { return areNeeded(f) })
+	}
+	c.erasedItemFields = slices.Concat(inherited, c.erasedItemFields)
 }
 
 // hasErasedInside reports whether a field of a slot's items has been erased.

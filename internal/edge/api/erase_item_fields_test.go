@@ -26,6 +26,7 @@ func (s *server) tablet(version uint32, storage client.Storage, space string) *c
 }
 
 // The caption is renamed and then removed. Its values are in cells, memories, a conflict, a move, rejected edits and a departed copy.
+// Another version is published before a late edit brings one more.
 func TestAnErasedFieldOfItemsLeavesNoValueAndChangesNoOther(t *testing.T) {
 	t.Parallel()
 	s, spaces := startSiteOf(t, 1), crews(t)
@@ -62,7 +63,7 @@ func TestAnErasedFieldOfItemsLeavesNoValueAndChangesNoOther(t *testing.T) {
 	erase().fails(model.Refused).says("version 6 is not retired")
 	s.do("POST", "/v1/admin/catalog/retire", `{"version": 6}`).has(`{}`)
 	erase().has(`{"results": [{"changed": true}]}`)
-	erase().has(`{"results": [{"changed": false}]}`)
+	s.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", `{version: 9, steps: [{add: jobs.title, type: string}]}`)+`]}`).has(`{}`)
 	kept := []string{"kept-old.", "kept-new.", "kept-invalid.", "kept-rejected.", "kept-draft."}
 	s.holds(kept...)
 
@@ -71,6 +72,7 @@ func TestAnErasedFieldOfItemsLeavesNoValueAndChangesNoOther(t *testing.T) {
 	if after := decode[model.Records]([]byte(shots())).Records; fmt.Sprint(after) != fmt.Sprint(before) || fmt.Sprint(upgraded.Space(spaces[0]).List("shots")) != fmt.Sprint(after) {
 		t.Errorf("the server has %v, and the device %v, but both should have %v", after, upgraded.Space(spaces[0]).List("shots"), before)
 	}
+	erase().has(`{"results": [{"changed": false}]}`)
 	must.Do(t, upgraded.Close())
 	if stored := fmt.Sprintf("%s", must.Get(storage.Load())); strings.Contains(stored, "gone-") || !strings.Contains(stored, "kept-late.") {
 		t.Errorf("the device holds %q", regexp.MustCompile(`(gone|kept)-\w+`).FindAllString(stored, -1))
