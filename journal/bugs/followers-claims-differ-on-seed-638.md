@@ -1,13 +1,13 @@
-# A follower and its leader disagree on who has written a record
+# A later key joined two items in a repair, and gave a follower other claims than its leader
 
 **Found by** a longer run of random histories.
 
-**How it showed.** Seed 638, which edits arrays, breaks the law that a follower has the leader's claims. By reasoning, a later conflict could then depend on which node leads.
+**How it showed.** Seed 638 broke the law that a follower has the leader's claims. The claims first differed when a version named a key for the items. A story then showed the worse effect. Ana and Bo had each added a "seal" before there was a key, and the amendment of another field made one item of the two.
 
-**Cause.** It has not been traced.
+**Cause.** A step of the history was taken again with the merge settings of its own time, but with the keys of the present catalog.
 
-**Fix.** There is none yet.
+**Fix.** A compiled field has the keys of its own era.
 
-**Test.** It is in [known_test.go](../../model/resolve/known_test.go), and is expected to fail.
+**Test.** `TestRareHistoriesLeaveAFollowerTheLeadersClaims`, and the story "A later version names a key for the items of an array" in `spec/vectors/lenses/disputes.yaml`.
 
-**Cost.** None so far.
+**Cost.** None.

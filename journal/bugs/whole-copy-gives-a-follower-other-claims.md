@@ -8,6 +8,6 @@
 
 **Fix.** `findUndoing` in `model/resolve/field/copy.go` also runs when claims are derived from the log.
 
-**Test.** `TestAWholeCopyLeavesAFollowerTheLeadersClaims` in `model/resolve/ledger_test.go`.
+**Test.** `TestRareHistoriesLeaveAFollowerTheLeadersClaims` in `model/resolve/ledger_test.go`.
 
 **Cost.** A follower does that search too.

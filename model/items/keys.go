@@ -14,6 +14,12 @@ type Keys [][]string
 // for as long as the field is only renamed. The caller should keep the result, since this searches the catalog.
 func KeysOf(c *schema.Catalog, slot schema.Slot) Keys { return keysBeyond(c.Versions(), slot, nil) }
 
+// KeysAsOf is [KeysOf] for the time when a version was the latest.
+func KeysAsOf(c *schema.Catalog, slot schema.Slot, latest uint32) Keys {
+	isLater := func(v *schema.Version) bool { return v.Number > latest }
+	return keysBeyond(slices.DeleteFunc(slices.Clone(c.Versions()), isLater), slot, nil)
+}
+
 func keysBeyond(versions []*schema.Version, slot schema.Slot, from *schema.Lens) (keys Keys) {
 	for _, v := range versions {
 		for i := range v.Lenses {

@@ -146,14 +146,20 @@ func installResolved(r *Record, s *Step, e *Effect) {
 		r.Cells = append(r.Cells, c)
 	}
 	if len(e.Closed) > 0 {
-		r.Conflicts = slices.DeleteFunc(r.Conflicts, func(c Conflict) bool { return slices.Contains(e.Closed, c.ID()) })
+		isClosed := SetOf(e.Closed)
+		r.Conflicts = slices.DeleteFunc(r.Conflicts, func(c Conflict) bool { return isClosed[c.ID()] })
 	}
+	earlier, places := len(r.Conflicts), map[ConflictID]int{} // one write can open a conflict for each of thousands of items
 	for _, c := range e.Opened {
 		c.Lost.Stamp, c.Won.Stamp = s.orOwn(c.Lost.Stamp), s.orOwn(c.Won.Stamp)
-		if i := indexOfRecent(r.Conflicts, c.ID(), s.Stamp.Position); i >= 0 {
+		i, isRepeated := places[c.ID()]
+		if !isRepeated {
+			i = indexOfRecent(r.Conflicts[:earlier], c.ID(), s.Stamp.Position)
+		}
+		if i >= 0 {
 			r.Conflicts[i] = c
 		} else {
-			r.Conflicts = append(r.Conflicts, c)
+			places[c.ID()], r.Conflicts = len(r.Conflicts), append(r.Conflicts, c)
 		}
 	}
 }

@@ -272,8 +272,12 @@ func withPart(t schema.Type, whole, part any) any {
 	case items.IsList(t) && isArray:
 		array, _ := whole.([]any)
 		array = slices.Clone(array)
+		places := make(map[string]int, len(array))
+		for i, id := range items.IDs(array) {
+			places[id] = i
+		}
 		for _, item := range partial {
-			if i := items.Index(array, items.ID(item)); i >= 0 {
+			if i, ok := places[items.ID(item)]; ok {
 				array[i] = withPart(*t.Of, array[i], item)
 			} else {
 				array = append(array, withPart(*t.Of, nil, item))

@@ -254,8 +254,12 @@ func (b *builder) recall(s *Slot, shown, said any) (base any, doubtful []string)
 	base, notes := items.Give(t, shown, said, items.Save{Keys: s.Keys(), Seed: b.nextSeed()})
 	if b.Program && items.IsList(t) && len(notes.Guessed) > 0 { // the leader knows what each item has held, and need not guess
 		array, _ := base.([]any)
+		isGuessed, isWrong := SetOf(notes.Guessed), map[string]bool{}
+		for _, c := range items.Cut(t, shown, base) {
+			isWrong[c.ID] = isGuessed[c.ID] && !items.Equal(*t.Of, c.Old, c.New)
+		}
 		for i, item := range array {
-			if _, guess := items.Take(shown, items.ID(item)); slices.Contains(notes.Guessed, items.ID(item)) && !items.Equal(*t.Of, item, guess) {
+			if isWrong[items.ID(item)] {
 				array[i] = items.Strip(*t.Of, item)
 				delete(array[i].(items.Item), items.IDKey)
 			}
@@ -277,10 +281,11 @@ func (b *builder) give(s *Slot, base, saved any, doubtful []string, creates bool
 	t := s.Def.Type
 	v, notes := items.Give(t, base, saved, items.Save{Keys: s.Keys(), Seed: b.nextSeed(), Create: creates, Exact: b.name.Exact})
 	if items.IsList(t) && len(doubtful) > 0 {
-		changes := items.Cut(t, base, v)
-		doubtful = slices.DeleteFunc(doubtful, func(id string) bool {
-			return !slices.ContainsFunc(changes, func(c items.Change) bool { return c.ID == id })
-		})
+		isChanged := map[string]bool{}
+		for _, c := range items.Cut(t, base, v) {
+			isChanged[c.ID] = true
+		}
+		doubtful = slices.DeleteFunc(doubtful, func(id string) bool { return !isChanged[id] })
 	}
 	guessed := slices.Compact(slices.Sorted(slices.Values(append(notes.Guessed, doubtful...))))
 	if len(guessed)+len(notes.Returned) == 0 {

@@ -168,3 +168,12 @@ func (s *Slot) identified(v any) any {
 	}
 	return v
 }
+
+// SetOf returns a map in which each of some members is true.
+func SetOf[T comparable](members []T) map[T]bool {
+	set := make(map[T]bool, len(members))
+	for _, member := range members {
+		set[member] = true
+	}
+	return set
+}

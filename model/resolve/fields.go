@@ -102,7 +102,7 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 		lenses[i] = field.Lens{Def: up.Lens, Older: f.indexes(up.From), Newer: f.indexes(up.To), Up: f.runner(up), Down: f.runner(up.Back)}
 	}
 	f.Graph = field.NewGraph(slots, lenses)
-	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head)
+	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head, key.era.latest)
 	return f
 }
 

@@ -233,9 +233,11 @@ func (s *step) unseenWork(table schema.Slot, r *Record, below lens.Key) (conflic
 
 // closeHidden closes the conflicts over work that an undelete has brought back into sight.
 func (s *step) closeHidden() {
+	var closed []lens.ConflictID
 	for i := range s.record.Conflicts {
-		if c := &s.record.Conflicts[i]; c.Kind == lens.Hidden && c.Item == "" && !slices.Contains(s.effect.Closed, c.ID()) {
-			s.effect.Closed = append(s.effect.Closed, c.ID())
+		if c := &s.record.Conflicts[i]; c.Kind == lens.Hidden && c.Item == "" {
+			closed = append(closed, c.ID())
 		}
 	}
+	s.close(closed...)
 }

@@ -121,18 +121,15 @@ func (s *step) adoptClaims(own *fieldClaims, result array.Result) {
 	if own.items = result.Book; s.logged != nil {
 		return
 	}
-	for _, id := range result.Closed {
-		s.close(id)
-	}
-	s.readsConflicts = s.readsConflicts || len(result.Restored) > 0
-	for i := 0; len(result.Restored) > 0 && i < len(s.record.Conflicts); i++ {
-		if c := &s.record.Conflicts[i]; slices.Contains(result.Restored, c.Item) && array.HidesOutermost(c) {
-			s.close(c.ID())
+	closed, isRestored := result.Closed, lens.SetOf(result.Restored)
+	s.readsConflicts = s.readsConflicts || len(isRestored) > 0
+	for i := 0; len(isRestored) > 0 && i < len(s.record.Conflicts); i++ {
+		if c := &s.record.Conflicts[i]; isRestored[c.Item] && array.HidesOutermost(c) {
+			closed = append(closed, c.ID())
 		}
 	}
-	for _, c := range result.Opened {
-		s.report(c)
-	}
+	s.close(closed...)
+	s.reportAll(result.Opened)
 	if result.Strayed && s.decision != nil {
 		s.decision.out.Stray = true
 	}

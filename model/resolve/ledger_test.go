@@ -87,9 +87,10 @@ func sameViews(res *resolve.Resolver, key lens.Key, a, b *lens.Record) bool {
 
 func TestInstallingTheLogGivesTheClaimsThatDecidingGave(t *testing.T) { holdTo(t, 24, followLog) }
 
-func TestAWholeCopyLeavesAFollowerTheLeadersClaims(t *testing.T) {
+// The first two have a whole copy. In the last, a later version gives the items a key.
+func TestRareHistoriesLeaveAFollowerTheLeadersClaims(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []int{465, 487} {
+	for _, seed := range []int{465, 487, 638} {
 		if broken := try(&trial{seed: seed}, followLog); broken != nil {
 			t.Errorf("seed %d breaks the law that %s", seed, broken.law)
 		}

@@ -276,10 +276,28 @@ func (s *step) report(c lens.Conflict) {
 	join(&s.effect.Opened[i].Won, &c.Won)
 }
 
-// close closes a conflict of the record.
-func (s *step) close(id lens.ConflictID) {
-	if !slices.Contains(s.effect.Closed, id) {
-		s.effect.Closed = append(s.effect.Closed, id)
+// reportAll reports each of some conflicts, which may be thousands.
+func (s *step) reportAll(conflicts []lens.Conflict) {
+	isOpened := map[lens.ConflictID]bool{}
+	for i := 0; len(conflicts) > 0 && i < len(s.effect.Opened); i++ {
+		isOpened[s.effect.Opened[i].ID()] = true
+	}
+	for _, c := range conflicts {
+		if isOpened[c.ID()] {
+			s.report(c)
+		} else {
+			isOpened[c.ID()], s.effect.Opened = true, append(s.effect.Opened, c)
+		}
+	}
+}
+
+// close closes some conflicts of the record.
+func (s *step) close(ids ...lens.ConflictID) {
+	isClosed := lens.SetOf(s.effect.Closed)
+	for _, id := range ids {
+		if !isClosed[id] {
+			isClosed[id], s.effect.Closed = true, append(s.effect.Closed, id)
+		}
 	}
 }
 

@@ -52,7 +52,10 @@ func (l *subject) judge() model.CheckedLens {
 	}
 	converts := l.Kind == schema.Convert || l.Kind == schema.Itemwise
 	if converts {
-		checked.Mistake = cmp.Or(mistake(both), l.forgottenInItems(g))
+		checked.Mistake = mistake(both)
+	}
+	if l.Kind == schema.Convert { // a lens over items keeps every field that it does not name
+		checked.Mistake = cmp.Or(checked.Mistake, l.forgottenInItems(g))
 	}
 	if checked.Mistake == "" && (converts || l.Kind == schema.Recode) {
 		checked.Warnings = append(both[0].warnings(), both[1].warnings()...)

@@ -46,9 +46,8 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 	found := map[string]string{}
 	if r.merges() && !r.isDecided {
 		r.findTwins(t, base, value, fresh, found)
-		for _, id := range found {
-			base, value = without(base, id), without(value, id)
-		}
+		twins := setOf(slices.Collect(maps.Values(found)))
+		base, value = withoutAll(base, twins), withoutAll(value, twins)
 	}
 	if r.revives {
 		r.findRemoved(t, value, slices.DeleteFunc(fresh, func(item any) bool { return found[items.ID(item)] != "" }), found)
@@ -69,15 +68,51 @@ func (r *resolution) recognise(t schema.Type, base any) map[string]string {
 	others := slices.DeleteFunc(slices.Concat(list(r.before[r.form]), r.ghosts(func(*node) bool { return true })), func(item any) bool {
 		return r.child(base, items.ID(item)) != nil || r.peek(r.form, path{{key: items.ID(item)}}) == nil
 	})
-	found := map[string]string{}
+	holders, found, isTaken, budget := r.holdersOfValues(*t.Of, others), map[string]string{}, map[string]bool{}, maxRecognitions
 	for _, item := range unknown {
-		differs := func(other any) bool { return !r.hasHeld(*t.Of, other, item) }
-		if like := slices.DeleteFunc(slices.Clone(others), differs); len(like) == 1 {
-			found[items.ID(item)] = items.ID(like[0])
-			others = slices.DeleteFunc(others, func(other any) bool { return items.ID(other) == items.ID(like[0]) })
+		candidates, like := others, []string(nil)
+		for _, hash := range valuesOf(*t.Of, item) {
+			if len(holders[hash]) < len(candidates) {
+				candidates = holders[hash]
+			}
+		}
+		for ; len(candidates) > 0 && len(like) < 2 && budget > 0; candidates, budget = candidates[1:], budget-1 {
+			if id := items.ID(candidates[0]); !isTaken[id] && r.hasHeld(*t.Of, candidates[0], item) {
+				like = append(like, id)
+			}
+		}
+		if len(like) == 1 && len(candidates) == 0 {
+			found[items.ID(item)], isTaken[like[0]] = like[0], true
 		}
 	}
 	return found
+}
+
+// maxRecognitions bounds the pairs of items that one write compares to recognise its base. Only items that share every value with many
+// others use it up.
+const maxRecognitions = 1 << 18
+
+// holdersOfValues returns, by the hash of a value, those of some outermost items that have held it.
+func (r *resolution) holdersOfValues(t schema.Type, all []any) map[uint64][]any {
+	holders := map[uint64][]any{}
+	for _, item := range all {
+		held := append(valuesOf(t, item), r.peek(r.form, path{{key: items.ID(item)}}).past...)
+		slices.Sort(held)
+		for _, hash := range slices.Compact(held) {
+			holders[hash] = append(holders[hash], item)
+		}
+	}
+	return holders
+}
+
+// valuesOf returns the hash of each field of an item that is one value.
+func valuesOf(t schema.Type, item any) (hashes []uint64) {
+	for _, name := range slices.Sorted(maps.Keys(t.Fields)) {
+		if !items.IsCut(t.Fields[name]) {
+			hashes = append(hashes, hashOf(name, object(item)[name]))
+		}
+	}
+	return hashes
 }
 
 // hasHeld reports whether an outermost item has held each of the values that another has.
@@ -94,7 +129,7 @@ func (n *node) hasHeld(t schema.Type, item, other any) bool {
 
 // doubtMatches takes a program's change to an item as a guess, if only a label has matched its base with an item that was never like that.
 func (r *resolution) doubtMatches(t schema.Type, base, value any) {
-	if t.Keyed || r.slots[r.form].Keys().At(t, nil) != "" {
+	if t.Keyed || r.keys[r.form]().At(t, nil) != "" {
 		return
 	}
 	for _, c := range items.Cut(t, base, value) {
@@ -154,6 +189,7 @@ func renamed(array any, ids map[string]string) any {
 // resolveAliases replaces the aliases in an array or a map, at any depth.
 func (r *resolution) resolveAliases(t schema.Type, parent path, name string, base, value any) (_, _ any) {
 	base, value = r.renameAliases(t, func(id string) path { return parent.to(name, id) }, base, value)
+	bases, values := r.patch(base), r.patch(value)
 	for i, keys := 0, keysOf(base); len(parent)+1 < r.depth && i < len(keys); i++ {
 		p, old, new := parent.to(name, keys[i]), r.child(base, keys[i]), r.child(value, keys[i])
 		if new == nil || items.Equal(*t.Of, old, new) {
@@ -167,7 +203,7 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 				old, new = with(old, field, was), with(new, field, is)
 			}
 		}
-		base, value = r.withChild(base, keys[i], old), r.withChild(value, keys[i], new)
+		base, value = bases.setChild(base, keys[i], old), values.setChild(value, keys[i], new)
 	}
 	return base, value
 }
@@ -194,6 +230,10 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 			names[id], aliases[alias] = append(names[id], alias), true
 		}
 	}
+	if len(names) == 0 {
+		return base, value
+	}
+	was, is := indexesOf(among(keysOf(base), keysOf(value))), indexesOf(among(keysOf(value), keysOf(base)))
 	const absent, dropped, kept, shifted, changed = 0, 1, 2, 3, 4
 	fate := func(name string) int {
 		switch old, new := r.child(base, name), r.child(value, name); {
@@ -204,12 +244,12 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		case old == nil:
 		case !items.Equal(*t.Of, old, new):
 			return changed
-		case slices.Index(among(keysOf(base), keysOf(value)), name) != slices.Index(among(keysOf(value), keysOf(base)), name):
+		case was[name] != is[name]:
 			return shifted
 		}
 		return kept
 	}
-	found := map[string]string{}
+	found, surplus := map[string]string{}, map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(names)) {
 		all := names[id]
 		if !aliases[id] { // or else the device means another item by it
@@ -218,7 +258,7 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		chosen := slices.MaxFunc(all, func(a, b string) int { return fate(a) - fate(b) })
 		for _, other := range all {
 			if other != chosen && fate(other) != changed { // a second change is a stray
-				base, value = without(base, other), without(value, other)
+				surplus[other] = true
 			}
 		}
 		if chosen != id {
@@ -226,13 +266,13 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 			r.presumed[id] = r.presumed[chosen]
 		}
 	}
-	return renamed(base, found), renamed(value, found)
+	return renamed(withoutAll(base, surplus), found), renamed(withoutAll(value, surplus), found)
 }
 
 // findTwins finds the new items that a colleague has added too: those with the key, or the chosen id, of an item which the author
 // did not have on show. In a set that has no key, that is the whole content.
 func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, found map[string]string) {
-	key := r.slots[r.form].Keys().At(t, nil)
+	key := r.keys[r.form]().At(t, nil)
 	marks := func(item any) (all []string) {
 		if id, ok := object(item)["id"].(string); ok && r.isKeyed {
 			all = append(all, "id "+id)
@@ -293,7 +333,7 @@ func (r *resolution) findRemoved(t schema.Type, value any, fresh []any, found ma
 	if len(ghosts) == 0 {
 		return
 	}
-	given, notes := items.Give(t, ghosts, bare(t, fresh), items.Save{Keys: r.slots[r.form].Keys()})
+	given, notes := items.Give(t, ghosts, bare(t, fresh), items.Save{Keys: r.keys[r.form]()})
 	for i, item := range list(given) {
 		if id := items.ID(item); r.child(ghosts, id) != nil && !slices.Contains(notes.Guessed, id) {
 			found[items.ID(fresh[i])] = id

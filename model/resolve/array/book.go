@@ -188,10 +188,11 @@ func (b Book) Dismiss(id lens.ConflictID) (_ Book, to lens.Address) {
 	}
 	editor := b.edit()
 	for key, e := range b.buckets[bucketOf(entryKey{id: id.Item})] {
-		for _, s := range e.strays {
+		for _, s := range slices.Backward(e.strays) {
 			if s.conflict() == id {
 				to = s.to
 				editor.entry(key).strays = slices.DeleteFunc(slices.Clone(e.strays), func(s stray) bool { return s.conflict() == id })
+				break
 			}
 		}
 	}
@@ -287,7 +288,7 @@ func (e *editor) set(key entryKey, to *entry) {
 	}
 }
 
-// entry returns an entry that may be changed. Its slices may only be replaced.
+// entry returns an entry that may be changed. Its slices may only be replaced or appended to.
 func (e *editor) entry(key entryKey) *entry {
 	old := e.get(key)
 	if e.ownsEntry[old] {
@@ -296,6 +297,7 @@ func (e *editor) entry(key entryKey) *entry {
 	copied := &entry{}
 	if old != nil {
 		*copied = *old
+		copied.strays = slices.Clip(old.strays)
 		copied.nodes, copied.aliases, copied.places = maps.Clone(old.nodes), maps.Clone(old.aliases), maps.Clone(old.places)
 	}
 	e.ownsEntry[copied] = true

@@ -118,7 +118,7 @@ func (r *resolution) overridesWhole() bool {
 // match gives computed items the ids of the shown ones that they are, and notes its guesses.
 func (r *resolution) match(shown, computed any) any {
 	t := r.typeOf(r.form)
-	given, notes := items.Give(t, shown, bare(t, computed), items.Save{Keys: r.slots[r.form].Keys(), Seed: seedOf(r.by.Op)})
+	given, notes := items.Give(t, shown, bare(t, computed), items.Save{Keys: r.keys[r.form](), Seed: seedOf(r.by.Op)})
 	r.note(lens.ItemNotes{Guessed: notes.Guessed})
 	return r.keepDerived(t, nil, "", shown, computed, given)
 }
@@ -233,7 +233,7 @@ func (r *resolution) recall(t schema.Type, base any) any {
 		}
 		shown = known
 	}
-	given, notes := items.Give(t, shown, bare(t, base), items.Save{Keys: r.slots[r.form].Keys(), Seed: seedOf(r.by.Op) + 1})
+	given, notes := items.Give(t, shown, bare(t, base), items.Save{Keys: r.keys[r.form](), Seed: seedOf(r.by.Op) + 1})
 	r.note(lens.ItemNotes{Guessed: notes.Guessed})
 	return given
 }

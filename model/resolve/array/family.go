@@ -2,6 +2,7 @@ package array
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -20,9 +21,10 @@ type Family struct {
 	// slots has the forms, oldest first, and then their memories. A [forms] is in the same order.
 	slots   []*lens.Slot
 	nForms  int
-	copies  []int   // by memory: the form that it copies
-	routes  [][]hop // by form
-	depth   int     // the length of the longest path to an item
+	copies  []int               // by memory: the form that it copies
+	routes  [][]hop             // by form
+	keys    []func() items.Keys // by form
+	depth   int                 // the length of the longest path to an item
 	rule    schema.MergeRule
 	isKeyed bool
 	// remembers says that some form has values which another cannot show, and cutsParts that a lens makes several fields of one.
@@ -39,12 +41,15 @@ type hop struct {
 type forms []any
 
 // Compile returns the field that has these slots, in ascending order, or nil if none of them has items. It leaves out the lenses
-// of any other slot. head is the version whose merge settings hold.
-func Compile(catalog *schema.Catalog, slots []*lens.Slot, head uint32) *Field {
+// of any other slot. head is the version whose merge settings hold, and latest the last whose keys do.
+func Compile(catalog *schema.Catalog, slots []*lens.Slot, head, latest uint32) *Field {
 	f := &Field{slots: slots}
 	for _, first := range f.slots {
 		if items.IsCut(first.Def.Type) && !first.IsMemory() && f.familyOf(first) == nil {
 			family := f.compileFamily(first)
+			for _, s := range family.slots[:family.nForms] {
+				family.keys = append(family.keys, sync.OnceValue(func() items.Keys { return items.KeysAsOf(catalog, s.ID, latest) }))
+			}
 			family.rule, f.families = family.findRule(catalog, head), append(f.families, family)
 		}
 	}

@@ -141,18 +141,34 @@ func (l *listing) doubtStranger(p path, old, new, item any) {
 	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) || !isWork(*l.t.Of, old, new) {
 		return
 	}
-	others := list(without(l.present, p.last().key))
 	for name, v := range object(old) {
 		if name == items.IDKey || !isText(v) {
 			continue
 		}
-		has := func(item any) bool { return object(item)[name] == v }
-		wasHeld := has(item) || slices.Contains(l.node(l.form, p).past, hashOf(name, v))
-		if wasHeld && !slices.ContainsFunc(others, has) {
+		others := l.holdersOf(name, v)
+		if object(l.child(l.present, p.last().key))[name] == v {
+			others--
+		}
+		if others == 0 && (object(item)[name] == v || slices.Contains(l.node(l.form, p).past, hashOf(name, v))) {
 			return
 		}
 	}
 	l.doubt(l.by, p)
+}
+
+// holdersOf counts the present items that have a text in a field.
+func (l *listing) holdersOf(name string, text any) int {
+	if l.texts == nil {
+		l.texts = map[[2]any]int{}
+		for _, item := range list(l.present) {
+			for name, v := range object(item) {
+				if _, isText := v.(string); isText {
+					l.texts[[2]any{name, v}]++
+				}
+			}
+		}
+	}
+	return l.texts[[2]any{name, text}]
 }
 
 // mayHaveHeld reports whether an item's field has held a value, or has been changed in a way that leaves no trace under its name.

@@ -264,7 +264,7 @@ func (r *resolution) add(st *site, p path, item any) {
 	}
 	e, name := r.entry(p.top()), r.name(r.form, p)
 	if e.nodes[name] != nil {
-		for old := range e.below(name) {
+		for old := range r.nodesAt(e, name, len(p)) {
 			delete(e.nodes, old)
 		}
 	}
@@ -274,7 +274,7 @@ func (r *resolution) add(st *site, p path, item any) {
 // wait keeps a change until its item arrives.
 func (r *resolution) wait(p path, old, new any, to lens.Address) {
 	t, e := r.typeOf(r.form), r.book.entry(r.keyOf(p.top()))
-	e.strays = append(slices.Clip(e.strays), stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], r.presumed[p.last().key], to})
+	e.strays = append(e.strays, stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], r.presumed[p.last().key], to})
 }
 
 // stray keeps and reports a change to an item that the record does not have.

@@ -12,21 +12,29 @@ type line struct {
 	partners [2][][]int
 	// isFree says which items may be moved without surprising anybody.
 	isFree []bool
+	// moves counts those that may still be made. Each takes a pass over the line.
+	moves int
 }
+
+// maxLineSteps bounds the items that those passes go over.
+const maxLineSteps = 1 << 22
 
 func newLine(isFree []bool) *line {
 	n := len(isFree)
-	l := &line{make([]int, n), make([]int, n), [2][][]int{make([][]int, n), make([][]int, n)}, isFree}
+	l := &line{make([]int, n), make([]int, n), [2][][]int{make([][]int, n), make([][]int, n)}, isFree, maxLineSteps / max(n, 1)}
 	for i := range n {
 		l.items[i], l.at[i] = i, i
 	}
 	return l
 }
 
-// require makes a pair true, unless that would break an earlier one. It moves the first item up or the second down,
+// require makes a pair true, unless that would break an earlier one or no move is left. It moves the first item up or the second down,
 // whichever disturbs less.
 func (l *line) require(p pair) {
 	if start, end := l.at[p[1]], l.at[p[0]]; start < end {
+		if l.moves--; l.moves < 0 {
+			return
+		}
 		between := l.items[start : end+1]
 		down, passedDown := l.drag(p[1], between, l.partners[0])
 		if slices.Contains(down, p[0]) {

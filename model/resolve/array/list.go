@@ -34,12 +34,19 @@ type listing struct {
 	isRelisted bool
 	// lostPlaces has the items of the last loss of places between each two ops.
 	lostPlaces map[[2]*field.Actor]*[]string
+	// returning has each item that a settlement brings back, with the op after which a reordering decides its place.
+	returning map[string]*field.Actor
+	// texts counts the present items by the name and the text of each field.
+	texts map[[2]any]int
 }
 
 // holder makes the changes from base to value in an array or a map, and returns it as the author's form then has it.
 func (r *resolution) holder(st *site, t schema.Type, parent path, name string, base, value, present any) any {
 	l := &listing{resolution: r, site: st, t: t, parent: parent, name: name, present: present,
 		earlier: keysOf(present), wanted: keysOf(value), changed: map[string]any{}, placed: map[string]bool{}}
+	if r.isUndo {
+		l.returning = map[string]*field.Actor{}
+	}
 	for i := 0; len(r.guessed) > 0 && i < len(list(base)); i++ {
 		if id := items.ID(list(base)[i]); r.guessed[id] && (l.item(id) != nil || r.hasGhost(l.path(id))) {
 			r.guess(st, l.path(id), r.child(value, id) == nil)
@@ -59,6 +66,9 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 			l.reordered, l.isRelisted = append(l.reordered, c.ID), true
 		}
 		l.make(c.ID, orNil(c.Old), orNil(c.New))
+	}
+	if len(l.returning) > 0 {
+		l.wanted = l.arrangement().asReordered(l.wanted, l.returning)
 	}
 	if l.isRelisted {
 		l.crossPlaces()
@@ -172,7 +182,7 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	switch {
 	case item != nil && isReturn:
 		if l.isUndo { // a later list has brought it back already
-			l.wanted = l.arrangement().asReordered(l.wanted, key, l.by)
+			l.returning[key] = l.by
 		}
 		l.reordered, l.placed[key] = append(l.reordered, key), false
 		if old := l.takenOut(p, new, item); old != nil {
@@ -248,7 +258,7 @@ func (l *listing) bringBack(p path, isTold bool) {
 			l.wanted, l.former = beside(l.earlier, key, among), among
 		}
 		if i := slices.IndexFunc(claims, func(c claim) bool { return c.kind == removed }); l.isUndo && i >= 0 {
-			l.wanted = l.arrangement().asReordered(l.wanted, key, claims[i].by)
+			l.returning[key] = claims[i].by
 		}
 	}
 }

@@ -153,22 +153,24 @@ func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms)
 		if id.Item == "" {
 			lost, won = after[form], after[form]
 		}
+		patch := r.patch(lost)
 		for _, l := range losses {
 			if l.form == form && l.relist != nil {
-				lost = r.replaceHolder(lost, l.path, l.relist)
+				lost = r.replaceWith(patch.setChild, lost, l.path, l.relist)
 			}
 		}
 		var ofItems []loss
+		lostParts, wonParts := []any{lost}, []any{won}
 		for _, l := range losses {
 			switch {
 			case l.form != form || l.relist != nil || l.kind == lens.Guess:
 			case id.Item != "":
-				lost, won = union(t, lost, part(t, l.path, l.lostItem)), union(t, won, part(t, l.path, l.wonItem))
+				lostParts, wonParts = append(lostParts, part(t, l.path, l.lostItem)), append(wonParts, part(t, l.path, l.wonItem))
 			default:
 				ofItems = append(ofItems, l)
 			}
 		}
-		if lost = r.asLost(t, lost, ofItems); id.Item != "" && lost != nil || id.Item == "" && !items.Equal(t, lost, won) {
+		if lost, won = r.asLost(t, unionOf(t, lostParts), ofItems), unionOf(t, wonParts); id.Item != "" && lost != nil || id.Item == "" && !items.Equal(t, lost, won) {
 			c.Lost.Sets, c.Won.Sets = append(c.Lost.Sets, r.set(form, lost)), append(c.Won.Sets, r.set(form, won))
 		}
 	}

@@ -220,22 +220,29 @@ func (a arrangement) pairs(order []string) (met, due []pair) {
 	return met, due
 }
 
-// asReordered returns an order in which an item that a settlement brings back has the place that a reordering has given it
-// since an op, by moving either it or another past it.
-func (a arrangement) asReordered(order []string, id string, since *field.Actor) []string {
-	last := &wish{by: since}
+// asReordered returns an order in which each item that a settlement brings back has the place that the last reordering has given it
+// since some op, by moving either it or another past it.
+func (a arrangement) asReordered(order []string, since map[string]*field.Actor) []string {
+	var wishes []*wish
+	last, isDone := map[string]*wish{}, map[*wish]bool{nil: true}
 	for _, other := range order {
 		w := a.placementOf(other).wish
-		if w == nil || !last.by.First.Before(w.by.First) {
+		if isDone[w] {
 			continue
-		} else if slices.Index(w.shown, id) != slices.Index(among(w.wanted, w.shown), id) {
-			last = w
+		}
+		wishes, isDone[w] = append(wishes, w), true
+		for i, id := range among(w.wanted, w.shown) {
+			if by := since[id]; by != nil && w.shown[i] != id && by.First.Before(w.by.First) && (last[id] == nil || last[id].by.First.Before(w.by.First)) {
+				last[id] = w
+			}
 		}
 	}
-	if last.wanted == nil {
-		return order
+	for _, w := range wishes {
+		if moving := slices.DeleteFunc(slices.Clone(w.wanted), func(id string) bool { return last[id] != w }); len(moving) > 0 {
+			order = items.Place(order, moving, w.wanted)
+		}
 	}
-	return items.Place(order, []string{id}, last.wanted)
+	return order
 }
 
 // undone returns the items whose reordering a new order takes back wholly, by each item that it had taken them past.

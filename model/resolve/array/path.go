@@ -202,6 +202,11 @@ func (f finder) spine(v any, p path) any {
 
 // replaceHolder returns v with the array or map in which a path ends replaced. If the way there is missing, v stays as it is.
 func (f finder) replaceHolder(v any, p path, replace func(holder any) any) any {
+	return f.replaceWith(f.withChild, v, p, replace)
+}
+
+// replaceWith is [finder.replaceHolder] with a given way to replace the items that the path goes through.
+func (f finder) replaceWith(set func(holder any, key string, child any) any, v any, p path, replace func(holder any) any) any {
 	holder := inside(v, p[0].field)
 	if len(p) == 1 {
 		return withInside(v, p[0].field, replace(holder))
@@ -210,28 +215,19 @@ func (f finder) replaceHolder(v any, p path, replace func(holder any) any) any {
 	if child == nil {
 		return v
 	}
-	return withInside(v, p[0].field, f.withChild(holder, p[0].key, f.replaceHolder(child, p[1:], replace)))
+	return withInside(v, p[0].field, set(holder, p[0].key, f.replaceWith(set, child, p[1:], replace)))
 }
 
 // withChild returns an array or a map in which an item that it has is replaced.
 func (f finder) withChild(holder any, key string, child any) any {
-	array, ok := holder.([]any)
-	if !ok {
-		return with(holder, key, child)
-	}
-	i, array := f.index(array, key), slices.Clone(array)
-	array[i] = child
-	return array
+	return f.patch(nil).setChild(holder, key, child)
 }
 
 // withField returns v with one field of the item at a path set.
 func (f finder) withField(v any, p path, name string, to any) any {
-	return f.replaceHolder(v, p, func(holder any) any {
-		if item := f.child(holder, p.last().key); item != nil {
-			return f.withChild(holder, p.last().key, with(item, name, to))
-		}
-		return holder
-	})
+	patch := f.patch(v)
+	patch.setField(p, name, to)
+	return patch.value
 }
 
 // holderType returns the type of the array or map in which a path ends.
@@ -271,9 +267,9 @@ func union(t schema.Type, a, b any) any {
 	case a == nil || b == nil || !items.IsCut(t) && t.Kind != schema.Object:
 		return b
 	case items.IsList(t):
-		result := slices.Clone(list(a))
+		result, find := slices.Clone(list(a)), finder{}
 		for _, item := range list(b) {
-			if i := items.Index(result, items.ID(item)); i >= 0 {
+			if i := find.index(list(a), items.ID(item)); i >= 0 {
 				result[i] = union(*t.Of, result[i], item)
 			} else {
 				result = append(result, item)
@@ -286,4 +282,20 @@ func union(t schema.Type, a, b any) any {
 		result[name] = union(items.TypeAt(t, name), result[name], v)
 	}
 	return result
+}
+
+// unionOf returns the union of one or more parts. It goes by halves, so that no item is copied once for each part.
+func unionOf(t schema.Type, parts []any) any {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return union(t, unionOf(t, parts[:len(parts)/2]), unionOf(t, parts[len(parts)/2:]))
+}
+
+// withoutAll returns an array that lacks the items with some ids.
+func withoutAll(array any, ids map[string]bool) any {
+	if len(ids) == 0 || array == nil {
+		return array
+	}
+	return slices.DeleteFunc(slices.Clone(list(array)), func(item any) bool { return ids[items.ID(item)] })
 }

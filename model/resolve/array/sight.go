@@ -93,12 +93,7 @@ func (r *resolution) shows(st *site, id string, paths []path, c *claim, isBare b
 	case guessed, guessedPlace:
 		return true
 	case placed:
-		if p == nil {
-			return true
-		}
-		base, present := keysOf(r.finder.holder(r.base, p)), keysOf(r.finder.holder(st.before[r.form], p))
-		return slices.Equal(items.Place(present, []string{p.last().key}, base), items.Place(present, []string{p.last().key}, present)) ||
-			slices.Equal(among(base, present), among(present, base))
+		return p == nil || r.showsPlace(st, p)
 	}
 	if p != nil && r.at(r.base, p) == nil {
 		return false
@@ -115,6 +110,45 @@ func (r *resolution) shows(st *site, id string, paths []path, c *claim, isBare b
 		}
 	}
 	return !r.ends(c, paths, st.before, r.shown[key])
+}
+
+// A listKey names one array of a site.
+type listKey struct {
+	site             *site
+	top, name, field string
+}
+
+// orders are the ids of an array in the base and at present.
+type orders struct {
+	base, present []string
+	agree         bool
+	// passes counts those that are left for telling the place of one item.
+	passes int
+}
+
+// maxPlaceSteps bounds the items that those passes go over. After that, the base shows an item's place only if it shows the whole order.
+const maxPlaceSteps = 1 << 18
+
+// showsPlace reports whether the base has an item where it now is.
+func (r *resolution) showsPlace(st *site, p path) bool {
+	key := listKey{site: st, field: p.last().field}
+	if len(p) > 1 {
+		key.top, key.name = p.top(), r.name(r.form, p.parent())
+	}
+	o := r.orders[key]
+	if o == nil {
+		o = &orders{base: keysOf(r.finder.holder(r.base, p)), present: keysOf(r.finder.holder(st.before[r.form], p))}
+		o.agree, o.passes = slices.Equal(among(o.base, o.present), among(o.present, o.base)), 1+maxPlaceSteps/(1+len(o.present))
+		if r.orders == nil {
+			r.orders = map[listKey]*orders{}
+		}
+		r.orders[key] = o
+	}
+	if o.passes--; o.agree || o.passes < 0 {
+		return o.agree
+	}
+	moving := []string{p.last().key}
+	return slices.Equal(items.Place(o.present, moving, o.base), items.Place(o.present, moving, o.present))
 }
 
 // among returns those of some ids that are also among others.

@@ -1,6 +1,7 @@
 package array
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -49,26 +50,29 @@ func (st *site) touch(p path) {
 // commit gives the author's form its new value, carries that to the other forms, and settles the claims on fields.
 func (r *resolution) commit(st *site, value any) forms {
 	after := slices.Clone(st.before)
-	for _, g := range st.grafts {
-		for form, p := range g.paths {
-			if item := r.at(g.ghost[form], p); item != nil && form != r.form {
-				after[form] = r.replaceHolder(after[form], p, func(holder any) any { return r.withItem(form, p, holder, item) })
+	for form := 0; len(st.grafts) > 0 && form < r.nForms; form++ {
+		patch := r.patch(after[form])
+		for _, g := range st.grafts {
+			if p := g.paths[form]; form != r.form && r.at(g.ghost[form], p) != nil {
+				patch.add(p, r.at(g.ghost[form], p), items.IsList(holderType(r.typeOf(form), p)))
 			}
 		}
+		after[form] = patch.value
 	}
 	if len(st.grafts) > 0 || st.forgets {
 		r.memorize(after)
 	}
 	after = r.put(after, r.form, value)
 	for form := range r.nForms {
-		v, isChanged := after[form], false
+		patch, isChanged := r.patch(after[form]), false
 		for _, w := range st.writes {
 			if w.form == form && !w.isOwn {
-				v, isChanged = r.withField(v, w.path, w.name, w.value), true
+				patch.setField(w.path, w.name, w.value)
+				isChanged = true
 			}
 		}
 		if isChanged {
-			after = r.put(after, form, v)
+			after = r.put(after, form, patch.value)
 		}
 	}
 	for _, id := range st.touched {
@@ -82,21 +86,13 @@ func (r *resolution) commit(st *site, value any) forms {
 	return after
 }
 
-// withItem returns the array or map in which a path ends, with one more item.
-func (f *Family) withItem(form int, p path, holder, item any) any {
-	if items.IsList(holderType(f.typeOf(form), p)) {
-		return items.Insert(holder, object(item), nil)
-	}
-	return with(holder, p.last().key, item)
-}
-
 // endClaims drops the claims on the fields that have changed inside one outermost item, and notes those that were unseen.
 func (r *resolution) endClaims(st *site, id string, after forms) {
 	e, prefix := r.entry(id), ""
 	if st.ghost != nil {
 		prefix = r.name(r.form, st.ghost)
 	}
-	for name, n := range e.below(prefix) {
+	for name, n := range r.nodesAt(e, prefix, len(st.ghost)) {
 		paths := r.pathsOf(n)
 		if st.gone[n] || paths == nil || n.ghost != nil && (st.ghost == nil || name != prefix) {
 			continue
@@ -249,4 +245,12 @@ func (r *resolution) within(p path) []*node {
 		}
 	}
 	return all
+}
+
+// nodesAt is [entry.below] for an item at some depth. It does not search for the nodes inside one that can have none.
+func (f *Family) nodesAt(e *entry, name string, depth int) iter.Seq2[string, *node] {
+	if n := e.nodes[name]; n != nil && depth == f.depth {
+		return func(yield func(string, *node) bool) { yield(name, n) }
+	}
+	return e.below(name)
 }

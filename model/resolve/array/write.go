@@ -119,6 +119,7 @@ type resolution struct {
 	losses  []loss
 	arrived []string // the outermost items in which something has been added
 	shown   map[shownKey]forms
+	orders  map[listKey]*orders
 	wishes  map[*wish]wishIndex
 }
 
@@ -155,58 +156,6 @@ func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 	r.report(after)
 	after, landed := r.landStrays(after)
 	return after, live.isPlain() && !landed
-}
-
-// landStrays makes the changes that have waited for the items which have arrived. Each counts as made now, and as no earlier
-// than its item.
-func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
-	canLand := func(s stray) bool {
-		form := r.Family.form(s.slot)
-		return s.to.ID == "" && form >= 0 && len(s.path) > r.landing[s.by] && r.hasItem(state, form, s.path)
-	}
-	for _, id := range r.arrived {
-		for { // one that adds an item lands others itself
-			strays := r.book.get(r.keyOf(id)).strays
-			i := slices.IndexFunc(strays, canLand)
-			if i < 0 {
-				break
-			}
-			waiting, form := strays[i], r.Family.form(strays[i].slot)
-			r.closeStray(r.keyOf(id), &waiting)
-			by := *waiting.by
-			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
-			r.landing[&by] = len(waiting.path)
-			late := r.resolution(r.Family, state, form)
-			key := waiting.path.last().key
-			late.by, late.isPartial, late.guessed[key], late.returned[key] = &by, true, waiting.isGuess, true
-			late.strayed, late.presumed[key] = &waiting.by.First, waiting.isPresumed
-			state, _ = late.resolve(waiting.base, waiting.value)
-			landed = true
-		}
-	}
-	return state, landed
-}
-
-// hasItem reports whether the record has an item, even if that is removed.
-func (r *resolution) hasItem(state forms, form int, p path) bool {
-	for at := p; len(at) > 0 && r.at(state[form], at) == nil; at = at.parent() {
-		if n := r.peek(form, at); n != nil && n.ghost != nil {
-			return true
-		}
-	}
-	return len(p) > 0 && r.at(state[form], p) != nil
-}
-
-// closeStray forgets one change that has waited, and closes its conflict unless that has others.
-func (s *session) closeStray(key entryKey, done *stray) {
-	e := s.book.entry(key)
-	e.strays = slices.DeleteFunc(slices.Clone(e.strays), func(other stray) bool {
-		return other.by == done.by && slices.Equal(other.path, done.path)
-	})
-	if !slices.ContainsFunc(e.strays, func(other stray) bool { return other.by.Op == done.by.Op }) {
-		s.result.Closed = append(s.result.Closed, done.conflict())
-		s.result.Opened = slices.DeleteFunc(s.result.Opened, func(c lens.Conflict) bool { return c.ID() == done.conflict() })
-	}
 }
 
 // finish finds the smallest cell that gives a family its forms, and lets the other families follow.

@@ -124,3 +124,23 @@ vectors:
     - bo keeps the lost side
     - v1 reads: {stock: {bolts: 9, nuts: 2, seals: 7}}
     - open conflicts: []
+---
+about: A later version names a key for the items of an array.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {name: string, rows: {type: array, merge: set, of: {k: string, n: int}}}}]}
+  - {version: 2, steps: [{split: c.name, into: [first, last], separator: "-"}]}
+given:
+  - v1 creates: {name: Ada Lee, rows: []}
+  - bo goes offline
+  - ana v1 updates: {name: Ida Lee, rows: [{k: seal, n: 1}]}
+  - bo v1 updates: {rows: [{k: seal, n: 2}]}
+  - publish: {version: 3, steps: [{add: c.rows.note, type: string, key: k}]}
+vectors:
+  a repair does not join the items that were added before that:
+    - amend: {version: 2, steps: [{split: c.name, into: [first, last], separator: " "}]}
+    - v1 reads: {rows: [{k: seal, n: 1}, {k: seal, n: 2}]}
+    - open conflicts: []
+    - bo comes back
+    - bo v1 updates: {rows: [{k: seal, n: 1}, {k: seal, n: 3}]}
+    - conflicts: []
+    - v1 reads: {rows: [{k: seal, n: 1}, {k: seal, n: 3}]}
