@@ -6,8 +6,8 @@
 
 **Cause.** By reasoning, the save claims the newer cursor.
 
-**Fix.** There is none yet.
+**Fix.** An object [keeps the date at which it was first given out](../dating-a-form.md), across a restore too. The Go client forgets its views at a restore, so such a form is undated there.
 
-**Test.** It is in [open-across-restores.test.js](../../lab/bugs/open-across-restores.test.js), and is expected to fail.
+**Test.** [dating-forms.test.js](../../lab/bugs/dating-forms.test.js).
 
-**Cost.** None so far.
+**Cost.** See [the design](../dating-a-form.md#what-it-costs).

@@ -6,8 +6,8 @@
 
 **Cause.** By the code, `hasHiddenNews` walks only the lists of the app's own version.
 
-**Fix.** **It is still open.** No fix has been tried.
+**Fix.** A removal [looks at the records that any version puts below its entry](../dating-a-form.md), when it is saved.
 
-**Test.** `lab/bugs/forms-that-are-dated-too-late.test.js` is expected to fail.
+**Test.** [dating-forms.test.js](../../lab/bugs/dating-forms.test.js), and [hidden_values_test.go](../../client/hidden_values_test.go) for the Go client.
 
-**Cost.** None.
+**Cost.** See [the design](../dating-a-form.md#what-it-costs).

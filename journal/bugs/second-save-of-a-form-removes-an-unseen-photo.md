@@ -6,8 +6,8 @@
 
 **Cause.** By the code, `findShown` takes the present document's cursor, and not that of the earlier save.
 
-**Fix.** **It is still open.** No fix has been tried.
+**Fix.** A form is now [as old as the first document or save that it equals](../dating-a-form.md), whatever order they were remembered in.
 
-**Test.** `lab/bugs/forms-that-are-dated-too-late.test.js` is expected to fail.
+**Test.** [dating-forms.test.js](../../lab/bugs/dating-forms.test.js), and [hidden_values_test.go](../../client/hidden_values_test.go) for the Go client.
 
-**Cost.** None.
+**Cost.** See [the design](../dating-a-form.md#what-it-costs).

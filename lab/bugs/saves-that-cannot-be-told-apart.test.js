@@ -2,7 +2,6 @@
 import assert from "node:assert";
 import { knownBug, show, World } from "./world.js";
 
-const json = (value) => JSON.parse(show(value));
 const CHECKS = "{type: array, of: {text: string}}";
 
 /** Ana's version shows no photos. */
@@ -34,20 +33,6 @@ knownBug(
     await ana.s.jobs.update(shown, { ...shown, isolated: true });
     await ana.s.jobs.update(shown, { ...shown, notes: "Live again" });
     assert(!ana.s.jobs.get("j").isolated, "it is still isolated");
-  },
-);
-
-knownBug(
-  "a form that is restored after a relaunch removes no unseen photo in silence",
-  /photo has gone/,
-  async () => {
-    const { w, ana, bo } = await crew({ due: [{ text: "Seal" }] });
-    const shown = json(ana.s.jobs.get("j"));
-    await bo.s.jobs.update("j", { due });
-    await w.settle();
-    await ana.launch();
-    await ana.s.jobs.update(shown, { due: [] });
-    await mustKeepPhoto(w, bo);
   },
 );
 
@@ -93,10 +78,3 @@ knownBug(
     assert.notDeepEqual(await w.conflicts(1), [], "it stays, and nobody is told");
   },
 );
-
-knownBug("a fresh whole copy removes a colleague's item with no conflict", /needless/, async () => {
-  const { w, ana } = await crew({ parts: [{ sku: "M8" }] });
-  await ana.s.jobs.update("j", { ...ana.s.jobs.get("j"), parts: [] });
-  await w.settle();
-  assert.deepEqual(await w.conflicts(1), [], "the conflict is needless");
-});

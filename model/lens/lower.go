@@ -22,6 +22,11 @@ type Author struct {
 	// Saw has, by index, the records as they were when the author began each named op. It may be short, and have nils.
 	// An op that has such a view needs no Base. For any other, only its Base can say that the author saw something older.
 	Saw []Space
+	// Opened has, by index, when the form or the copy was made that each named op comes from, which may be before its view.
+	// It may be short, and has nil for an op that is as old as its view.
+	Opened []*Opening
+	// Device is the author in the stamps of a device's own cells.
+	Device string
 	// Seed makes the ids of new items. It must be random, or a hash of something that no other edit has.
 	Seed uint64
 	// Cursor becomes that of each op.
@@ -57,6 +62,9 @@ func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, er
 		}
 		if d.saw = nil; i < len(a.Saw) {
 			d.saw = a.Saw[i]
+		}
+		if d.opening, d.isOfForm = nil, n.Base != nil; i < len(a.Opened) {
+			d.opening = a.Opened[i]
 		}
 		err := d.add(*n, nil)
 		if rejection, ok := errors.AsType[*Error](err); ok {
@@ -105,6 +113,9 @@ type draft struct {
 	idle  Op    // the last update that has turned out to write nothing
 	saw   Space // the view of the named op at hand, or nil
 	seeds uint64
+	// These two are of that op too.
+	opening  *Opening
+	isOfForm bool
 
 	// These are made once an op needs them.
 	lists         *lists
@@ -123,6 +134,7 @@ func isIdle(op *Op) bool { return !op.Create && len(op.Writes) == 0 && op.Move =
 func (d *draft) push(op Op) {
 	op.Program, op.Seen.Cursor = d.Program, d.Cursor
 	if !isIdle(&op) {
+		d.date(&op)
 		d.ops = append(d.ops, op)
 	} else {
 		d.idle = Op{Address: op.Address, Program: d.Program, Seen: Sight{Cursor: d.Cursor}}

@@ -26,7 +26,8 @@ type Device struct {
 	epoch  uint64
 	spaces map[string]*Space
 
-	added   uint64                // how many edits have been
+	viewed  uint64                // how many views have been given out
+	added   uint64                // how many edits have been added
 	ops     map[lens.Key][]queued // in the order of their edits. An item's move is under both of its records.
 	applied []*Edit               // those that have been applied, and that some copy has yet to reach
 	reached []*Edit               // see [Device.Absorbed]

@@ -23,9 +23,17 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	t, seed := s.device.t, fnv.New64a()
 	fmt.Fprint(seed, e.Writer, e.Seq)
 	author, views := lens.Author{Version: e.Version, Space: s, Saw: make([]lens.Space, len(named)), Seed: seed.Sum64()}, make([]*View, len(named))
-	author.Writer, author.Former = e.Writer, s.beforeDeletes
+	author.Writer, author.Former, author.Device = e.Writer, s.beforeDeletes, s.device.Author
+	author.Opened = make([]*lens.Opening, len(named))
+	openings := make([]opening, len(named))
 	copy(views, from)
 	for i := range named {
+		if views[i] == nil {
+			openings[i] = s.openingOf(e.Version, &named[i])
+			author.Opened[i] = &openings[i].Opening
+		} else {
+			openings[i] = views[i].opened
+		}
 		if views[i] == nil && named[i].Base != nil {
 			views[i] = s.recall(e.Version, &named[i])
 		}
@@ -57,6 +65,7 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	for i, v := range views {
 		if v != nil {
 			views[i] = v.after(byOrigin[i])
+			views[i].opened = openings[i]
 			s.views.add(views[i])
 		}
 	}

@@ -185,7 +185,7 @@ func TestAFormIsAsOldAsTheFirstViewWithItsValues(t *testing.T) {
 	w.colleague(2, update(`{"checks": [{"label": "Valve", "photo": "a.jpg"}, {"label": "Seal"}]}`))
 	w.expect(w.job(), shown)
 	e, _ := w.saveForm(shown, `{"checks": []}`)
-	w.expect(e.Ops[0].Seen, lens.Sight{Cursor: at(1)})
+	w.expect(e.Ops[0].Seen, lens.Sight{Cursor: at(2), Except: []lens.Exception{{Cursor: at(1)}}})
 }
 
 func TestAFormOfAUnionWritesTheRecordOfItsKind(t *testing.T) {

@@ -21,6 +21,11 @@ type View struct {
 	families map[family]bool
 	// isDeleted says that it shows a row as the app deleted it.
 	isDeleted bool
+	// isSaved says that it shows the values that a form has saved.
+	isSaved bool
+	// opened is when its values were first given out.
+	opened   opening
+	handouts []handout
 }
 
 type captured struct {
@@ -127,7 +132,7 @@ func (s *Space) Get(version uint32, collection, id string) (map[string]any, []le
 	if doc == nil {
 		return nil, nil, nil
 	}
-	s.views.add(r.view)
+	s.remember(r.view, doc)
 	return doc, untranslated, r.view
 }
 
@@ -136,7 +141,7 @@ func (s *Space) rememberRow(version uint32, collection string, row lens.Row) *Vi
 	if doc, _ := s.device.t.Get(version, row.Table.Name, row.Record, r); doc == nil {
 		return nil
 	}
-	s.views.add(r.view)
+	s.remember(r.view, row.Document)
 	return r.view
 }
 
@@ -181,7 +186,12 @@ func (all *views) of(name lens.Name) []*View {
 }
 
 func (all *views) add(v *View) {
-	recent := slices.DeleteFunc(slices.Clone(all.of(v.name)), v.showsAs)
+	recent := slices.Clone(all.of(v.name))
+	if i := slices.IndexFunc(recent, v.showsAs); i >= 0 {
+		old := recent[i]
+		v.opened, v.handouts = old.opened, slices.Concat(old.handouts[max(0, len(old.handouts)+1-recentHandouts):], v.handouts)
+		recent = slices.Delete(recent, i, i+1)
+	}
 	if _, ok := all.newer[v.name]; !ok && len(all.newer)%recentRecords == 0 {
 		all.newer, all.older = map[lens.Name][]*View{}, all.newer
 	}
@@ -217,32 +227,13 @@ func (s *Space) hasRecordsOf(v *View) bool {
 	return true
 }
 
-// recallHere returns the newest view that agrees with an op. If those just before it do too, the form may be as old as they are.
-func (s *Space) recallHere(version uint32, n *lens.NamedOp) (found *View) {
+func (s *Space) recallHere(version uint32, n *lens.NamedOp) *View {
 	for _, v := range slices.Backward(s.views.of(lens.Name{Collection: n.Collection, ID: n.ID})) {
-		switch agrees := v.version == version && s.device.t.Agrees(version, n, v); {
-		case agrees && found == nil:
-			found = v
-		case agrees:
-			found = found.openedAt(v)
-		case found != nil:
-			return found
+		if s.agrees(version, n, v) {
+			return v
 		}
 	}
-	return found
-}
-
-// openedAt returns v with the cursors of an earlier view. A restore or a move ends the past.
-func (v *View) openedAt(earlier *View) *View {
-	opened := *v
-	opened.records = maps.Clone(v.records)
-	for key, c := range v.records {
-		if was := earlier.records[key].sight; was.home == c.sight.home && was.cursor.Epoch == c.sight.cursor.Epoch && was.cursor.Position < c.sight.cursor.Position {
-			c.sight.cursor, c.sight.mine = was.cursor, withMine(c.sight.mine, was.mine...)
-			opened.records[key] = c
-		}
-	}
-	return &opened
+	return nil
 }
 
 // beforeDeletes ranges over the cells that a record had when the app deleted one of its rows.
@@ -286,7 +277,7 @@ func (d *Device) forgetViewsOf(erased map[lens.Address]bool) {
 // after returns the view of somebody who has saved some ops from v, and goes on working with the values that they saved.
 func (v *View) after(ops []queued) *View {
 	d, next := v.space.device, *v
-	next.records = maps.Clone(v.records)
+	next.records, next.isSaved, next.handouts = maps.Clone(v.records), true, nil
 	shown := lens.Overlay{Under: v, Top: lens.NewState(d.t)}
 	for _, q := range ops {
 		stamp := d.stampOf(q)

@@ -49,6 +49,7 @@ type world struct {
 func emptyWorld(t *testing.T, steps ...string) *world {
 	w := &world{T: t, t: translator(steps...), version: uint32(len(steps)), writer: 1}
 	w.Device = pending.New(w.t)
+	w.Author = "tablet"
 	w.SetEpoch(epoch)
 	w.a = w.Space("a")
 	w.a.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(0)})

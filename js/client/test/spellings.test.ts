@@ -160,8 +160,11 @@ test.each(Object.entries(CONTAINERS))(
       );
       round++;
       const ids = SPELLINGS.map((spelling) => `_${round}-${spelling}_`);
-      for (const id of ids) {
+      for (const id of ids)
         await bo.space(SPACE).jobs.create({ id, ...(!hasRows && { checks: [] }) });
+      await sync(bo, ana);
+      for (const id of ids) {
+        read(ana, id); // or else a copy might be from before the marks
         await save(bo, read(bo, id), START);
       }
       await sync(bo, ana, away);

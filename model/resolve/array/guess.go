@@ -29,6 +29,13 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 				owner = c.by
 			}
 		}
+		for _, inner := range r.within(p) { // the values may be in a nested item
+			for _, c := range inner.claims {
+				if inner != n && c.kind == wrote && !owner.IsColleague(r.by) && r.pathsOf(inner) != nil && !r.shows(st, p.top(), r.pathsOf(inner), &c, true) {
+					owner = c.by
+				}
+			}
+		}
 		if r.doubt(owner, p); isRemoval {
 			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
 		}

@@ -3,7 +3,7 @@
 // So such a removal is marked, and becomes a conflict if the item had any.
 
 import { equal, isPlain } from "../base/data.js";
-import { kindOf, NOBODY, START } from "../lens/index.js";
+import { kindOf, makeCell, NOBODY, setsOf, START } from "../lens/index.js";
 import type { Cell, Shape, Slot, SlotValue, SlotWrite, Type, Value } from "../lens/index.js";
 import { at, CHOSEN, idOf, listOf, strip, typeAt, type Item } from "../lens/items/index.js";
 import { baseOf } from "../replica/lay.js";
@@ -71,15 +71,18 @@ const isOneValue = ({ list }: Shape) => list!.form === "first" && list!.scalar;
 export function hiddenSlots(view: SpaceView, shape: Shape, id: string): Slot[] {
   const { reader } = view.lenses;
   const { cells } = view.record(shape.slot, id);
-  const shown = shape.fields.map(({ slot }) => ({ slot, value: reader.slotValue(slot, cells) }));
-  const others = cells.flatMap(({ slot, fill }) => (fill || shape.bySlot.has(slot) ? [] : slot));
+  const others = cells.flatMap((cell) => (cell.fill ? [] : setsOf(cell).map(({ slot }) => slot)));
   return hidden(
     view,
-    others.filter((slot) => reader.nodes.has(slot)),
+    others.filter((slot) => reader.nodes.has(slot) && !shape.bySlot.has(slot)),
     cells,
-    shown,
+    shownCells(view, shape, cells),
   );
 }
+
+/** Returns the cells of a record that has only what a version shows of another. */
+export const shownCells = ({ lenses }: SpaceView, shape: Shape, cells: readonly Cell[]): Cell[] =>
+  shape.fields.map(({ slot }) => makeCell(NOBODY, slot, lenses.reader.slotValue(slot, cells)));
 
 /** Returns those of some slots in which a record has something that does not follow from the values on show. */
 function hidden(

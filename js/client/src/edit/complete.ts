@@ -21,26 +21,20 @@ import type {
   Shape,
   SlotValue,
 } from "../lens/index.js";
-import type { Sight, SlotWrite } from "../lens/index.js";
+import type { Sight } from "../lens/index.js";
 import type { Layer, PendingOp } from "../replica/pending.js";
 import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
-import type { Opening } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import { losesHiddenEntry } from "./carry.js";
 import type { Shown } from "./shown.js";
 import { withStart } from "./starts.js";
+import { descendants, mayTakeNewer, noteUnseen, type FormWrites } from "./unseen.js";
 
 /** What a call means to do to one record. */
-export interface Intent {
-  shape: Shape;
-  id: string;
-  create?: boolean;
-  writes: SlotWrite[];
-  /** The record as a form showed it. Without it, the author saw the record as it is now. */
-  shown?: Shown;
-  /** That of the form. */
-  opening?: Opening;
+export interface Intent extends FormWrites {
+  /** How far the device had read when it last showed the form's values. */
+  cursor?: Cursor;
   wholeCopy?: boolean;
   /**
    * The writes are the change of a stray, so only their bases say what their author had seen.
@@ -64,7 +58,7 @@ const MAX_ANCESTORS = 64;
 
 /** Returns the op that is to come next in a layer. It throws if the server is sure to reject that, or to hide it. */
 export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
-  const { shape, id, create, shown, move, settle, redo } = intent;
+  const { shape, id, create, shown, move, settle, redo, age } = intent;
   const writes = [...intent.writes].sort((a, b) => a.slot - b.slot);
   const problem = !move && !settle && checkOp(shape, { id, create, writes });
   if (problem) throw invalid(`${shape.name} "${id}": ${problem}`);
@@ -87,16 +81,23 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   const needsOf = (table: number, other: string) =>
     view.record(table, other).basis.create?.stamp.op;
 
+  const seen = sightOf(
+    view,
+    layer,
+    intent,
+    create && !look.born ? unborn(view, intent, basis) : basis,
+  );
   const op: OwnOp = {
     ...addressOf(shape.slot, id, settle ?? redo ?? look),
     writes: writes.map((write) => withStart(view, { table: shape.slot, id }, basis, write)),
-    seen: sightOf(view, layer, intent, create && !look.born ? unborn(view, intent, basis) : basis),
+    seen,
   };
   if (create) op.create = true;
   else if (basis.create) op.needs = basis.create.stamp.op;
   if (create && shape.siblings.length > 1) op.through = shape.shape ?? shape.slot;
   if (writes.length === 1 && writes[0].slot === shape.list?.order) op.places = true;
-  if (intent.wholeCopy) op.wholeCopy = true;
+  const isMeant = () => age && kindOf(op) === "delete" && !mayTakeNewer(view, op, age);
+  if (intent.wholeCopy && !isMeant()) op.wholeCopy = true;
   if (move) {
     const { carries, to, ...rest } = move;
     [op.move, op.carries] = [
@@ -176,12 +177,12 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   const sight = new SightBuilder(
     view.lenses.reader,
     layer.writer,
-    cursorOf(basis) ?? intent.opening?.cursor ?? view.cursor,
+    cursorOf(basis) ?? intent.cursor ?? view.cursor,
   );
   const isDelete = kindOf(intent) === "delete";
   const touched = move ? [{ slot: move.slot, value: null }] : writes;
   sight.saw(basis, isDelete ? undefined : touched);
-  sight.sawOwn(intent.opening?.mine ?? []);
+  noteUnseen(view, sight, intent);
   for (const write of writes)
     if (losesHiddenEntry(view, view.record(shape.slot, id).cells, write))
       sight.sawNothingOf(write.slot);
@@ -202,7 +203,9 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
         undefined,
         key,
       );
-      if (deleted) for (const below of descendants(view, key)) sight.sawOnlyBefore(deleted, below);
+      if (deleted)
+        for (const below of descendants(view, key, view.lenses.shapes))
+          sight.sawOnlyBefore(deleted, below);
     }
   }
   return sight.finish();
@@ -255,17 +258,5 @@ function editedBelow(view: SpaceView, layer: Layer, root: Key): Iterable<[Key, C
         kindOf(op) === "delete" ? op.seen.cursor : undefined,
       ]);
   }
-  return found.values();
-}
-
-function descendants(view: SpaceView, root: Key): Iterable<Key> {
-  const found = new Map([[nameOfKey(root), root]]);
-  for (const parent of found.values())
-    for (const shape of view.lenses.shapes)
-      for (const { slot, to } of shape.ties)
-        for (const { id } of to.slot === parent.table
-          ? view.children(shape.slot, slot, parent.id)
-          : [])
-          found.set(nameOfKey({ table: shape.slot, id }), { table: shape.slot, id });
   return found.values();
 }

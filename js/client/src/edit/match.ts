@@ -43,13 +43,14 @@ export function match<Item extends View>(
  * Adds to some matches. A form never learns the id of an entry that it has added, and may go on to change that. Such entries are
  * matched as an array's items are, unless that takes a guess.
  */
-export function matchChanged<Item extends View & { isUnnamed?: boolean }>(
+export function matchChanged<Item extends View>(
   { fields, list }: Shape,
   seen: Item[],
   wanted: Fields[],
   matches: (Item | undefined)[],
+  unnamed: ReadonlySet<string>,
 ): void {
-  if (list!.scalar || !seen.some((item) => item.isUnnamed && !matches.includes(item))) return;
+  if (list!.scalar || !seen.some((item) => unnamed.has(item.id) && !matches.includes(item))) return;
   const type = {
     kind: "object",
     fields: Object.fromEntries(fields.map(({ path, def }) => [path, def.type])),
@@ -72,7 +73,7 @@ export function matchChanged<Item extends View & { isUnnamed?: boolean }>(
     known,
   );
   pairs.forEach((at, i) => {
-    if (seen[at]?.isUnnamed && !unsure.includes(at)) matches[i] = seen[at];
+    if (unnamed.has(seen[at]?.id) && !unsure.includes(at)) matches[i] = seen[at];
   });
 }
 

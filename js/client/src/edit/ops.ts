@@ -50,6 +50,8 @@ export type Copies = Map<string, string>;
 export class OpBuilder {
   /** The entries that a form has taken out of their lists, in this save or an earlier one, as it showed them. */
   takenOut = new Map<string, Shown>();
+  /** The ids of the entries that it last saved with no id. */
+  unnamed = new Set<string>();
 
   private readonly intents: Intent[] = [];
   /** Entries that have left their lists. They are deleted last, unless they turn up in another. */
@@ -296,7 +298,7 @@ export class OpBuilder {
     // A form that is saved twice adds its new entries once.
     const added = this.manner.form ? addedEntries.of(parent, shape.name) : [];
     const matches = match(shape, [...seen, ...added], wanted);
-    matchChanged(shape, seen, wanted, matches);
+    matchChanged(shape, seen, wanted, matches, this.unnamed);
     const kept = new Set(matches);
     for (const each of seen) if (!kept.has(each)) this.remove(shape, each);
 
@@ -306,8 +308,10 @@ export class OpBuilder {
       const known = matches[i];
       const links = positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [];
       const isUnread = this.manner.draft && values === known?.fields && links.length === 0;
-      const note = (made: Shown) =>
-        (saved[i] = Object.assign(made, { isUnnamed: values.id === undefined }));
+      const note = (made: Shown) => {
+        this.unnamed[values.id === undefined ? "add" : "delete"](made.id);
+        return (saved[i] = made);
+      };
       if (known && isUnread) saved[i] = known;
       else if (known) note(this.update(shape, known, values, links));
       else

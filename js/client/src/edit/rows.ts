@@ -29,7 +29,7 @@ import {
 import { formsOf } from "../replica/lay.js";
 import { guessesIn } from "../replica/sight.js";
 import { rowsByFields } from "../view/composed.js";
-import { lastFitting, type Opening } from "../view/opening.js";
+import { earliest, UNDATED, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
@@ -93,7 +93,7 @@ export class RowWriter {
   save(id: string, passed: Plain, values: Plain): void {
     checkNames(this.shape, id, values);
     const parent = passed[this.shape.source!.parent!];
-    const [shown, opening] = this.recalled(id, passed, parent);
+    const [shown, opening = UNDATED] = this.recalled(id, passed, parent);
     const present = this.presentRow(id, passed, parent, shown) ?? this.missing(id);
     this.change(
       shown?.record === present.record ? shown : this.asShown(present, passed),
@@ -155,7 +155,7 @@ export class RowWriter {
   /** Returns the row that a form showed, if the device remembers it, and when it first showed so. */
   private recalled(id: string, passed: Plain, parent: unknown): [Row?, Opening?] {
     const { view, source } = this;
-    const known = rowsByFields.get(passed);
+    const [known, opening] = rowsByFields.get(passed) ?? [];
     const holder =
       known?.record ??
       (typeof parent === "string" ? parent : view.composed(this.shape).get(id)?.record);
@@ -166,16 +166,12 @@ export class RowWriter {
     if (holder === undefined) return [];
     // A row that has not changed is still on show, however its neighbours have.
     const rowIn = (document: View) => rowsOf(source, holder, document).find(isShown);
+    if (known?.source.name === source.name)
+      return [(present && rowIn(present)) ?? rowIn(known.holder), opening];
     const recent = [...(present ? [present] : []), ...view.recall.earlierOf(source.name, holder)];
-    const own =
-      known?.source.name === source.name &&
-      !(present && rowIn(present)) &&
-      (known.holder as Document);
-    const [found, opening] = lastFitting(
-      own ? [own, ...recent.slice(recent.indexOf(own) + 1 || Infinity)] : recent,
-      rowIn,
-    );
-    return found ? [rowIn(found), opening ?? { cursor: found.cursor, mine: [] }] : [];
+    const fitting = recent.filter(rowIn);
+    const mayBeOlder = fitting.includes(recent.findLast((each) => !("save" in each))!);
+    return [fitting[0] && rowIn(fitting[0]), mayBeOlder ? UNDATED : earliest(fitting)];
   }
 
   /**

@@ -12,9 +12,9 @@ import { invalid } from "../base/errors.js";
 import { randomNumber } from "../base/random.js";
 import { holds, keysOf, listValue } from "../lens/index.js";
 import type { Fields, Key, Shape, Slot, Value, View } from "../lens/index.js";
-import { give, idsOf } from "../lens/items/index.js";
+import { give } from "../lens/items/index.js";
 import type { Basis } from "../replica/sight.js";
-import { lastFitting, type Opening } from "../view/opening.js";
+import { earliest, isSpreadFrom, openingOf, UNDATED, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
@@ -30,53 +30,53 @@ export interface Shown extends View {
   /** The entries that its lists have gained since. */
   unseen?: Key[];
   lists?: Shown[][];
-  /** The values as a form last saved them, which may lack defaults and the ids of new entries. */
-  given?: Fields;
-  /** The entries that a form has taken out of its lists, and may put back. */
-  takenOut?: ReadonlyMap<string, Shown>;
-  /** It is an entry that a form has saved with no id, and so will again. */
-  isUnnamed?: boolean;
 }
 
-/** Returns the document that a form showed, given the record as the app has passed it, and any earlier opening. */
-export function findShown(
-  view: SpaceView,
-  shape: Shape,
-  present: Document,
-  shown: object,
-): [Document & Shown, Opening?] {
+/** A form: what it showed, when it may have been opened, and what its last save has left it with. */
+export interface Form {
+  shown: Document & Shown;
+  opening: Opening;
+  last?: Save;
+}
+
+/** What only a form's own save can tell of it. */
+export interface Save {
+  /** The values as they were saved, which may lack defaults and the ids of new entries. */
+  given?: Fields;
+  /** The entries that the form has taken out of its lists, and may put back. */
+  takenOut: Map<string, Shown>;
+  /** The ids of the entries that it has saved with no id, and so will again. */
+  unnamed: Set<string>;
+}
+
+/** Returns a form, given the record that it showed as the app has passed it. */
+export function findForm(view: SpaceView, shape: Shape, present: Document, shown: object): Form {
   // The form may have been opened in a space that the record has since left.
   const others = [...view.all.values()].filter((other) => other !== view);
   const homeOf = ({ basis }: Document) => (basis as Basis | undefined)?.home;
   const isSame = (other?: Document) =>
     other?.id === present.id && homeOf(other) === homeOf(present);
   const known = view.recall.of(shown) ?? others.map(({ recall }) => recall.of(shown)).find(isSame);
-  if (known?.collection === shape.name) return [known, known.opening];
-  const recent: (Document & Shown)[] = [
+  if (known?.collection === shape.name) return { shown: known, opening: openingOf(known) };
+  const recent: (Document & { save?: Save })[] = [
     present,
     ...view.recall.earlierOf(shape.name, present.id),
     ...others.flatMap((other) => other.given(shape.name, present.id)).filter(isSame),
   ];
-  const [found, opening] = lastFitting(recent, ({ fields, given }) =>
-    [fields, given].some((each) => mayBeCopyOf(shown, each)),
+  const fitting = recent.filter(({ fields, save }) =>
+    [fields, save?.given].some((each) => mayBeCopyOf(shown, each)),
   );
-  // Only the form's own last save tells of the entries that it has taken out, or has added with no id.
-  const saved = recent.find(({ given }) => given && equal(given, detach(shown)));
-  if (
-    found &&
-    saved &&
-    equal(idsIn(saved), idsIn(found)) &&
-    (saved.takenOut!.size > 0 || !equal(saved.given, saved.fields))
-  )
-    return [saved, opening ?? { cursor: found.cursor, mine: [] }];
-  return [found ?? { ...present, ...asShown(view, shape, present, shown) }, opening];
+  if (!fitting[0])
+    return { shown: { ...present, ...asShown(view, shape, present, shown) }, opening: UNDATED };
+  const oldest = recent.findLast(({ save }) => !save)!;
+  const mayBeOlder = fitting.includes(oldest) && !isSpreadFrom(shape, shown, oldest);
+  const own = fitting.find(({ save }) => save?.given && equal(save.given, detach(shown)));
+  return {
+    shown: fitting[0],
+    opening: mayBeOlder ? UNDATED : earliest(fitting),
+    last: (own ?? fitting[0]).save,
+  };
 }
-
-const idsIn = ({ id, withIds, lists = [] }: View): unknown => [
-  id,
-  Array.from(withIds?.values() ?? [], idsOf),
-  lists.flat().map(idsIn),
-];
 
 /** Returns a record with the values that a form showed in place of its present ones. */
 export function asShown(view: SpaceView, shape: Shape, present: View, shown: unknown): Shown {

@@ -5,6 +5,7 @@ import { invalid, ShapeshiftError } from "../base/errors.js";
 import { isDeleted, type Fields, type Shape } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
 import { withOp, type Basis } from "../replica/sight.js";
+import { openingOf, isSpreadFrom, UNDATED, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
@@ -13,7 +14,8 @@ import { detach, isWithin, withDraft } from "./draft.js";
 import { Memo } from "./memo.js";
 import { OpBuilder, type Copies, type Manner } from "./ops.js";
 import { withLists } from "./saved.js";
-import { findShown, type Shown } from "./shown.js";
+import { findForm, type Save, type Shown } from "./shown.js";
+import { ageOf } from "./unseen.js";
 
 /** The edit that is being made. To call it adds ops, and returns what they do to each record. */
 export interface Write {
@@ -23,7 +25,12 @@ export interface Write {
   hasFailed?: boolean;
 }
 
-export type Flags = Pick<Intent, "opening" | "wholeCopy">;
+/** What is known of the form or the copy from which some values come. */
+export interface Flags {
+  opening?: Opening;
+  last?: Save;
+  wholeCopy?: boolean;
+}
 
 /**
  * By the record that a form has passed and what that showed, the paths that saves from it have changed. Another save from it may
@@ -45,9 +52,15 @@ export class RecordWriter {
 
   /** Compares some values with the record as it is now. */
   update(id: string, values: unknown): void {
+    const { view, shape } = this;
     const present = this.present(id);
-    const flags = isWholeCopy(this.shape, present, values) ? { wholeCopy: true } : {};
-    this.build(this.originsOf(id), (builder) => builder.update(this.shape, present, values), flags);
+    const wholeCopy = isWholeCopy(shape, present, values);
+    const source =
+      wholeCopy && view.given(shape.name, id).findLast((each) => isSpreadFrom(shape, values, each));
+    this.build(this.originsOf(id), (builder) => builder.update(shape, present, values), {
+      wholeCopy,
+      age: ageOf(view, present, source ? openingOf(source) : UNDATED),
+    });
   }
 
   /** Updates a record with a function that changes a draft of it. */
@@ -65,7 +78,7 @@ export class RecordWriter {
   save(id: string, passed: object, values: unknown): void {
     const { view, shape } = this;
     const present = this.present(id);
-    const [shown, opening] = findShown(view, shape, present, passed);
+    const { shown, opening, last } = findForm(view, shape, present, passed);
     const earlier = savedPaths.of(passed, shown.fields);
     const manner = { ...this.originsOf(id), passed: { view: shown, fields: passed } };
     const differsFrom =
@@ -87,10 +100,7 @@ export class RecordWriter {
         !node.hasIds &&
         /set|text/.test(reader.rules.of(slot, version) ?? ""),
     );
-    this.saveFrom(shown, values, manner, {
-      opening: opening ?? { cursor: shown.cursor, mine: [] },
-      wholeCopy,
-    });
+    this.saveFrom(shown, values, manner, { opening, last, wholeCopy });
     for (const keys of changed)
       savedPaths.add(passed, shown.fields, keys, () => !this.write.hasFailed);
   }
@@ -98,32 +108,33 @@ export class RecordWriter {
   /** The same, given the document that was on show. With no opening, that is the present one. */
   saveFrom(shown: Document & Shown, values: unknown, manner: Manner, flags: Flags): void {
     const { view, shape } = this;
-    const { opening = { cursor: view.cursor, mine: [] } } = flags;
-    const takenOut = new Map(shown.takenOut);
+    const { opening, last, wholeCopy } = flags;
+    const { cursor } = opening ? shown : view;
+    const [takenOut, unnamed] = [new Map(last?.takenOut), new Set(last?.unnamed)];
     let saved!: Shown;
     const parts = this.build(
       { ...manner, form: true },
       (builder) => {
-        builder.takenOut = takenOut;
+        Object.assign(builder, { takenOut, unnamed });
         saved = builder.update(shape, shown, values);
       },
-      flags,
+      { cursor, wholeCopy, age: opening && ageOf(view, shown, opening) },
     );
     if (parts.length === 0) return;
     // The app may pass the saved values as the record on show next time.
     noteOps(shape, saved, parts);
     for (const [key, entry] of takenOut) {
       const basis = entry.basis as Basis;
-      takenOut.set(key, { ...entry, basis: { ...basis, cursor: basis.cursor ?? opening.cursor } });
+      takenOut.set(key, { ...entry, basis: { ...basis, cursor: basis.cursor ?? cursor } });
     }
     const given =
       manner.passed && (detach({ ...manner.passed.fields, ...(values as object) }) as Fields);
     view.recall.keep({
       ...withLists(shape, saved),
-      given,
-      takenOut,
+      save: { given, takenOut, unnamed },
       collection: shape.name,
-      cursor: opening.cursor,
+      serial: shown.serial,
+      cursor,
       opening,
     } as Document);
   }
@@ -167,18 +178,15 @@ export class RecordWriter {
   private build(
     manner: Manner,
     add: (builder: OpBuilder) => unknown,
-    flags: Flags = {},
+    { cursor, ...flags }: Pick<Intent, "cursor" | "age" | "wholeCopy"> = {},
   ): PendingOp[] {
     const { write } = this;
     let parts: PendingOp[] = [];
     const stands = () => parts.length > 0 && !write.hasFailed;
     const builder = new OpBuilder(this.view, { ...manner, stands }, (write.copies ??= new Map()));
     add(builder);
-    const { opening, wholeCopy } = flags;
     return (parts = write(
-      builder
-        .finish()
-        .map((intent) => ({ ...intent, wholeCopy, opening: intent.shown && opening })),
+      builder.finish().map((intent) => ({ ...intent, ...flags, cursor: intent.shown && cursor })),
     ));
   }
 }

@@ -105,6 +105,11 @@ export class Lenses {
     return record;
   }
 
+  /** The collections and lists of every version. */
+  get shapesOfAll(): Shape[] {
+    return [...this.versions.keys()].flatMap((version) => this.reader.shapes(version));
+  }
+
   /** For pruning cells exactly as the server does. */
   get server(): Translator {
     return (this.plain ??= new Translator(this.catalog.versions.values()));

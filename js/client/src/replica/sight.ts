@@ -165,9 +165,9 @@ export class SightBuilder {
     this.except(undefined, slot, START);
   }
 
-  /** Says that a pending delete has hidden a record from the author since a cursor. */
-  sawOnlyBefore(cursor: Cursor, record?: Key): void {
-    this.except(record, 0, cursor);
+  /** Says that the author had seen a record, or one of its slots, only up to a cursor. */
+  sawOnlyBefore(cursor: Cursor, record?: Key, slot: Slot = 0): void {
+    this.except(record, slot, cursor);
   }
 
   finish(): Sight {

@@ -5,6 +5,7 @@ import { equal, freeze } from "../base/data.js";
 import { cellSets, compose, rowsOf } from "../lens/index.js";
 import type { Row, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import type { Lenses } from "../replica/lenses.js";
+import { openingOf, type Dated, type Opening } from "./opening.js";
 
 /** What a composite needs of its space's view. */
 interface SpaceView extends Source {
@@ -15,8 +16,8 @@ interface SpaceView extends Source {
   deletedDocument(shape: Shape, id: string): View | undefined;
 }
 
-/** By the fields of a row, the row that gave them to the app last. */
-export const rowsByFields = new WeakMap<object, Row>();
+/** By the fields of a row, the row that gave them to the app last, and when the first did. */
+export const rowsByFields = new WeakMap<object, [Row, Opening]>();
 
 export class Composed {
   stale = true;
@@ -63,7 +64,9 @@ export class Composed {
         rows.delete(id);
       else if (before !== fields) {
         row.view.fields = before && equal(before, fields) ? before : freeze(fields);
-        rowsByFields.set(row.view.fields, row);
+        if (!row.item) continue;
+        const opening = rowsByFields.get(row.view.fields)?.[1] ?? openingOf(row.holder as Dated);
+        rowsByFields.set(row.view.fields, [row, opening]);
       }
     }
     this.stale = false;

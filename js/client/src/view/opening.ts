@@ -1,37 +1,27 @@
-// When a form was opened. A sync can change a record in ways that the app's version does not show, and the app then keeps the same
-// object. Nothing says whether a form with that object is older than the sync, so it counts as older.
+// When a form was opened. The device may have given out the same values many times, and nothing says which of those a form has.
+// So a form is as old as the first. A copy may be older than all that the device remembers, and then has no date.
 
-import type { Cell, Cursor, Numbered, Shape, Source, View } from "../lens/index.js";
-import { FIRST_PENDING_POSITION } from "../replica/pending.js";
-import { editsIn, type Basis } from "../replica/sight.js";
+import { valueAt } from "../base/data.js";
+import type { Cursor, Numbered, Shape, View } from "../lens/index.js";
+import { cursorOf, editsIn, type Basis } from "../replica/sight.js";
 
-/** How far the device had read when it first showed some values, and which of its own edits it showed on top. */
+/** How far the device had read when it showed some values, and which of its own edits it showed on top. */
 export interface Opening {
-  cursor: Cursor;
+  /** That of the document, or 0 if there is no date. */
+  serial: number;
+  cursor?: Cursor;
   mine: readonly Numbered[];
 }
 
-interface Dated extends View {
-  cursor: Cursor;
-  opening?: Opening;
-  hasHiddenNews?: boolean;
-}
+export const UNDATED: Opening = { serial: 0, mine: [] };
 
-/** Reports whether a record, or an entry of its lists, has been written since a position in a slot that the app does not show. */
-export function hasHiddenNews(
-  source: Source,
-  shape: Shape,
-  { id, lists = [] }: View,
-  since: number,
-): boolean {
-  const isHidden = ({ stamp: { position }, slot, wide }: Cell) =>
-    position > since && position < FIRST_PENDING_POSITION && (wide || !shape.bySlot.has(slot));
-  return (
-    !!source.record(shape.slot, id)?.cells.some(isHidden) ||
-    lists.some((entries, i) =>
-      entries.some((each) => hasHiddenNews(source, shape.lists[i], each, since)),
-    )
-  );
+export interface Dated extends View {
+  /** How far the device had read its space when it was made. */
+  cursor: Cursor;
+  /** It rises with each document, which a cursor does not do across a restore. */
+  serial: number;
+  /** When its values were first given out, if that has been noted. */
+  opening?: Opening;
 }
 
 const ownEdits = ({ basis, lists = [] }: View): Numbered[] => [
@@ -39,37 +29,25 @@ const ownEdits = ({ basis, lists = [] }: View): Numbered[] => [
   ...lists.flat().flatMap(ownEdits),
 ];
 
-/** Returns the opening of a document that shows the same as an earlier one. A restore or a move ends the past. */
-export function openingAfter(
-  earlier: Dated,
-  { basis, cursor, hasHiddenNews }: Dated,
-): Opening | undefined {
-  const continues =
-    (earlier.basis as Basis).home === (basis as Basis).home &&
-    earlier.cursor.epoch === cursor.epoch &&
-    earlier.cursor.position <= cursor.position;
-  return continues
-    ? (earlier.opening ??
-        (hasHiddenNews ? { cursor: earlier.cursor, mine: ownEdits(earlier) } : undefined))
-    : undefined;
-}
+export const openingOf = (document: Dated): Opening =>
+  (document.opening ??= {
+    serial: document.serial,
+    cursor: cursorOf(document.basis as Basis) ?? document.cursor,
+    mine: ownEdits(document),
+  });
 
-/** Returns the latest of some documents that fits a form, and the opening of the first that has fitted ever since. */
-export function lastFitting<D extends Dated>(
-  latestFirst: readonly D[],
-  fits: (document: D) => unknown,
-): [D?, Opening?] {
-  const at = latestFirst.findIndex(fits);
-  const found = latestFirst[at];
-  let opening = found?.opening;
-  let later = found;
-  // The values that a form has saved were never the present ones.
-  for (const earlier of found
-    ? latestFirst.slice(at + 1).filter((each) => !("takenOut" in each))
-    : []) {
-    if (!fits(earlier)) break;
-    opening = openingAfter(earlier, later) ?? opening;
-    later = earlier;
-  }
-  return [found, opening];
+/** Returns the opening of a form that was made from one of some documents. */
+export const earliest = (documents: readonly Dated[]): Opening =>
+  documents.map(openingOf).sort((a, b) => a.serial - b.serial)[0] ?? UNDATED;
+
+/** Reports whether a copy has one of a document's own arrays, as `{ ...record }` has. Those of plain values may be shared with others. */
+export function isSpreadFrom(shape: Shape, copy: unknown, { fields }: View): boolean {
+  const own = [
+    ...shape.fields.filter(({ node }) => node.hasIds),
+    ...shape.lists.filter(({ list }) => list!.form !== "first"),
+  ];
+  return own.some(({ keys }) => {
+    const array = valueAt(fields, keys);
+    return Array.isArray(array) && array === valueAt(copy, keys);
+  });
 }

@@ -18,7 +18,7 @@ import type { Rows } from "../store/rows.js";
 import { Columns } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
-import { hasHiddenNews, openingAfter } from "./opening.js";
+import { openingOf } from "./opening.js";
 import { Readers } from "./readers.js";
 import { Recall } from "./recall.js";
 import { ShapeCache, TableCache, type Document, type Observer } from "./table-cache.js";
@@ -28,6 +28,8 @@ import { ShapeCache, TableCache, type Document, type Observer } from "./table-ca
  * few beside the documents that would all have to be made again.
  */
 export const MAX_TRACKED_CHANGES = 512;
+
+let documentsMade = 0;
 
 /** A result that the app is watching. */
 export interface LiveQuery {
@@ -144,26 +146,16 @@ export class SpaceView implements Source {
     const source = shape.readsOthers ? this.readers.watching(this, shape, id) : this;
     const made = this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
     const view: Document | undefined =
-      made && Object.assign(made, { collection: shape.name, cursor: this.cursor });
+      made &&
+      Object.assign(made, { collection: shape.name, cursor: this.cursor, serial: ++documentsMade });
     const before = cached?.view;
     if (view)
       view.fields = equal(before?.fields, view.fields) ? before!.fields : freeze(view.fields);
     if (view) this.recall.give(view.fields, view);
     if (before && before.fields !== view?.fields) this.recall.keep(before);
-    if (before && view) this.follow(shape, before, view);
+    else if (before) view!.opening = openingOf(before);
     documents.set(id, { view, stale: false });
     return view;
-  }
-
-  /** Notes in a document what a form that is as old as the one before it has missed. */
-  private follow(shape: Shape, before: Document, view: Document): void {
-    const uncached: Source = { record: (table, id) => this.peek(table, id), children: () => [] };
-    const { position } = before.cursor;
-    view.hasHiddenNews =
-      position < view.cursor.position && hasHiddenNews(uncached, shape, view, position);
-    if (before.fields !== view.fields) return;
-    view.opening = openingAfter(before, view);
-    view.hasHiddenNews ||= before.hasHiddenNews;
   }
 
   /** Returns nothing unless the record, or one of its ancestors, is deleted. */

@@ -1,23 +1,17 @@
 // What a space's view remembers of one stored table, and of one collection or list.
 
-import type { Cursor, Slot, View } from "../lens/index.js";
+import type { Slot, View } from "../lens/index.js";
 import type { Look } from "../replica/replica.js";
 import type { Table } from "../store/table.js";
 import type { Columns } from "./columns.js";
 import { Entries } from "./entries.js";
 import type { Links } from "./links.js";
-import type { Opening } from "./opening.js";
+import type { Dated } from "./opening.js";
 
 /** A record with its lists, as the app is given it. */
-export interface Document extends View {
+export interface Document extends Dated {
   /** The name of its collection. */
   collection: string;
-  /** How far the device had read its space when it was made. */
-  cursor: Cursor;
-  /** Something that the app cannot see has changed since the last document with other fields. */
-  hasHiddenNews?: boolean;
-  /** It is set if an earlier document had the very same fields before such a change. */
-  opening?: Opening;
 }
 
 /** Hears which documents of a collection may have changed. Without an id, any of them may have. */

@@ -1,0 +1,161 @@
+package client_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// oldApps is [crews] for an Ana whose version shows no photos and no escalation. Bo's does.
+func oldApps(t *testing.T) func(name string, story func(*crew)) {
+	t.Parallel()
+	node := worldOf(t, `{create: jobs, fields: {notes: string, status: {type: enum, values: [working, done]}, valves: {type: map, of: {text: string}},
+		due: {type: array, of: {text: string}}, done: {type: array, of: {text: string}}, steps: {type: list, of: {text: string}}}}, {alter: jobs.steps, type: array}`,
+		`{alter: jobs.steps, type: list}, {add: jobs.due.photo, type: string}, {add: jobs.valves.photo, type: string}, {add: jobs.steps.photo, type: string},
+		{add: jobs.steps.photos, type: list, of: {url: string}}, {enum: jobs.status, values: {working: [working], escalated: [working], done: [done]}}`)
+	spaces := 0
+	return func(name string, story func(*crew)) {
+		t.Run(name, func(t *testing.T) {
+			spaces++
+			c := &crew{ownWorld: ownWorld{&world{t, t.Context(), node.url, fmt.Sprint("north:", spaces)}, node.catalog}, storage: client.NewMemory()}
+			c.bo, c.his = c.open(c.config(2, client.NewMemory()))
+			must.Get(c.his.Create(jobs, "j", fields{"status": "working", "due": checks("Seal"), "steps": []any{fields{"id": "s", "text": "Drain"}}}))
+			c.ana, c.hers = c.open(c.config(1, c.storage))
+			c.sync(c.bo, c.ana)
+			story(c)
+		})
+	}
+}
+
+func checks(texts ...string) []any {
+	all := []any{}
+	for _, text := range texts {
+		all = append(all, fields{"text": text})
+	}
+	return all
+}
+
+func (c *crew) job() fields {
+	doc, _ := c.hers.Get(jobs, "j")
+	return doc
+}
+
+func copyOf(doc fields) (copied fields) {
+	if err := json.Unmarshal(must.Get(json.Marshal(doc)), &copied); err != nil {
+		panic(err)
+	}
+	return copied
+}
+
+func (c *crew) save(shown, set fields) *client.Edit {
+	return must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: set, Base: shown}))
+}
+
+func (c *crew) boIsTold(want bool) {
+	c.Helper()
+	if c.sync(c.ana, c.bo); len(c.bo.Conflicts()) > 0 != want || !want && len(c.ana.Conflicts()) > 0 || len(c.ana.Rejected()) > 0 {
+		c.Errorf("Bo has %d conflicts and Ana %d, and %d of her edits are rejected", len(c.bo.Conflicts()), len(c.ana.Conflicts()), len(c.ana.Rejected()))
+	}
+}
+
+var photoOfSeal = lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"due": []any{fields{"text": "Seal", "photo": "a.jpg"}}}}
+
+func (c *crew) boMakes(op lens.NamedOp) {
+	must.Get(c.his.Edit(op))
+	c.sync(c.bo, c.ana)
+}
+
+func TestAFormDestroysNoHiddenValueThatMayBeNewerInSilence(t *testing.T) {
+	run := oldApps(t)
+	for name, each := range map[string]struct {
+		his              lens.NamedOp
+		destroys, spares fields
+	}{
+		"an item's photo": {photoOfSeal, fields{"due": checks()}, fields{"due": checks("Seal", "Vent")}},
+		"a finer status":  {lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"status": "escalated"}}, fields{"status": "done"}, fields{"notes": "Gate"}},
+		"an entry's photo": {
+			lens.NamedOp{Op: "update", Collection: "jobs.steps", ID: "s", Set: fields{"photo": "a.jpg"}},
+			fields{"steps": checks()}, fields{"steps": []any{fields{"id": "s", "text": "Fill"}}},
+		},
+		"an entry's list": {
+			lens.NamedOp{Op: "create", Collection: "jobs.steps.photos", ID: "p", Parent: "s", Set: fields{"url": "a.jpg"}},
+			fields{"steps": checks()}, fields{"due": checks()},
+		},
+	} {
+		// Each returns a form that was opened before Bo's change.
+		for how, open := range map[string]func(*crew) fields{
+			"an open form": func(c *crew) fields {
+				defer c.boMakes(each.his)
+				return c.job()
+			},
+			"a copy": func(c *crew) fields {
+				c.job()
+				c.boWrites(jobs, "j", fields{"notes": "New"})
+				defer c.boMakes(each.his)
+				return copyOf(c.job())
+			},
+			"a second save": func(c *crew) fields {
+				saved := copyOf(c.job())
+				saved["notes"] = "Saved"
+				c.save(c.job(), saved)
+				c.sync(c.ana)
+				c.boMakes(each.his)
+				return saved
+			},
+			"a restored form": func(c *crew) fields {
+				shown := copyOf(c.job())
+				c.boMakes(each.his)
+				c.relaunch(1)
+				return shown
+			},
+		} {
+			for isTold, set := range map[bool]fields{true: each.destroys, false: each.spares} {
+				run(fmt.Sprint(name, "/", how, "/", isTold), func(c *crew) {
+					shown := open(c)
+					c.hers.List(jobs)
+					c.save(shown, set)
+					c.boIsTold(isTold)
+				})
+			}
+		}
+		run(name+"/a later form", func(c *crew) {
+			c.job()
+			c.boMakes(each.his)
+			c.save(c.job(), each.destroys)
+			c.boIsTold(false)
+		})
+		run(name+"/a copy with a later value", func(c *crew) {
+			c.job()
+			c.boMakes(each.his)
+			c.boWrites(jobs, "j", fields{"notes": "New"})
+			c.save(copyOf(c.job()), each.destroys)
+			c.boIsTold(false)
+		})
+	}
+	run("a change that was taken back", func(c *crew) {
+		c.job()
+		c.boWrites(jobs, "j", fields{"status": "done"})
+		c.boWrites(jobs, "j", fields{"status": "working"})
+		c.save(copyOf(c.job()), fields{"status": "done"})
+		c.boIsTold(false)
+	})
+}
+
+func TestAWholeCopyRemovesAnEntryWithAConflictOnlyIfItMayBeOlder(t *testing.T) {
+	run := oldApps(t)
+	for _, isStale := range []bool{false, true} {
+		run(fmt.Sprint(isStale), func(c *crew) {
+			job := c.job()
+			if c.boWrites("jobs.steps", "s", fields{"text": "Fill"}); !isStale {
+				job = c.job()
+			}
+			job["steps"] = checks()
+			must.Get(c.hers.Update(jobs, "j", job))
+			c.boIsTold(isStale)
+		})
+	}
+}

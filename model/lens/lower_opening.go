@@ -1,0 +1,205 @@
+package lens
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A form's values prove that its user has seen whatever they show. They prove nothing about what its version cannot show, such as
+// an item's photo or a finer figure. So where a save destroys such a value, it claims only what the device had when the form was opened.
+
+// An Opening is what a device had seen when it first gave out the values of a form, or of a copy of a record.
+type Opening struct {
+	// Cursor has only the present epoch if IsUndated is set.
+	Cursor    Cursor
+	Mine      []Numbered
+	IsUndated bool
+}
+
+// date takes out of an op's sight the hidden values that it destroys, as far as they may be newer than its form.
+func (d *draft) date(op *Op) {
+	sh := d.shape(d.Version, op.Table)
+	if d.opening == nil || sh == nil || !d.isOfForm && !op.WholeCopy {
+		return
+	}
+	a := age{d, op, d.opening.Cursor}
+	if d.opening.IsUndated { // even such a copy is no older than its record
+		root, r := sh, d.now().Record(op.Table, op.ID)
+		for root.List != nil && r.Exists() {
+			root, r = root.parent, d.now().Record(root.parent.Slot, r.Text(root.Link.Slot))
+		}
+		if r.Exists() && r.Born/MaxOps < PendingPosition {
+			a.since.Position = r.Born / MaxOps
+		}
+	}
+	switch {
+	case op.Kind() == Delete && d.isOfForm:
+		a.dateDelete()
+	case op.Kind() == Delete: // a copy has all the work that is older than it is
+		op.WholeCopy = slices.ContainsFunc(a.family(), func(key Key) bool { return len(a.newCells(key)) > 0 })
+	case d.isOfForm:
+		for i := range op.Writes {
+			a.dateWrite(sh, &op.Writes[i])
+		}
+	}
+}
+
+// An age is an op with the least that its author's device had read when its form was opened.
+type age struct {
+	*draft
+	op    *Op
+	since Cursor
+}
+
+func (a age) missed(record Key, slot schema.Slot) {
+	if record == a.op.Key {
+		record = Key{}
+	}
+	a.except(Exception{Record: record, Slot: slot, Cursor: a.since})
+	a.op.Seen.Mine = slices.DeleteFunc(slices.Clone(a.opening.Mine), func(n Numbered) bool { return n.Writer == a.Writer })
+}
+
+func (a age) except(x Exception) {
+	if !slices.Contains(a.op.Seen.Except, x) {
+		a.op.Seen.Except = append(a.op.Seen.Except, x)
+	}
+}
+
+// newCells returns the logged cells of a record that the form may not have had.
+func (a age) newCells(key Key) []Cell {
+	return slices.DeleteFunc(a.now().Record(key.Table, key.ID).withOwnCells().Cells, func(c Cell) bool {
+		isOld := c.Position <= a.since.Position && (c.Epoch == a.since.Epoch || a.opening.IsUndated)
+		return isOld || c.Position >= PendingPosition
+	})
+}
+
+// news returns the slots in which those are a colleague's. A cell of several slots may hold anybody's work.
+func (a age) news(key Key) (slots []schema.Slot) {
+	for _, c := range a.newCells(key) {
+		for set := range c.All {
+			if c.Wide != nil || c.Author != a.Device {
+				slots = append(slots, set.Slot)
+			}
+		}
+	}
+	return slots
+}
+
+// family returns the op's record, and those that any version puts below it.
+func (a age) family() []Key {
+	found, met := []Key{a.op.Key}, map[Key]bool{a.op.Key: true}
+	for i := 0; i < len(found); i++ {
+		for _, link := range a.Below(found[i].Table) {
+			for id, r := range a.now().Children(link.Table, link.Slot, found[i].ID) {
+				if key := (Key{link.Table, id}); !met[key] && r.Text(link.Slot) == found[i].ID {
+					found, met[key] = append(found, key), true
+				}
+			}
+		}
+	}
+	slices.SortFunc(found, Key.Compare)
+	return found
+}
+
+func (a age) dateDelete() {
+	for _, key := range a.family() {
+		sh, news := a.shape(a.Version, key.Table), a.news(key)
+		switch {
+		case len(news) == 0:
+		case key == a.op.Key || sh != nil && sh.List != nil && sh.List.Form != schema.AsFirst:
+			for _, hidden := range a.hiddenSlots(sh, key.ID) {
+				if slices.Contains(news, hidden.Slot) {
+					a.missed(key, hidden.Slot)
+				}
+			}
+		default:
+			a.missed(key, 0)
+		}
+	}
+}
+
+func (a age) dateWrite(sh *shape, w *Write) {
+	s := a.Slot(w.Slot)
+	isHidden := func(slot schema.Slot) bool {
+		return slot != s.ID && sh.bySlot[slot] == nil && slices.Contains(s.Field(), a.Slot(slot))
+	}
+	if s == nil || !slices.ContainsFunc(a.news(a.op.Key), isHidden) || a.ShowsAsDifference(w, a.Version) ||
+		w.Value.Decode() != nil && !s.Holds(w.Value.Decode()) { // the op is yet to be validated
+		return
+	}
+	hasItems := slices.ContainsFunc(s.Field(), (*Slot).HasItems)
+	for _, item := range a.destroyedBy(sh, s, w) {
+		switch {
+		case !hasItems:
+			a.missed(a.op.Key, s.ID)
+		case !a.opening.IsUndated: // the server judges items by their record's cursor. Without a date, that would disown the visible values too
+			a.missed(a.op.Key, 0)
+		case item == "":
+			a.except(Exception{Slot: s.ID, NoCursor: true})
+		default:
+			w.guess(item)
+		}
+	}
+}
+
+// destroyedBy returns the hidden ids of the items in which a write destroys a value that is not on show, and "" for one outside any item.
+func (a age) destroyedBy(sh *shape, s *Slot, w *Write) (ids []string) {
+	key, laid := a.op.Key, Overlay{a.now(), NewState(a.Translator)}
+	now := a.Fold(key.Table, a.now().Record(key.Table, key.ID).Cells)
+	var shown []Cell
+	for _, form := range s.Field() {
+		if form == s || sh.bySlot[form.ID] != nil {
+			shown = append(shown, Cell{Set: Set{form.ID, encoded(now[form.Index].Value)}})
+		}
+	}
+	laid.Lay(&Op{Address: a.op.Address, Writes: []Write{*w}}, Stamp{Position: draftPosition, Version: a.Version})
+	implied, after := a.FoldField(s, shown), a.FoldField(s, laid.Record(key.Table, key.ID).Cells)
+	for _, form := range s.Field() {
+		in := func(state Values) any {
+			if s.hasItems {
+				return state[form.Index].Value
+			}
+			return form.Bare(state[form.Index].Value)
+		}
+		ids = append(ids, destroyed(in(now), in(implied), in(after), "")...)
+	}
+	return ids
+}
+
+// destroyed compares a value with what the values on show imply, and with what it becomes.
+func destroyed(now, implied, after any, item string) (ids []string) {
+	if now == nil || equal(now, implied) || equal(now, after) {
+		return nil
+	}
+	object, isObject := now.(map[string]any)
+	if array, _ := now.([]any); len(array) > 0 && items.ID(array[0]) != "" {
+		object = members(now)
+	} else if !isObject {
+		return []string{item}
+	} else if id := items.ID(implied); id != "" {
+		item = id
+	}
+	shown, next := members(implied), members(after)
+	for name, part := range object {
+		ids = append(ids, destroyed(part, shown[name], next[name], item)...)
+	}
+	if isObject && after == nil && len(ids) > 0 {
+		return []string{item}
+	}
+	return ids
+}
+
+// members returns those of an object, or the items of an array by their hidden ids.
+func members(v any) map[string]any {
+	if object, isObject := v.(map[string]any); isObject {
+		return object
+	}
+	array, _ := v.([]any)
+	byID := make(map[string]any, len(array))
+	for _, item := range array {
+		byID[items.ID(item)] = item
+	}
+	return byID
+}

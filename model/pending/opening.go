@@ -1,0 +1,77 @@
+package pending
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"weak"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// The device may have given out the same values many times, and nothing says which of those a copy was made from. So a copy is as
+// old as the first. It may be older than all that the device remembers, and then has no date.
+
+// recentHandouts is how many of the maps that have been made from equal views are remembered.
+const recentHandouts = 16
+
+// An opening is what a device had seen when it gave out some values.
+type opening struct {
+	// serial rises with each view. It is 0 if there is no date.
+	serial uint64
+	lens.Opening
+}
+
+// A handout is a map that the app has been given. It dates a form exactly.
+type handout struct {
+	identity weak.Pointer[byte]
+	opening
+}
+
+func identityOf(doc map[string]any) *byte { return (*byte)(reflect.ValueOf(doc).UnsafePointer()) }
+
+// remember keeps a view that has just been read, from which the app is given doc.
+func (s *Space) remember(v *View, doc map[string]any) {
+	s.device.viewed++
+	v.opened = opening{s.device.viewed, lens.Opening{Cursor: s.copy.Cursor}}
+	for _, c := range v.records {
+		if v.opened.Mine = withMine(v.opened.Mine, c.sight.mine...); c.sight.hasCopy && c.sight.cursor.Position < v.opened.Cursor.Position {
+			v.opened.Cursor = c.sight.cursor
+		}
+	}
+	slices.SortFunc(v.opened.Mine, func(a, b lens.Numbered) int { return cmp.Compare(a.Writer, b.Writer) })
+	v.handouts = []handout{{weak.Make(identityOf(doc)), v.opened}}
+	s.views.add(v)
+}
+
+// openingOf returns when the form of an op was opened, or else when the record was read that its values may be a copy of.
+func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
+	var oldest, earliest *View
+	doc := n.Base
+	if doc == nil {
+		doc = n.Set
+	}
+	for _, space := range s.device.spaces {
+		for _, v := range space.views.of(lens.Name{Collection: n.Collection, ID: n.ID}) {
+			if !v.isSaved && (oldest == nil || v.opened.serial < oldest.opened.serial) {
+				oldest = v
+			}
+			for _, h := range v.handouts {
+				if doc != nil && h.identity.Value() == identityOf(doc) {
+					return h.opening
+				}
+			}
+			if n.Base != nil && (earliest == nil || v.opened.serial < earliest.opened.serial) && s.agrees(version, n, v) {
+				earliest = v
+			}
+		}
+	}
+	if earliest == nil || oldest != nil && s.agrees(version, n, oldest) {
+		return opening{0, lens.Opening{Cursor: lens.Cursor{Epoch: s.copy.Cursor.Epoch}, IsUndated: true}}
+	}
+	return earliest.opened
+}
+
+func (s *Space) agrees(version uint32, n *lens.NamedOp, v *View) bool {
+	return v.version == version && s.device.t.Agrees(version, n, v)
+}
