@@ -138,7 +138,7 @@ func (r *replay) checkOwnStep(p *place, step *lens.Step) {
 		left := r.frozen[key]
 		if delete(r.frozen, key); present != nil || left == nil {
 			fail("%q has arrived in a space without leaving another")
-		} else if r.judge.Replaced(t, key, left, e.Whole, isAmended); !isAmended && len(left.Conflicts) != len(e.Whole.Conflicts) {
+		} else if r.judge.Arrived(t, key, left, e.Whole); !isAmended && len(left.Conflicts) != len(e.Whole.Conflicts) {
 			fail("%q has not arrived with the conflicts that it had")
 		}
 	case e.Kind == lens.Drop && e.Space != "":
