@@ -51,6 +51,7 @@ type Config struct {
 type Leader struct {
 	config   Config
 	handlers sync.Map // name -> Handler
+	wide     sync.Map // shard -> the lock of its wide transactions
 	gate     atomic.Pointer[func(shard uint32, epoch uint64) bool]
 
 	ctx     context.Context // of its proposals, which outlast those who wait for them

@@ -250,6 +250,9 @@ func (l *Leader) commit(replica *space.Replica, tx *Tx) (err error) {
 	defer replica.Contain(&err)
 	tx.memos.measure()
 	commands, changes, err := tx.Finish()
+	if err == nil && tx.RowsWritten() >= wideRows {
+		defer l.awaitWideTurn(replica.ID)()
+	}
 	for i := 0; i < len(commands) && err == nil; i++ {
 		var result command.Result
 		if result, err = l.propose(replica.ID, tx.Epoch(), commands[i]); err == nil {

@@ -107,7 +107,7 @@ func (tx *Tx) Install(w *Rewrite) bool {
 
 // merge returns a page's records with the tail's steps on some of them made, and whether there were any.
 func (p *packer) merge(page *Page, keys []lens.Key) (merged []storedRecord, changed bool) {
-	var own []touch
+	var own []*touch
 	needsConflicts := false
 	for _, k := range keys {
 		own = p.tail.appendTouches(own[:0], k, page.AsOf, p.tail.through)
@@ -147,7 +147,7 @@ func (p *packer) merge(page *Page, keys []lens.Key) (merged []storedRecord, chan
 }
 
 // install is [View.install] for a record that is needed only until the next call.
-func (p *packer) install(stored storedRecord, conflicts []lens.Conflict, own []touch) *resolve.Record {
+func (p *packer) install(stored storedRecord, conflicts []lens.Conflict, own []*touch) *resolve.Record {
 	const usualCells, entryBytes = 64, 128
 	historyBytes := len(stored.ledger) + len(stored.Body)
 	for i := range own {
@@ -159,7 +159,7 @@ func (p *packer) install(stored storedRecord, conflicts []lens.Conflict, own []t
 }
 
 // closesConflicts reports whether a step may close conflicts that its record had before.
-func closesConflicts(t touch) bool {
+func closesConflicts(t *touch) bool {
 	return t.effect != nil && (len(t.effect.Closed) > 0 || t.effect.Kind == lens.Put || t.effect.Kind == lens.Drop || t.effect.Kind == lens.Erase)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // touchesOf returns the steps on a record after a position, in order.
-func (v *View) touchesOf(record lens.Key, after uint64) (own []touch) {
+func (v *View) touchesOf(record lens.Key, after uint64) (own []*touch) {
 	v.eachTail(func(t *tail, through uint64) { own = t.appendTouches(own, record, after, through) })
 	return own
 }
@@ -39,7 +39,9 @@ func (v *View) recordIn(p *Page, k lens.Key, withConflicts bool) *lens.Record {
 	}
 	var step lens.Step
 	own := v.touchesOf(k, p.AsOf)
-	for i := range own {
+	// A slice that doubles is copied in a step which Go cannot interrupt. The garbage collector waits for that, and every request for it.
+	record.Cells = slices.Grow(record.Cells, len(own))
+	for i := 0; i < len(own) && v.snapshot.Step(); i++ {
 		own[i].step(k, &v.edit, &step)
 		if lens.Install(record, &step); !withConflicts {
 			record.Conflicts = nil
@@ -71,7 +73,7 @@ func (p *Page) WithoutConflicts(k lens.Key) *resolve.Record {
 	return p.view.install(stored, nil, nil)
 }
 
-func (p *Page) wholeAfter(k lens.Key, own []touch) *resolve.Record {
+func (p *Page) wholeAfter(k lens.Key, own []*touch) *resolve.Record {
 	var stored storedRecord
 	var conflicts []lens.Conflict
 	if i, found := p.Find(k); found {
@@ -88,12 +90,12 @@ type storedRecord struct {
 }
 
 // install opens a record that has some conflicts, and makes steps on it.
-func (v *View) install(stored storedRecord, conflicts []lens.Conflict, own []touch) *resolve.Record {
+func (v *View) install(stored storedRecord, conflicts []lens.Conflict, own []*touch) *resolve.Record {
 	return v.installIn(new(resolve.Record), nil, stored, conflicts, own)
 }
 
 // installIn is install in the memory of a missing record, and with some room for the history.
-func (v *View) installIn(whole *resolve.Record, room []byte, stored storedRecord, conflicts []lens.Conflict, own []touch) *resolve.Record {
+func (v *View) installIn(whole *resolve.Record, room []byte, stored storedRecord, conflicts []lens.Conflict, own []*touch) *resolve.Record {
 	if stored.Body != "" {
 		err := wire.DecodeRecord(stored.Body, &whole.Record)
 		if whole.Conflicts = conflicts; err == nil {

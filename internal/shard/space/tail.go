@@ -167,13 +167,13 @@ func (v *View) indexParents(t *tail, step *lens.Step) {
 	}
 }
 
-// appendTouches appends a record's touches after one position and through another, in order.
-func (t *tail) appendTouches(own []touch, record lens.Key, after, through uint64) []touch {
+// appendTouches appends a record's touches after one position and through another, in order. They never change, so they outlast the lock.
+func (t *tail) appendTouches(own []*touch, record lens.Key, after, through uint64) []*touch {
 	first := len(own)
 	i, ok := t.last[record]
 	for ; ok && i >= 0 && t.touches[i].position > after; i = t.touches[i].previous {
 		if t.touches[i].position <= through {
-			own = append(own, t.touches[i])
+			own = append(own, &t.touches[i])
 		}
 	}
 	slices.Reverse(own[first:])

@@ -54,6 +54,9 @@ func (tx *Tx) Basis() command.Basis {
 // Size returns about how many bytes the transaction has written.
 func (tx *Tx) Size() int { return tx.size }
 
+// RowsWritten returns how many rows the transaction has put or deleted.
+func (tx *Tx) RowsWritten() int { return tx.written.Len() }
+
 // Put writes a row. It keeps the value.
 func (tx *Tx) Put(kind Kind, key, value string) {
 	tx.write(command.Row{Key: kind.letter + key, Value: value})

@@ -41,6 +41,14 @@ func (o *Overlay) Get(key string) (row command.Row, ok bool) {
 	return command.Row{Key: key, Value: w.value, Deleted: w.deleted}, ok
 }
 
+// Len returns how many keys have a write.
+func (o *Overlay) Len() int {
+	if o.tree == nil {
+		return 0
+	}
+	return o.tree.Len()
+}
+
 // All ranges over the writes in order of key.
 func (o *Overlay) All(yield func(command.Row) bool) {
 	if o.tree != nil {
