@@ -9,8 +9,14 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// stretch is how long a [Yielder] lets its goroutine work.
-const stretch = 500 * time.Microsecond
+// A [Yielder] lets its goroutine work for minStretch, while a round of the scheduler takes no more than briskRound. In an overload a round
+// takes far longer, and computations that had only that much of each would hardly get on. So they then have a share of the excess.
+const (
+	minStretch, maxStretch = 500 * time.Microsecond, 25 * time.Millisecond
+	briskRound             = 10 * time.Millisecond
+	// stretchesPerRound is more than pass for each core in one round, or their own work would make the rounds ever longer.
+	stretchesPerRound = 6
+)
 
 // A Yielder gives a long computation a lower priority than all other goroutines.
 //
@@ -22,9 +28,10 @@ type Yielder struct {
 	// Waited is how long it has spent in Yield.
 	Waited time.Duration
 	// Line, if set, is shared by computations of which the oldest should be finished first. Otherwise all take turns.
-	Line *Turnstile
-	woke time.Time
-	rank int64
+	Line    *Turnstile
+	woke    time.Time
+	rank    int64
+	stretch time.Duration
 }
 
 // yielders keeps hundreds of computations from all going on in one round.
@@ -33,10 +40,12 @@ var yielders = Turnstile{Slice: 4 * time.Millisecond, PerCore: 2}
 // Yield lets other work go first, if it has not done so for a while. Its first call only starts the clock.
 func (y *Yielder) Yield() {
 	if y.woke.IsZero() {
-		y.woke, y.rank = time.Now(), Arrival()
-	} else if time.Since(y.woke) > stretch {
+		y.woke, y.rank, y.stretch = time.Now(), Arrival(), minStretch
+	} else if time.Since(y.woke) > y.stretch {
 		began := time.Now()
-		if Round(); y.Line != nil {
+		Round()
+		y.stretch = min(max((time.Since(began)-briskRound)/stretchesPerRound, minStretch), maxStretch)
+		if y.Line != nil {
 			_ = y.Line.Pass(context.Background(), y.rank)
 		} else {
 			_ = yielders.Pass(context.Background(), Arrival())

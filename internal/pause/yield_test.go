@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestAComputationThatYieldsLetsAReaderOnItsCoreGoFirst(t *testing.T) {
@@ -65,5 +66,37 @@ func TestComputationsThatYieldTogetherShareTheirDescriptors(t *testing.T) {
 	}
 	if yielding.Wait(); open() > before+2 {
 		t.Errorf("they have left %d descriptors open", open()-before)
+	}
+}
+
+// The other work stands for thousands of devices that ping. It takes 60 ms of each round.
+func TestAComputationGetsOnWhileRoundsAreLong(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	spin := func(d time.Duration) {
+		for began := time.Now(); time.Since(began) < d; {
+		}
+	}
+	const steps, others = 100, 12
+	var isDone atomic.Bool
+	var all sync.WaitGroup
+	for range others {
+		all.Go(func() {
+			for ; !isDone.Load(); runtime.Gosched() {
+				spin(5 * time.Millisecond)
+			}
+		})
+	}
+	var y Yielder
+	waits := 0
+	for range steps {
+		spin(minStretch)
+		before := y.Waited
+		if y.Yield(); y.Waited > before {
+			waits++
+		}
+	}
+	isDone.Store(true)
+	if all.Wait(); waits > steps/2 {
+		t.Errorf("it has stood back %d times in %d steps", waits, steps)
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/gobwas/ws"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/pause/pausetest"
 )
 
@@ -37,5 +40,33 @@ func TestACrowdOfHandshakesLeavesRoom(t *testing.T) {
 		if all.Wait(); served.Load() == 0 {
 			t.Error("nobody was served")
 		}
+	})
+}
+
+func TestACrowdOfMessagesLeavesRoom(t *testing.T) {
+	defer socket.ShortenListening()()
+	r := newRig(t, false, pausetest.Crowd)
+	accepted := map[net.Conn]*socket.Conn{}
+	for range pausetest.Crowd {
+		device, c := r.dialRaw()
+		accepted[device] = c
+	}
+	pausetest.LeavesRoom(t, func(answer func()) {
+		var all sync.WaitGroup
+		for _, c := range accepted {
+			all.Go(func() {
+				if _, err := c.Next(); err != nil {
+					t.Error(err)
+				}
+				answer()
+			})
+		}
+		for range 3 { // so that they all wait for the network
+			pause.Round()
+		}
+		for device := range accepted {
+			must.Get(device.Write(masked(ws.NewBinaryFrame([]byte("ping")))))
+		}
+		all.Wait()
 	})
 }

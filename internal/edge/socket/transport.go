@@ -3,12 +3,16 @@ package socket
 import (
 	"bufio"
 	"container/list"
+	"context"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -158,6 +162,10 @@ func (t *transport) closeLocked() error {
 	return t.Conn.Close()
 }
 
+// listening paces the connections that have something new to read. In an overload every device waits for a verdict, and pings twice a
+// second. If they were all served as they woke, the heartbeats of other nodes would wait behind thousands of them.
+var listening = pause.Turnstile{Slice: 40 * time.Millisecond, PerCore: 16}
+
 // A reader reads a socket through [read], and waits for it in Go's poller.
 type reader struct {
 	raw syscall.RawConn
@@ -166,20 +174,30 @@ type reader struct {
 	into []byte
 	n    int
 	err  error
+	// waits says that the last read has found nothing.
+	waits bool
 }
 
 func newReader(raw syscall.RawConn) *reader {
 	r := &reader{raw: raw}
 	r.try = func(fd uintptr) bool {
+		if r.waits { // it has woken, and must now take its turn
+			return true
+		}
 		r.n, r.err = read(int(fd), r.into)
-		return r.err != syscall.EAGAIN
+		r.waits = r.err == syscall.EAGAIN
+		return !r.waits
 	}
 	return r
 }
 
 func (r *reader) Read(p []byte) (int, error) {
-	r.into = p
+	r.into, r.waits = p, false
 	err := r.raw.Read(r.try)
+	for ; err == nil && r.waits; err = r.raw.Read(r.try) {
+		r.waits = false
+		_ = listening.Pass(context.Background(), pause.Arrival())
+	}
 	r.into = nil
 	switch {
 	case err != nil:

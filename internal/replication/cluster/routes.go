@@ -33,10 +33,12 @@ type hop struct {
 
 // A route is this node's newest belief about one group's leader.
 type route struct {
-	hop     atomic.Pointer[hop]
-	seeking atomic.Bool
-	waiting atomic.Int32 // requests that wait for a leader to be known
-	mu      sync.Mutex   // orders replacements
+	hop        atomic.Pointer[hop]
+	seeking    atomic.Bool
+	waiting    atomic.Int32 // requests that wait for a leader to be known
+	overdue    atomic.Int32 // requests that have waited for over suspectInterval
+	suspecting atomic.Bool
+	mu         sync.Mutex // orders replacements
 }
 
 func (r *route) init() { r.replace("", 0) }
@@ -125,15 +127,18 @@ func (n *Node) askClaim(group uint64, addr string) bool {
 
 // suspect seeks a group's leader at intervals, until the function that it returns is called.
 func (n *Node) suspect(group uint64) (stop func()) {
-	var stopped atomic.Bool
+	route := &n.groups[group].route
 	timer := time.AfterFunc(suspectInterval, func() {
-		for live := true; live && !stopped.Load(); live = pause.For(n.ctx, suspectInterval) {
+		// Thousands of requests may be overdue at once, and one goroutine seeks for them all.
+		for route.overdue.Add(1); route.overdue.Load() > 0 && n.ctx.Err() == nil && !route.suspecting.Swap(true); route.suspecting.Store(false) {
 			n.seek(group)
+			pause.For(n.ctx, suspectInterval)
 		}
 	})
 	return func() {
-		stopped.Store(true)
-		timer.Stop()
+		if !timer.Stop() {
+			route.overdue.Add(-1)
+		}
 	}
 }
 
