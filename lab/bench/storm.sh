@@ -8,7 +8,7 @@
 # NODE_CORES and FLEET_CORES pin the nodes and the generator, as in 0-5. SERVE_FLAGS go to the nodes. KEEP names a directory for the
 # report and the logs. With PROFILE=SECONDS, that also gets each node's CPU profile from the start of the timed phase.
 # CORES gives each node that many of NODE_CORES to itself. FLEET is another binary to generate the load. TLS=1 encrypts every connection.
-# ZONES puts the nodes in so many zones. FAULT=kill or FAULT=freeze takes the first zone away for 6 s, from 3 s into the timed phase,
+# ZONES puts the nodes in so many zones. FAULT=kill or FAULT=freeze takes the first zone away for 6 s, from FAULT_AT (3) s into the timed phase,
 # and FAULT=roll restarts every node in turn. After LIMIT seconds the run is stopped, and reports what it has.
 set -euo pipefail
 [ $# -ge 2 ] || { sed -n '2,12s/^# \?//p' "$0" >&2; exit 2; }
@@ -78,7 +78,7 @@ if [ -n "${PROFILE:-}" ]; then
 	done
 fi
 zone=$(seq 0 "${ZONES:-$nodes}" $((nodes - 1)))
-[ -z "${FAULT:-}" ] || sleep 3
+[ -z "${FAULT:-}" ] || sleep "${FAULT_AT:-3}"
 case ${FAULT:-} in
 kill) for i in $zone; do kill -KILL "${pids[i]}"; done; sleep 6; for i in $zone; do start "$i"; done ;;
 freeze) for i in $zone; do kill -STOP "${pids[i]}"; done; sleep 6; for i in $zone; do kill -CONT "${pids[i]}"; done ;;

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -13,7 +15,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 )
 
-var givenCapacity = flag.Int("capacity", 0, "for the sweep, the `edits` a second that the nodes can decide (default measured)")
+var (
+	givenCapacity = flag.Int("capacity", 0, "for the sweep, the `edits` a second that the nodes can decide (default measured)")
+	loads         = flag.String("loads", "2,4,8,2+kill,4+kill,8+kill", "for the sweep, the `multiples` of the capacity to offer")
+	pinned        = flag.String("pin", "", "for the sweep, the `cores` that the nodes share, as in 0-2 (default all)")
+)
 
 const (
 	// The rate of verdicts is judged over every stretch of sweepWindow seconds in which edits were waiting.
@@ -45,19 +51,17 @@ func sweepOverload() {
 		}
 	}
 	var broken []string
-	for _, load := range []struct {
-		name  string
-		times int
-		kills bool
-	}{{"2 times", 2, false}, {"4 times", 4, false}, {"8 times", 8, false}, {"2 times, a kill", 2, true}, {"4 times, a kill", 4, true}, {"8 times, a kill", 8, true}} {
-		f := playFlood(load.name, load.times*capacity, load.kills)
+	for load := range strings.SplitSeq(*loads, ",") {
+		times, kills := strings.CutSuffix(load, "+kill")
+		f := playFlood(load, must(strconv.Atoi(times))*capacity, kills)
 		demand := func(holds bool, otherwise string) {
 			if !holds {
-				broken = append(broken, fmt.Sprintf("at %s, %s", load.name, otherwise))
+				broken = append(broken, fmt.Sprintf("at %s, %s", load, otherwise))
 			}
 		}
 		demand(f.worst > capacity/2, fmt.Sprintf("verdicts fell to %d a second", f.worst))
 		demand(f.peakBytes <= fatalMemory, "a node took too much memory")
+		demand(f.LagP99 < float64(overloadFor.Milliseconds()/10), "the generator could not offer that much: give the nodes fewer cores")
 		demand(f.leaders+f.voters == 0, "leaders or voters changed")
 	}
 	if len(broken) > 0 {
@@ -69,6 +73,7 @@ func sweepOverload() {
 func playFlood(name string, rate int, kills bool) (f flood) {
 	c := newSecureCluster(3).start()
 	defer c.remove()
+	c.pin()
 	var beside sync.WaitGroup
 	options := c.options()
 	options.Began = func() {
@@ -78,11 +83,12 @@ func playFlood(name string, rate int, kills bool) (f flood) {
 				check(c.Nodes[0].Kill())
 				time.Sleep(killedFor)
 				check(c.Nodes[0].Start())
+				c.pin()
 			}
 		})
 	}
 	f.Report = c.passed(must(fleet.Run(ctx, slice("national", 1,
-		"fleet={devices: 6000, depots: 20, large_crews: [], links: []}", "data={crew_records: 200, depot_records: 20, record_bytes: 0}",
+		"fleet={devices: 6000, depots: 200, large_crews: [], links: []}", "data={crew_records: 200, depot_records: 20, record_bytes: 0}",
 		"edits.delete=0", "waves=[]", "targets=[]", "warmup=0s", "timeout=10m", "checks.history_records=0",
 		fmt.Sprint("live.rate=", rate), fmt.Sprint("duration=", *overloadFor)), options)))
 	beside.Wait()
@@ -134,4 +140,10 @@ func (c *cluster) changes() (leaders, voters int) {
 		voters += strings.Count(string(must(os.ReadFile(s.LogFile()))), "changing the voters")
 	}
 	return leaders, voters
+}
+
+func (c *cluster) pin() {
+	for i := 0; i < len(c.Nodes) && *pinned != ""; i++ {
+		check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", *pinned, fmt.Sprint(c.Nodes[i].Pid())).Run())
+	}
 }
