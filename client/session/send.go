@@ -103,6 +103,11 @@ func (c *connection) plan(ctx context.Context, now time.Time) (time.Time, error)
 	if isDelivered := mayPush && !more && c.window.Open() && len(c.pushes.flights) == 0; isDelivered && c.refusal != "" {
 		return now, &wire.Close{Cause: wire.UpgradeRequired, Reason: c.refusal}
 	}
+	// A question goes behind the edits. It waits for nothing else, since a brief connection has no round trip to spare (P13).
+	if c.question != nil && !c.questioning && len(c.pushes.flights) == 0 {
+		c.queue(c.question.Erased)
+		c.questioning = true
+	}
 	c.queue(c.dueReport(now, recountEvery)...)
 	if c.window.Pings() == 0 {
 		c.pinged = now // in case this message has a Ping
@@ -156,10 +161,6 @@ func (c *connection) planFeeds() {
 				f.goal = nil
 			}
 		}
-	}
-	if c.question != nil && !c.questioning && !c.waiting() {
-		c.queue(c.question.Erased)
-		c.questioning = true
 	}
 	for _, f := range c.feeds {
 		if f.leaving {

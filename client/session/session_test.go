@@ -322,3 +322,21 @@ func TestSyncEndsAtTheFirstHeadThatItHeardOf(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A brief connection may end before the feeds have caught up (P13).
+func TestAQuestionAboutErasuresDoesNotWaitForTheFeeds(t *testing.T) {
+	url, accept := listen(t)
+	_, session := start(t, Network{URLs: []string{url}})
+	answered := make(chan error, 1)
+	go func() {
+		_, err := session.Erased(t.Context(), "south:crew", nil)
+		answered <- err
+	}()
+	s := accept()
+	expect[*wire.Hello](s)
+	expect[*wire.Follow](s)
+	s.send(&wire.Welcome{Epoch: 1}, expect[*wire.Erased](s))
+	if err := next(t, answered); err != nil {
+		t.Error(err)
+	}
+}

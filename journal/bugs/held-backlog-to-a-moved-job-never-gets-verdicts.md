@@ -1,6 +1,6 @@
 # A long backlog of late edits never gets its verdicts if a rule holds them
 
-**Found by** reading the code, after backlogs to moved records had drained slowly in `fleet faults --moves`.
+**Found by** reading the code, after backlogs to moved records had drained slowly in `fleet faults --moves`. An independent test of the core found it too: a tablet with 1,000 such edits had no verdict after 141 s. With the fix it synced in 31 s.
 
 **How it showed.** In a test, a device sent 40 edits to a record that had moved to a slow space, and a rule held each. After 10 s it was told to wait, with no verdict. By reading, every further push would have ended in the same way. In a second test the link dropped while three such edits were carried, and the next connection had them carried again, so a device on brief connections would never have heard (P13).
 
