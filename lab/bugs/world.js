@@ -59,11 +59,11 @@ export class World {
     return world;
   }
 
-  async serve() {
-    const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false"];
+  async serve(binary = BIN, ...more) {
+    const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false", ...more];
     if (this.key) flags.push("--auth-key", `${this.key}.pub`);
     this.node = spawn(
-      BIN,
+      binary,
       ["dev", ...flags, "--dir", join(this.dir, "cluster"), "--", ...this.settings],
       {
         stdio: ["ignore", "pipe", "ignore"],

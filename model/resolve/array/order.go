@@ -134,8 +134,39 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 			e.places[a.name(a.form, p)] = placement{own, isBirth, standing.wish != nil && !standing.isBirth}
 		}
 	}
+	order = a.inTurn(order, own)
 	mended := a.mend(order, own, placed)
 	return mended, a.compare(&wish{a.by, wanted, shown}, placed, order, mended)
+}
+
+// inTurn places the additions of a late op and of all that rank after it again, in their turns. Of two racing additions to one gap,
+// the later stands last, however they have arrived.
+func (a arrangement) inTurn(order []string, own *wish) []string {
+	if !a.by.IsLate() {
+		return order
+	}
+	var wishes []*wish
+	added := map[*wish][]string{}
+	earlier := slices.DeleteFunc(slices.Clone(order), func(id string) bool {
+		p := a.placementOf(id)
+		if !p.isBirth || p.by.Turn().Before(a.by.Turn()) {
+			return false
+		} else if added[p.wish] = append(added[p.wish], id); len(added[p.wish]) == 1 {
+			wishes = append(wishes, p.wish)
+		}
+		return true
+	})
+	if added[own] == nil || len(wishes) == 1 || len(wishes)*len(order) > maxPassings {
+		return order
+	}
+	slices.SortStableFunc(wishes, func(x, y *wish) int { return x.by.Turn().Compare(y.by.Turn()) })
+	for _, w := range wishes {
+		earlier = items.Place(earlier, added[w], w.wanted)
+	}
+	if len(earlier) != len(order) { // an item has another id than its wish gave it
+		return order
+	}
+	return earlier
 }
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.

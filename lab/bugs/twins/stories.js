@@ -1,8 +1,8 @@
-// Random stories of three users and two jobs, for twins.test.js.
+// Random stories of three users and two jobs, for ../twins.test.js.
 import { createRequire } from "node:module";
 
 /** @type {typeof import("fast-check")} */
-export const fc = createRequire(new URL("../../js/client/", import.meta.url))("fast-check");
+export const fc = createRequire(new URL("../../../js/client/", import.meta.url))("fast-check");
 
 /**
  * @typedef {object} Step
@@ -13,6 +13,7 @@ export const fc = createRequire(new URL("../../js/client/", import.meta.url))("f
  *
  * @typedef {object} Story
  * @property {number[]} versions Of each user's app.
+ * @property {string[]} clients Of each user's app: "sdk" or "go".
  * @property {number[]} order In which the users reconnect after a restore.
  * @property {Step[]} before
  * @property {Step[]} during The steps that a disturbance befalls.
@@ -76,39 +77,50 @@ const CHANGES = {
   },
 };
 
-/** Each acts on a job's items: on a draft of their list, or on their own collection. */
+/** Each acts on a job's items: it changes a draft of their list, or returns an op on their own collection. */
 const ITEM_CHANGES = {
   add: {
     list: (items, _, word, hasIds) => items.push({ ...(hasIds && { id: word }), name: word }),
-    rows: (rows, job, _, word) => rows.create({ id: word, name: word, job_id: job }),
+    rows: (_, word, job) => ({ op: "create", values: { id: word, name: word, job_id: job } }),
+  },
+  prepend: {
+    list: (items, _, word, hasIds) => items.unshift({ ...(hasIds && { id: word }), name: word }),
+    rows: () => undefined,
+  },
+  reorder: {
+    list: (items, item) => item && items.push(...items.splice(items.indexOf(item), 1)),
+    rows: () => undefined,
   },
   note: {
     list: (_, item, word) => item && (item.note = word),
-    rows: (rows, _, item, word) => item && rows.update(item.id, { note: word }),
+    rows: (shown, word) => shown && { op: "update", shown, change: (item) => (item.note = word) },
   },
   remove: {
     list: (items, item) => item && items.splice(items.indexOf(item), 1),
-    rows: (rows, _, item) => item && rows.delete(item.id),
+    rows: (shown) => shown && { op: "delete", shown },
   },
 };
 
 /**
- * Makes a step's edit in a space that shows its job. Some changes also set `gate`, which a rule can stumble over.
+ * Returns a step's op, if it has one, and the name of the item that it concerns. Some changes also set `gate`, which a rule can stumble over.
  * @param {Step} step
+ * @returns {{op?: import("../../harness/devices/device.ts").Op, item?: string}}
  */
-export function act(space, { action, job, n }, word, schema) {
-  const id = JOBS[job];
-  if (action === "delete") return space.jobs.delete(id);
-  if (ITEM_CHANGES[action] && !space.jobs.get(id).items) {
-    const items = named(space.items.list({ where: { job_id: id } }));
-    return ITEM_CHANGES[action].rows(space.items, id, pick(items, n), word);
+export function opOf({ action, n }, { job, items }, word, schema) {
+  const shown = pick(named(items), n);
+  const item = ITEM_CHANGES[action] && (["add", "prepend"].includes(action) ? word : shown?.name);
+  if (action === "delete") return { op: { op: "delete", collection: "jobs", shown: job } };
+  if (ITEM_CHANGES[action] && !job.items) {
+    const op = ITEM_CHANGES[action].rows(shown, word, job.id);
+    return { op: op && { ...op, collection: "items" }, item };
   }
-  return space.jobs.update(id, (draft) => {
+  const change = (draft) => {
     if (n % 5 < 2) draft.gate = 2 + Number(word.slice(1));
-    if (CHANGES[action]) return void CHANGES[action](draft, word, n);
-    const { items } = draft;
-    ITEM_CHANGES[action].list(items, pick(named(items), n), word, schema !== "array");
-  });
+    if (CHANGES[action]) CHANGES[action](draft, word, n);
+    else
+      ITEM_CHANGES[action].list(draft.items, pick(named(draft.items), n), word, schema !== "array");
+  };
+  return { op: { op: "update", collection: "jobs", shown: job, change }, item };
 }
 
 const ACTIONS = [...Object.keys(CHANGES), ...Object.keys(ITEM_CHANGES)];
@@ -133,6 +145,7 @@ const steps = (actions, maxLength) =>
 export const storiesOf = (actions = ACTIONS) =>
   fc.record({
     versions: fc.tuple(...[0, 1, 2].map(() => fc.constantFrom(1, 2))),
+    clients: fc.tuple(...[0, 1, 2].map(() => fc.constantFrom("sdk", "go"))),
     order: fc.shuffledSubarray([0, 1, 2], { minLength: 3 }),
     before: steps(actions, 5),
     during: steps(actions, 20),

@@ -1,0 +1,13 @@
+# A restore or a hold changes the order of racing additions to an array
+
+**Found by** the twin stories, once they compared the order of lists.
+
+**How it showed.** Ana and Bo each added a check, unseen by the other. After a restore Bo reconnected first, and the two had changed places. Nobody was told.
+
+**Cause.** An addition goes as late as its author's order allows, so of two that race, the one that arrives last stands last.
+
+**Fix.** A late op that adds an item places that again, with the additions of all later ops, in their turns.
+
+**Test.** `lab/bugs/returning-edits.test.js`.
+
+**Cost.** One pass over the array for each of those ops. It is left out if that would be over 262,144 steps.
