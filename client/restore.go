@@ -32,10 +32,19 @@ func (s *Space) downloadAgain(fingerprints map[uint32]string) {
 	s.client.dropStaged(s)
 }
 
-// trimHistory forgets the oldest applied edits, until the rest take at most so many bytes.
+// trimHistory forgets the oldest applied edits, until the rest take at most so many bytes. It keeps a stub of the last that it
+// forgets, so that the app is told if a restore loses those.
 func (s *Space) trimHistory(bytes int) {
 	for len(s.history) > 0 && (s.historyBytes > bytes || bytes == 0) {
 		e := s.history[0]
+		if size := len(e.body); bytes > 0 && s.historyBytes-size <= bytes && !e.notes.Reapplied {
+			if e.edit.Stub() {
+				e.body = e.edit.Body()
+				s.historyBytes += len(e.body) - size
+				s.client.saveEdit(e)
+			}
+			return
+		}
 		s.history[0], s.history, s.historyBytes = nil, s.history[1:], s.historyBytes-len(e.body)
 		if !e.notes.Reapplied {
 			s.client.forget(e)

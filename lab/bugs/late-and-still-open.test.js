@@ -1,7 +1,6 @@
 // Open bugs of moves and restores. docs/known-issues.md describes them.
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
-import { knownBug, SPACE, World } from "./world.js";
+import { knownBug, World } from "./world.js";
 
 const create = (collection, id, set = {}) => ({ op: "create", collection, id, set });
 
@@ -25,31 +24,4 @@ knownBug("an erasure waits for devices newer than the backup", /photo is gone/, 
   await w.http("records/jobs/wrong/erase?version=1", {});
   await w.settle();
   assert.equal((await w.get(1, "photos", "p"))?.caption, "Crack", "the photo is gone");
-});
-
-knownBug("a job shows in one of two spaces while they download", /neither space/, async () => {
-  const spaces = [SPACE, "h:other"];
-  const w = await World.start(["{create: jobs, fields: {title: string}}"]);
-  for (const space of spaces) await w.post(1, create("jobs", space), { space, writer: space });
-  const sue = (await w.device(1, spaces)).off();
-  for (let i = 0; i < 8; i++) {
-    const large = create("jobs", `large-${i}`, { title: randomBytes(200_000).toString("hex") });
-    await w.post(1, large, { writer: SPACE });
-  }
-  // There is no gap in a round whose downloads happen to end together.
-  for (let round = 0; round < 5; round++) {
-    for (const [i, id] of spaces.entries()) {
-      const [space, to] = (round + i) % 2 ? spaces.toReversed() : spaces;
-      await w.http(`records/jobs/${id}/move?version=1`, { to }, { space });
-    }
-    w.backup();
-    await w.restore(); // after which a device downloads every space
-    const jobs = spaces.map((space) => sue.db.space(space).jobs);
-    let gaps = 0;
-    const look = () => (gaps += spaces.filter((id) => !jobs.some((all) => all.get(id))).length);
-    for (const all of jobs) all.watch({}, look);
-    await sue.sync();
-    assert.equal(gaps, 0, "a job showed in neither space");
-    sue.off();
-  }
 });

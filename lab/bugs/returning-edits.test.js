@@ -1,6 +1,8 @@
 // After a restore, devices send their edits again in any order. The story must end as it first did.
 import assert from "node:assert/strict";
-import { story, World } from "./world.js";
+import { randomBytes } from "node:crypto";
+import { GoUser, SdkUser, startGoHost } from "./twins/users.js";
+import { SPACE, story, World } from "./world.js";
 
 const JOBS = `{create: jobs, fields: {status: string, notes: {type: string, merge: text}, used: {type: int, merge: sum},
     visits: {type: list, of: {note: string}}}}`;
@@ -90,3 +92,49 @@ for (const isFirst of [true, false])
       assert.deepEqual(await w.conflicts(1), []);
     },
   );
+
+for (const [client, User] of Object.entries({ "the SDK": SdkUser, "the Go client": GoUser }))
+  for (const isLost of [true, false])
+    story(
+      `${client} says ${isLost ? "that" : "not that"} a restore has lost edits which it has forgotten`,
+      async (t) => {
+        const w = await World.start([JOBS]);
+        w.goHost = startGoHost(w);
+        t.after(() => w.goHost.close());
+        w.backup();
+        const ana = await User.start(w, { version: 1, spaces: [SPACE], collections: ["jobs"] });
+        for (let i = 0; i < 12; i++) {
+          const values = { id: `job-${i}`, status: randomBytes(250_000).toString("hex") };
+          await ana.save(SPACE, { op: "create", collection: "jobs", values });
+          await ana.sync();
+          if (i === 8 && !isLost) w.backup();
+        }
+        for (let i = 0; i < 2; i++) {
+          await w.restore();
+          await ana.relaunch();
+          await ana.sync();
+          assert.equal((await w.get(1, "jobs", "job-0")) === undefined, isLost);
+          for (const rejected of [await ana.rejected(), (await w.http("rejections")).rejections])
+            assert.deepEqual(
+              rejected.map(({ code }) => code),
+              isLost ? ["lost"] : [],
+            );
+        }
+        await ana.close();
+      },
+    );
+
+story("racing additions to an array keep their order", async () => {
+  const w = await World.start([
+    "{create: jobs, fields: {checks: {type: array, of: {text: string}}}}",
+  ]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: { checks: [] } });
+  w.backup();
+  const [ana, bo] = [(await w.device(1)).off(), (await w.device(1)).off()];
+  await ana.s.jobs.update("j", { checks: [{ text: "Seal" }] });
+  await bo.s.jobs.update("j", { checks: [{ text: "Valve" }] });
+  await visit(ana, bo);
+  await w.restore();
+  await visit(bo, ana);
+  assert.deepEqual((await w.get(1, "jobs", "j")).checks, [{ text: "Seal" }, { text: "Valve" }]);
+});

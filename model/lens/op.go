@@ -230,6 +230,8 @@ const (
 	RecordInUse Code = "record_in_use"
 	// Restored returns an edit that a restore lost, if the operator asked for such edits to be set aside.
 	Restored Code = "restored"
+	// Lost rejects the stub of an edit that a restore has lost, and whose values its device no longer has.
+	Lost Code = "lost"
 )
 
 // AwaitsReturn begins the reason of a rejection for want of something that a restore has lost, and that a colleague may yet send again.

@@ -129,6 +129,8 @@ func (e *Edit) Resend(later ...uint64) {
 		}
 		if v.Code != "" && !lens.IsHold(v.Code, v.Reason) {
 			again.Rejected = v.Code
+		} else if again.Rejected == lens.Lost {
+			again.First = cmp.Or(again.First, at)
 		} else if again.Rejected, again.First = "", cmp.Or(again.First, at); v.Code == "" && !v.Stray && at.Position != 0 {
 			for _, at.Epoch = range append([]uint64{at.Epoch}, later...) {
 				if !slices.Contains(again.Former, at) {
@@ -139,6 +141,17 @@ func (e *Edit) Resend(later ...uint64) {
 		ops[i].Again = &again
 	}
 	e.Ops, e.Verdict = ops, nil
+}
+
+// Stub leaves of an applied edit only what the server needs to say whether a restore has lost it. It reports whether that is a change.
+// The edit must not be on show.
+func (e *Edit) Stub() bool {
+	if len(e.Ops) == 0 || e.Ops[0].Again != nil && e.Ops[0].Again.Rejected == lens.Lost {
+		return false
+	}
+	first, again := &e.Ops[0], &lens.Again{Key: e.Key(0), Rejected: lens.Lost}
+	e.Ops = []lens.Op{{Address: first.Address, Provisional: first.Provisional, Seen: lens.Sight{Cursor: first.Seen.Cursor}, Again: again}}
+	return true
 }
 
 // DropPositions takes the cursors and former positions out of an edit's ops, so that only their bases say what their author

@@ -61,6 +61,9 @@ func (res *Resolver) isOrder(slot schema.Slot) bool {
 func (d *decision) check() *lens.Error {
 	op, r := d.op, d.Record(d.op.Table, d.op.ID)
 	switch {
+	case op.Again != nil && op.Again.Rejected == lens.Lost:
+		return &lens.Error{Code: lens.Lost, Reason: "the server was restored from a backup that lacks this edit, and its device has kept neither this nor " +
+			"any earlier edit to the space: what it wrote between the backup and this edit must be entered again"}
 	case op.Again != nil && op.Again.Rejected != "":
 		return &lens.Error{Code: op.Again.Rejected, Reason: "this edit was rejected before the server was restored from a backup"}
 	case d.deletesEntityInUse():

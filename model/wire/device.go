@@ -85,6 +85,8 @@ type Follow struct {
 	// Time is that of the change at Cursor, or 0. It tells that change from one that took its place
 	// after a lone node was put back to an older copy.
 	Time uint64
+	// Replaces says that the device shows a copy, although Cursor is 0. Release 0.2 neither sends nor reads it.
+	Replaces bool
 }
 
 // BeforeFirstChange is the time of position 0, which the snapshot of a space with no log ends with. It tells a device
@@ -95,11 +97,15 @@ func (*Follow) kind() byte { return kindFollow }
 
 func (f *Follow) append(b []byte) []byte {
 	b = AppendBool(AppendString(AppendUint(AppendString(b, f.Space), f.Cursor), f.Resume), f.Tail)
-	return AppendUint(b, f.Time)
+	if b = AppendUint(b, f.Time); f.Replaces {
+		b = AppendBool(b, true)
+	}
+	return b
 }
 
 func (f *Follow) read(r *Reader) {
 	f.Space, f.Cursor, f.Resume, f.Tail, f.Time = r.Text(), r.Uint(), r.Text(), r.Bool(), r.Uint()
+	f.Replaces = r.More() && r.Bool()
 }
 
 // Cursor says how far a device has read a space that it holds and is not following, as [Follow] would. A cluster

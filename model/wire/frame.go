@@ -179,6 +179,9 @@ func CutFrame(message string) (frame, rest string, err error) {
 // IsChange reports whether an encoded frame is a [Change].
 func IsChange(frame string) bool { return frame != "" && frame[0] == kindChange }
 
+// IsSnapshot reports whether an encoded frame is a [Snapshot].
+func IsSnapshot(frame string) bool { return frame != "" && frame[0] == kindSnapshot }
+
 // NextDeviceFrame is NextFrame for a server. It does not decode the frames that only a server sends,
 // whose lists have no limits.
 func NextDeviceFrame(message string) (f Frame, rest string, err error) {

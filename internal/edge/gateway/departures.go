@@ -12,9 +12,13 @@ import (
 // A device installs each feed by itself. If it heard that a record had left one of its spaces before it heard of the arrival in
 // another, it would show the record in neither. So a feed waits at such a departure until the other has brought the arrival.
 // An arrival is older than its departure, so of two feeds that wait for each other, the one at the older departure goes on.
+//
+// A download does not say which records have left, nor for where. So its last step, which installs it, waits until every other feed
+// is level or is waiting too. All the last steps that have waited are then sent together.
 
-// maxArrivalWait is the longest that one page waits for other feeds, whose shards may be down.
-const maxArrivalWait = 10 * time.Second
+// A feed waits for another for as long as that gets on, but not once a pull of that has taken maxStall, since its shard may be down.
+// It checks that every stallPoll.
+const maxStall, stallPoll = 10 * time.Second, time.Second
 
 // A departure is an entry in which records leave for another space.
 type departure struct {
@@ -29,6 +33,72 @@ type crossing struct {
 	// waitsAt is the time of the departure at which the feed is waiting, or 0.
 	waitsAt   uint64
 	isFailing bool // its last pull has failed
+	// fetchBegan is zero unless a page is being fetched.
+	fetchBegan time.Time
+	// replaces is that of the [wire.Follow], and lastStep the frame with which its download is waiting to end, if it is.
+	replaces bool
+	lastStep string
+}
+
+// isGivenUp reports whether no feed should wait for this one. The caller holds conn.mu.
+func (f *follow) isGivenUp() bool {
+	return f.isFailing || f.left || !f.fetchBegan.IsZero() && time.Since(f.fetchBegan) >= maxStall
+}
+
+// askForRound has the feed begin another round, and returns its number. The caller holds conn.mu.
+func (f *follow) askForRound() int {
+	f.wanted = f.begun + 1
+	f.startPulling()
+	return f.wanted
+}
+
+// awaitFeeds waits for as long as some other feed is behind. The caller holds conn.mu.
+func (f *follow) awaitFeeds(isBehind func() bool) {
+	c := f.conn
+	c.roomy.Broadcast()
+	poll := time.AfterFunc(stallPoll, func() { c.locked(c.roomy.Broadcast) })
+	defer poll.Stop()
+	for isBehind() && !f.left && !c.closing && len(c.early) == 0 { // no other space may hold up an early Sync
+		poll.Reset(stallPoll)
+		c.roomy.Wait()
+	}
+}
+
+// endDownload queues the last page of a download, whose last step waits for the other feeds. The caller holds conn.mu.
+func (f *follow) endDownload(frames string) {
+	c, last := f.conn, frames
+	for _, rest, err := wire.CutFrame(last); err == nil && rest != ""; _, rest, err = wire.CutFrame(last) {
+		last = rest
+	}
+	f.enqueue(frames[:len(frames)-len(last)])
+	f.lastStep = strings.Clone(last)
+	for _, other := range c.follows {
+		if other.caughtUp && other.lastStep == "" {
+			other.askForRound()
+		}
+	}
+	f.awaitFeeds(func() bool {
+		for _, other := range c.follows {
+			if other.finished < max(other.wanted, 1) && other.lastStep == "" && other.waitsAt == 0 && !other.isGivenUp() {
+				return f.lastStep != ""
+			}
+		}
+		return false
+	})
+	if f.lastStep == "" || f.left {
+		return
+	}
+	var steps strings.Builder
+	for _, other := range c.follows {
+		steps.WriteString(other.lastStep)
+	}
+	end := c.enqueueBulk(steps.String())
+	for _, other := range c.follows {
+		if other.lastStep != "" {
+			other.lastStep, other.end = "", max(other.end, end)
+		}
+	}
+	c.roomy.Broadcast()
 }
 
 // endFollows comes after a Follow, with the rest of its message.
@@ -114,36 +184,32 @@ func (c *conn) mayOvertakeArrival(frame string) bool {
 // The caller holds conn.mu.
 func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool) {
 	c := f.conn
-	for page.HasMoves && c.mayFollowMore && !c.closing && !f.left {
+	endsDownload := page.Resume == "" && wire.IsSnapshot(page.Frames)
+	mayTakeRecords := page.Resume == "" && page.HasMoves || endsDownload && f.replaces
+	for mayTakeRecords && c.mayFollowMore && !c.closing && !f.left {
 		c.roomy.Wait()
 	}
-	if !page.HasMoves || c.out.IsBrief() || len(c.follows) == 1 {
+	if !mayTakeRecords || c.out.IsBrief() || len(c.follows) == 1 || f.left {
 		return page.Frames, false
+	} else if endsDownload {
+		f.endDownload(page.Frames)
+		return "", true
 	}
 	frames := c.exposeDepartures(page.Frames, f.next.Cursor)
 	d, start, end, ok := c.nextDeparture(frames)
 	if !ok {
 		return frames, false
 	}
-	isOver, rounds := false, map[*follow]int{}
-	defer time.AfterFunc(maxArrivalWait, func() {
-		c.locked(func() { isOver = true })
-		c.roomy.Broadcast()
-	}).Stop()
+	rounds := map[*follow]int{}
 	for passed := 0; ok && !f.left; d, start, end, ok = c.nextDeparture(frames[passed:]) {
 		f.enqueue(frames[:passed+start])
 		frames, passed = frames[passed+start:], end-start
 		other := c.follows[d.to]
 		if rounds[other] == 0 { // a round that begins now brings every arrival of this page's departures
-			rounds[other], other.wanted = other.begun+1, other.begun+1
-			other.startPulling()
+			rounds[other] = other.askForRound()
 		}
 		f.waitsAt, c.fetched = d.time, c.fetched+len(frames)
-		c.roomy.Broadcast()
-		for other.finished < rounds[other] && other.waitsAt < d.time && !other.isFailing && !other.left &&
-			!isOver && !f.left && !c.closing && len(c.early) == 0 { // no other space may hold up an early Sync
-			c.roomy.Wait()
-		}
+		f.awaitFeeds(func() bool { return other.finished < rounds[other] && other.waitsAt < d.time && !other.isGivenUp() })
 		f.waitsAt, c.fetched = 0, c.fetched-len(frames)
 	}
 	return frames, true

@@ -92,7 +92,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 	}
 	c.leave(frame.Space)
 	f := c.newFollow()
-	*f = follow{conn: c, pulling: true, next: query.Pull{
+	*f = follow{conn: c, pulling: true, crossing: crossing{replaces: frame.Replaces}, next: query.Pull{
 		Space: strings.Clone(frame.Space), Subject: grant.Subject, Author: c.hello.Author, Payer: c.subject.payer,
 		Cursor: frame.Cursor, Resume: strings.Clone(frame.Resume), Tail: frame.Tail,
 		Snapshot: frame.Cursor == 0 && frame.Time != wire.BeforeFirstChange,
@@ -319,7 +319,9 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		}
 		c.pulls++
 		f.next.MayWrite, f.isPullDue = f.isToBeMet(), false
+		f.fetchBegan = time.Now()
 		page, err := f.fetchAfforded()
+		f.fetchBegan = time.Time{}
 		f.awaitTurn(len(page.Frames))
 		c.pulls, f.isFailing = c.pulls-1, err != nil
 		c.roomy.Broadcast()

@@ -67,7 +67,7 @@ type Pulled struct {
 	Move uint64
 	// IsStranger says that the subject may write to the space, which has yet to meet it.
 	IsStranger bool
-	// HasMoves says that the frames are entries of a log that has moves. A node of release 0.2 never says so.
+	// HasMoves says that the frames may take records that have moved out of the device's copy. A node of release 0.2 never says so.
 	HasMoves bool
 }
 
@@ -113,6 +113,7 @@ func (s *Server) pull(v *space.View, p *Pull) []byte {
 	case forked:
 	case whole || !logSuits(v, p.Cursor):
 		frames = s.sendDownload(v, p, whole || p.Cursor == 0, &answer)
+		answer.HasMoves = p.Cursor != 0 && hasMoves(v)
 	default:
 		gathered := gatherings.Get().(*[]byte)
 		defer gatherings.Put(gathered)
@@ -122,16 +123,18 @@ func (s *Server) pull(v *space.View, p *Pull) []byte {
 				break
 			}
 		}
-		if len(frames) > 0 {
-			for range move.Links(v) {
-				answer.HasMoves = true
-				break
-			}
-		}
+		answer.HasMoves = len(frames) > 0 && hasMoves(v)
 		*gathered = answer.appendTo(frames)
 		return bytes.Clone(*gathered)
 	}
 	return answer.appendTo(frames)
+}
+
+func hasMoves(v *space.View) bool {
+	for range move.Links(v) {
+		return true
+	}
+	return false
 }
 
 // checkCursor compares the change at a device's cursor with the one that it has seen there. It is

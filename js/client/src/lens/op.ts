@@ -191,6 +191,7 @@ export type Code =
   | "overtaken"
   | "rule_refused"
   | "rule_undecided"
+  | "lost"
   | "parted"
   | "conflict_closed"
   | "record_in_use"

@@ -4,7 +4,7 @@
 import { entry } from "../base/data.js";
 import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
 import { applyDiff, keyOfOp, makeDiff } from "../lens/index.js";
-import type { Again, Code, Cursor, Diff, SlotWrite, Value } from "../lens/index.js";
+import type { Again, Code, Cursor, Diff, Op, SlotWrite, Value } from "../lens/index.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
 import { history, spaceOfHistory, SPACES, type Applied, type WrittenEdit } from "./layout.js";
 import type { Transaction } from "./rows.js";
@@ -45,10 +45,33 @@ export function addToHistory(tx: Transaction, edits: Iterable<Keyed>): void {
     tx.put(history(space), key, row);
 
     let bytes = rows.reduce((sum, [, each]) => sum + each.length, row.length);
-    for (const [old, oldest] of appends ? rows.slice(0, -1) : rows) {
-      if ((bytes -= oldest.length) > MAX_BYTES) tx.delete(history(space), old);
-    }
+    const older = appends ? rows.slice(0, -1) : rows;
+    const dropped = older.filter(([, oldest]) => (bytes -= oldest.length) > MAX_BYTES);
+    const newest = dropped.pop();
+    for (const [old] of dropped) tx.delete(history(space), old);
+    const stubs = newest && stubsOf(newest[1]);
+    if (stubs) tx.put(history(space), newest[0], encodeChunk(0, encode(stubs)));
   }
+}
+
+const isStub = ({ again }: Op) => again?.rejected === "lost";
+
+/** Leaves of a row only what the server needs to say whether a restore has lost its last applied edit. It returns nothing if that is all that it has. */
+function stubsOf(row: Uint8Array): Keyed[] | undefined {
+  const edits = decode(row);
+  if (edits.every(([, { ops }]) => ops.every(isStub))) return undefined;
+  const last = edits.filter(([, { applied, ops }]) => applied && ops.length > 0).slice(-1);
+  return last.map(([key, edit]): Keyed => {
+    const { table, id, home, provisional, seen } = edit.ops[0];
+    const again: Again = { key: keyOfOp(edit, edit.ops[0], 0), rejected: "lost" };
+    return [
+      key,
+      {
+        ...edit,
+        ops: [{ table, id, home, provisional, writes: [], seen: { cursor: seen.cursor }, again }],
+      },
+    ];
+  });
 }
 
 const spacesOf = (tx: Transaction) =>
@@ -90,7 +113,7 @@ export function afterRestore(
     for (const epoch of epochs)
       if (!again.former?.some((each) => each.epoch === epoch))
         again.former = [...(again.former ?? []), { epoch, position: at!.position }];
-    again.rejected = held || code === "rule_undecided" ? undefined : code;
+    if (!isStub(op)) again.rejected = held || code === "rule_undecided" ? undefined : code;
     return { ...op, again };
   });
   // The cluster may have yet to repeat an erasure. An op with no values would then make an empty record, or sink the rest of its edit.

@@ -42,8 +42,13 @@ export function batchLength(frames: readonly ServerFrame[]): number {
     const { kind } = frame;
     if (kind === "close" && i > 0) return i; // what comes before a restore must be kept as from before it
     if (kind === "welcome" || kind === "denied") return i + 1;
-    if (frame.kind === "snapshot" && !frame.resume) return i + 1;
+    if (endsDownload(frame) && !endsDownload(frames[i + 1])) return i + 1;
     if (kind === "close" || (kind === "catalog" && frames[i + 1]?.kind !== kind)) return i + 1;
   }
   return limit;
+}
+
+/** Downloads that end together are installed together, since a record may have moved from one's space to another's. */
+export function endsDownload(frame?: ServerFrame): boolean {
+  return frame?.kind === "snapshot" && !frame.resume;
 }

@@ -29,7 +29,7 @@ import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, MAX_FOLLOWS, PROTOCOL, SDK, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
 import { hasFullList } from "../wire/writers.js";
-import { restoredTo } from "./batches.js";
+import { endsDownload, restoredTo } from "./batches.js";
 import { Goals, type Barriers } from "./goals.js";
 import { Inbox } from "./inbox.js";
 import { changesAt, Intake, type Speaker } from "./intake.js";
@@ -249,7 +249,7 @@ export class Session {
     const decided: [string, DecidedEdit][] = [];
     let taken = 0;
     let answered = 0;
-    while (taken < frames.length && !(taken > 0 && enough())) {
+    while (taken < frames.length && !(taken > 0 && !endsDownload(frames[taken - 1]) && enough())) {
       // The questions that follow a barrier come from the rows before its transaction, and an erasure can add to those.
       if (frames[taken].kind === "synced" && intake.erasures.length > 0) break;
       const frame = frames[taken++];
@@ -455,10 +455,18 @@ export class Session {
         continue;
       }
       const cursor = cursorOf(this.rows, space);
-      const { time, download } = this.rows.get(SPACES, space) ?? {};
+      const { time, download, refetch } = this.rows.get(SPACES, space) ?? {};
       const resume = download?.resume ?? "";
       this.feeds.set(space, { caughtUp: false, cursor, resume });
-      frames.push({ kind: "follow", space, cursor, resume, tail: false, time });
+      frames.push({
+        kind: "follow",
+        space,
+        cursor,
+        resume,
+        tail: false,
+        time,
+        ...(refetch && { replaces: true }),
+      });
     }
     return frames;
   }

@@ -72,7 +72,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
       return w.text(f.sdk).number(f.can ?? 0);
     case "follow":
       w.text(f.space).number(f.cursor).opaque(f.resume).flag(f.tail);
-      return w.number(f.time ?? 0);
+      w.number(f.time ?? 0);
+      return f.replaces ? w.flag(true) : w;
     case "cursor":
       return w.text(f.space).number(f.position).number(f.time);
     case "leave":

@@ -108,7 +108,15 @@ export type DeviceFrame =
   | Erased
   | Hello
   | WorkReport
-  | { kind: "follow"; space: string; cursor: number; resume: string; tail: boolean; time?: number }
+  | {
+      kind: "follow";
+      space: string;
+      cursor: number;
+      resume: string;
+      tail: boolean;
+      time?: number;
+      replaces?: boolean;
+    }
   | { kind: "cursor"; space: string; position: number; time: number }
   | { kind: "leave"; space: string }
   | { kind: "push"; runs: Run[] }
