@@ -207,7 +207,10 @@ func TestADeviceKeepsOnlyItsLatestAppliedEdits(t *testing.T) {
 	}
 	c = offline(t, storage, bundle(t, 1))
 	must.Do(t, (*device)(c).Restored(firstEpoch+1))
-	counts(t, c, "8 pending, 0 rejected, 0 aside, 0 conflicts")
+	counts(t, c, "9 pending, 0 rejected, 0 aside, 0 conflicts")
+	if stub := c.Pending()[0]; !stub.edit.Ops[0].IsBare() {
+		t.Error("the oldest edit has kept its values")
+	}
 }
 
 func TestAPendingEditFollowsItsRecordUntilTheNewCopyHasIt(t *testing.T) {

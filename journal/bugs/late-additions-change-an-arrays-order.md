@@ -6,7 +6,7 @@
 
 **Cause.** An addition goes as late as its author's order allows, so of two that race, the one that arrives last stands last.
 
-**Fix.** A late op that adds an item places that again, with the additions of all later ops, in their turns.
+**Fix.** A late op that adds an item replays its additions and those of all later ops in their turns, and takes the places that this gives its own. We first kept the whole replayed order. The laws of arrays objected, since that moved other people's items.
 
 **Test.** `lab/bugs/returning-edits.test.js`.
 

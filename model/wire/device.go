@@ -105,7 +105,7 @@ func (f *Follow) append(b []byte) []byte {
 
 func (f *Follow) read(r *Reader) {
 	f.Space, f.Cursor, f.Resume, f.Tail, f.Time = r.Text(), r.Uint(), r.Text(), r.Bool(), r.Uint()
-	f.Replaces = r.More() && r.Bool()
+	f.Replaces = r.More() && r.Uint() == 1
 }
 
 // Cursor says how far a device has read a space that it holds and is not following, as [Follow] would. A cluster

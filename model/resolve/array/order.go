@@ -139,10 +139,10 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 	return mended, a.compare(&wish{a.by, wanted, shown}, placed, order, mended)
 }
 
-// inTurn places the additions of a late op and of all that rank after it again, in their turns. Of two racing additions to one gap,
+// inTurn puts the additions of a late op where they would be if all had come in their turns. Of two racing additions to one gap,
 // the later stands last, however they have arrived.
 func (a arrangement) inTurn(order []string, own *wish) []string {
-	if !a.by.IsLate() {
+	if !a.by.IsLate() || !a.merges() {
 		return order
 	}
 	var wishes []*wish
@@ -166,7 +166,7 @@ func (a arrangement) inTurn(order []string, own *wish) []string {
 	if len(earlier) != len(order) { // an item has another id than its wish gave it
 		return order
 	}
-	return earlier
+	return items.Place(order, added[own], earlier)
 }
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.
