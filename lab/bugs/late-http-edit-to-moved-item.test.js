@@ -2,7 +2,7 @@
 //
 // The office has read a photo in the first job. Both jobs then go to another space, where the photo is given to the second.
 import assert from "node:assert";
-import { knownBug, show, story, World } from "./world.js";
+import { show, story, World } from "./world.js";
 
 const AWAY = "h:away";
 const photo = { job: "first", url: "a.jpg", caption: "old" };
@@ -37,24 +37,27 @@ async function moveAway(w) {
 const read = async (w, path, space) =>
   show(await w.http(`${path}?version=2`, undefined, { space }));
 
-knownBug(
-  "a late HTTP edit follows its item to another record of the new space",
-  /"parted"/,
-  async () => {
-    const w = await start();
-    await moveAway(w);
-    const verdict = await w.post(2, change);
-    assert.equal(verdict.status, "applied", show(verdict));
-  },
-);
-
-story("that edit is kept, and is applied if it is sent to the new space", async () => {
+story("a late HTTP edit follows its item to another record of the new space", async () => {
   const w = await start();
   await moveAway(w);
-  assert.match(show(await w.post(2, change)), /"parted".*send it to that space/);
-  assert.match(await read(w, "rejections", AWAY), /"late"/);
-  await w.post(2, change, { space: AWAY, writer: "again" });
-  assert.match(await read(w, "records/photos/p", AWAY), /"late"/);
+  const verdict = await w.post(2, change);
+  assert.equal(verdict.status, "applied", show(verdict));
+  const { job, caption } = JSON.parse(await read(w, "records/photos/p", AWAY));
+  assert.deepEqual([job, caption], ["second", "late"]);
+});
+
+story("it does not reach a stranger's item that has taken the id", async () => {
+  const w = await start();
+  await moveAway(w);
+  for (const op of [
+    { op: "delete", collection: "photos", id: "p" },
+    { op: "create", collection: "jobs", id: "third" },
+    { op: "create", collection: "photos", id: "p", set: { ...photo, job: "third" } },
+  ])
+    assert.equal((await w.post(2, op, { space: AWAY, writer: "dispatcher" })).status, "applied");
+  const { code } = await w.post(2, change);
+  assert.doesNotMatch(await read(w, "records/photos/p", AWAY), /"late"/);
+  assert.match(await read(w, code ? "rejections" : "conflicts", AWAY), /"late"/);
 });
 
 // An HTTP edit names only an id, and nothing in the restored cluster says which space's record that meant.

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 )
@@ -100,4 +101,14 @@ func (r *Record) Departed(yield func([]lens.Cell) bool) {
 			return
 		}
 	}
+}
+
+// WentTo returns the record to which an item has lately moved from this one, which has the id own. The item is named by its [items.RowID].
+func (r *Record) WentTo(own, row string) (_ lens.Key, hasGone bool) {
+	for _, op := range r.lateOps {
+		if m := op.Move; m != nil && items.RowID(own, m.Item) == row {
+			return m.To.Key, true
+		}
+	}
+	return lens.Key{}, false
 }

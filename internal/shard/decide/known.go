@@ -32,6 +32,10 @@ func (w *work) departed(holder lens.Key) iter.Seq[[]lens.Cell] {
 	return w.openMarks().Record(holder.Table, holder.ID).Departed
 }
 
+func (w *work) wentTo(holder lens.Key, row string) (lens.Key, bool) {
+	return w.openMarks().Record(holder.Table, holder.ID).WentTo(holder.ID, row)
+}
+
 func (k known) find(key lens.Key) knownRecord {
 	found, ok := k.records[key]
 	if !ok {

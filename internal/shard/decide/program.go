@@ -54,6 +54,8 @@ type Lowering struct {
 	Seats *seat.Index
 	// Named is empty unless the edit has followed its records out of Origin. It then has what its ids meant there, with their homes.
 	Named []lens.Address
+	// WentTo is [resolve.Record.WentTo] for a record of the space.
+	WentTo func(holder lens.Key, row string) (lens.Key, bool)
 	// OnlyNew is that of the [Request].
 	OnlyNew bool
 	// Rejected returns the code with which an earlier edit of the writer was rejected, or "".
@@ -79,7 +81,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	w.place(e)
 	text := w.run.Drafts[e.index].Text
 	e.lowering = &Lowering{
-		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
+		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, WentTo: w.wentTo, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
 		KeptText: func() string { return text }, Past: w.recollect, History: lens.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
 	}

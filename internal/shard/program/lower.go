@@ -182,7 +182,7 @@ func (l *lowering) staysWithItsRecords(op *lens.Op) bool {
 	} else if op.Settle != nil && op.Settle.In.ID != "" {
 		keys = append(keys, op.Settle.In.Key)
 	}
-	return !slices.ContainsFunc(keys, func(key lens.Key) bool { return !l.isFollowed(key) })
+	return !slices.ContainsFunc(keys, func(key lens.Key) bool { return !l.isFollowed(key) && !l.hasFollowedItems(key) })
 }
 
 // isFollowed reports whether a record is one that the edit has followed, is in a list of one, or is new.

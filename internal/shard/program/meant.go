@@ -14,7 +14,29 @@ import (
 func (l *lowering) keptText() string {
 	var ops []lens.Name
 	_ = json.Unmarshal([]byte(l.draft.Ops), &ops) // whatever can be read of them
-	ids, meant := map[string][]string{}, map[lens.Name]string{}
+	meant := l.itemsOf(ops)
+	if len(meant) == 0 {
+		return l.Text
+	}
+	draft := l.draft
+	draft.Meant = make([]string, len(ops))
+	for i, op := range ops {
+		if item, isFound := meant[op]; isFound {
+			draft.Meant[i] = erase.HashOf(item.id)
+		}
+	}
+	return draft.Encode()
+}
+
+// A heldItem is an item's hidden id, in the form that it keeps through moves, with the record that has it.
+type heldItem struct {
+	holder lens.Key
+	id     string
+}
+
+// itemsOf returns the items that some ops name now.
+func (l *lowering) itemsOf(ops []lens.Name) map[lens.Name]heldItem {
+	ids, meant := map[string][]string{}, map[lens.Name]heldItem{}
 	for _, op := range ops {
 		if l.hasItems(op.Collection) {
 			ids[op.Collection] = append(ids[op.Collection], op.ID)
@@ -36,20 +58,12 @@ func (l *lowering) keptText() string {
 			}
 			for _, row := range shown[key] {
 				if hidden := itemOfRow(hiddenIDs, row); hidden != "" {
-					meant[lens.Name{Collection: collection, ID: row}] = erase.HashOf(hidden)
+					meant[lens.Name{Collection: collection, ID: row}] = heldItem{key, hidden}
 				}
 			}
 		}
 	}
-	if len(meant) == 0 {
-		return l.Text
-	}
-	draft := l.draft
-	draft.Meant = make([]string, len(ops))
-	for i, op := range ops {
-		draft.Meant[i] = meant[op]
-	}
-	return draft.Encode()
+	return meant
 }
 
 // hasItems reports whether the records of a collection are the items of an array.

@@ -31,7 +31,7 @@ function valuesOf({ records }, id, counts) {
 
 /**
  * Reports whether a story fixes the order of two items. The SDK gives entries of a list random positions within a gap. So once
- * anybody has placed one, that is so only if whoever placed one of the two had seen the other, which has never moved.
+ * it has placed one, that is so only if whoever placed one of the two had seen the other, which has never moved.
  * @param {End} end
  */
 function isOrdered({ deeds, kind }, job, a, b) {
@@ -42,10 +42,7 @@ function isOrdered({ deeds, kind }, job, a, b) {
   const follows = (one, other) =>
     of(other).length === 1 && of(one).every(({ seen }) => seen.includes(other));
   return (
-    kind === "array" ||
-    placings.every(({ action }) => action === "add") ||
-    follows(a, b) ||
-    follows(b, a)
+    kind === "array" || placings.every(({ isSdk }) => !isSdk) || follows(a, b) || follows(b, a)
   );
 }
 

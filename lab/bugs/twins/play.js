@@ -11,7 +11,7 @@ export class Play {
   spaces = [0, 1, 2].map((i) => `g${i}:play-${plays++}`);
   here = this.spaces[0];
   words = 0;
-  /** @type {{subject: string, job: string, action: string, item?: string, seen: string[]}[]} */
+  /** @type {{subject: string, job: string, action: string, isSdk: boolean, item?: string, seen: string[]}[]} */
   deeds = [];
   /** The jobs before a disturbance in which nobody edits, and after it. */
   around = [];
@@ -68,6 +68,7 @@ export class Play {
           subject: SUBJECTS[step.user],
           job: id,
           action: step.action,
+          isSdk: user instanceof SdkUser,
           item,
           seen: shown.items.map(({ name }) => name),
         });
