@@ -103,21 +103,46 @@ func TestFoundersThatArePutBackWaitForASeedThatJoinedLater(t *testing.T) {
 	f.verifyReplicas()
 }
 
-// The copies know of the other zones' nodes, but are from before any replica moved there.
-func TestFoundersThatArePutBackWaitForASeedThatHadNoReplicaYet(t *testing.T) {
-	t.Parallel()
-	f := planFleet(t, 3, cluster.Config{Shards: 1})
+// foundInOneZoneAndAddTwo does not start those two.
+func (f *fleet) foundInOneZoneAndAddTwo() {
 	f.zones = map[int]string{0: "first", 1: "first", 2: "first"}
 	f.start(0, 1, 2)
 	f.settle()
-	must.Do(t, f.node(0).AddNodes(f.context(), address(3)))
-	must.Do(t, f.node(0).AddNodes(f.context(), address(4)))
+	must.Do(f.t, f.node(0).AddNodes(f.context(), address(3)))
+	must.Do(f.t, f.node(0).AddNodes(f.context(), address(4)))
 	f.eventually(func() error {
 		if slices.ContainsFunc(f.running(), func(i int) bool { return !f.node(i).Knows(address(4)) }) {
 			return errors.New("a node has an old map")
 		}
 		return nil
 	})
+}
+
+func TestNoShardWaitsForASeedThatAnOperatorSaysIsGone(t *testing.T) {
+	for name, say := range map[string]func(*cluster.Node, context.Context, []string) error{
+		"destroyed": (*cluster.Node).Destroyed, "abandon": (*cluster.Node).Abandon,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := planFleet(t, 3, cluster.Config{Shards: 1})
+			f.foundInOneZoneAndAddTwo()
+			f.write(0, 3)
+			f.base.Seeds = append(f.base.Seeds, address(3), address(4))
+			f.crash(0, 1, 2)
+			f.start(0, 1, 2)
+			f.awaitUnready(0, address(4)+" to answer, or to be taken off the seeds")
+			must.Do(t, say(f.node(0), f.context(), []string{address(3), address(4)}))
+			f.eventually(f.node(0).Serving)
+			f.verify()
+		})
+	}
+}
+
+// The copies know of the other zones' nodes, but are from before any replica moved there.
+func TestFoundersThatArePutBackWaitForASeedThatHadNoReplicaYet(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t, 3, cluster.Config{Shards: 1})
+	f.foundInOneZoneAndAddTwo()
 	early := []*disk{f.disks[0].synced(), f.disks[1].synced(), f.disks[2].synced()}
 	f.spreadOverZones()
 	f.write(0, 3)

@@ -128,12 +128,16 @@ func (n *Node) strangers(seeds []string) []string {
 	})
 }
 
-// hearSeeds asks each of those for its map, until it has answered. The fence lets no group start cold meanwhile.
+// hearSeeds asks each of those for its map, until it has answered or an operator has said that its disk is gone.
+// The fence lets no group start cold meanwhile.
 func (n *Node) hearSeeds() {
 	for unheard := n.config.Seeds; len(unheard) > 0 && pause.For(n.ctx, formInterval); {
 		greetings := n.pullMapSince(n.ctx, n.layout.Load().Revision, n.strangers(unheard)...)
 		maps.DeleteFunc(greetings, func(_ string, g greeting) bool { return g.Listening }) // it may still be reading its disk
-		left := missing(n.strangers(unheard), greetings)
+		word := n.directive.Load().conditions()
+		left := slices.DeleteFunc(missing(n.strangers(unheard), greetings), func(addr string) bool {
+			return slices.Contains(word.Destroyed, addr) || slices.Contains(word.Excused, addr)
+		})
 		n.loop.soon(func() { n.loop.unheard = left }) // after any map that they have given
 		unheard = left
 	}
