@@ -73,8 +73,8 @@ func (t *Translator) Moves(written, other schema.Slot) bool {
 func (t *Translator) Reaches(written schema.Slot, version uint32) bool {
 	s := t.Slot(written)
 	for _, sh := range t.shapesOf(version, s.Def.Table) {
-		for _, f := range sh.bySlot {
-			if !f.hidden && s.Sets(f.Slot) {
+		for _, other := range s.Field() {
+			if f := sh.bySlot[other.ID]; f != nil && !f.hidden && s.Sets(other) {
 				return true
 			}
 		}

@@ -165,8 +165,8 @@ func (c *Catalog) feeds(l *Lens, f ItemField) bool {
 		}
 		names, older = names[1:], older.Fields[name]
 	}
-	input := slices.Index(slices.Sorted(maps.Keys(older.Fields)), names[0])
-	return older.Kind != Object || l.Items.Start != nil && slices.Contains(l.Items.Start.Inputs(), input)
+	return older.Kind != Object ||
+		l.Items.Start != nil && slices.Contains(l.Items.Start.Inputs(), slices.Index(slices.Sorted(maps.Keys(older.Fields)), names[0]))
 }
 
 func (c *Catalog) eraseItemFields(fields []ItemField) error {

@@ -129,9 +129,10 @@ func (t *Trial) amends(v *schema.Version) bool { return t.present.Catalog().Vers
 // Report returns all that can be said without real records. It is the same every time.
 func (t *Trial) Report() model.Checked {
 	report := model.Checked{Versions: []model.CheckedVersion{}}
+	holders := &itemHolders{Translator: t.proposed, slots: map[itemField]map[schema.Slot]bool{}}
 	for _, v := range t.versions {
 		checked := model.CheckedVersion{
-			Version: v.Number, Parent: v.Parent, Amendment: t.amends(v), Lenses: []model.CheckedLens{}, Unseen: t.unseen(v),
+			Version: v.Number, Parent: v.Parent, Amendment: t.amends(v), Lenses: []model.CheckedLens{}, Unseen: t.unseen(v, holders),
 			Hidden: t.hiding(v),
 		}
 		for _, l := range t.lensesOf(v) {
@@ -178,24 +179,32 @@ func Refusal(report model.Checked) error {
 		strings.Join(mistakes, "; "))
 }
 
+// maxEarlyReaders is how many of the versions before it each of a proposal's is compared with, except the last.
+// To compare every pair would make the report on a whole chain grow with its cube.
+const maxEarlyReaders = 8
+
 // unseen lists the fields of v that each other version in use will not see, and then those of its
 // parent that v will not.
-func (t *Trial) unseen(v *schema.Version) (all []model.Unseen) {
+func (t *Trial) unseen(v *schema.Version, holders *itemHolders) (all []model.Unseen) {
 	catalog := t.proposed.Catalog()
 	add := func(reader uint32, writer *schema.Version) {
 		var names []string
 		for _, f := range hidden(t.proposed, writer, reader) {
 			names = append(names, f.Path)
 		}
-		if names = append(names, hiddenInItems(t.proposed, writer, reader)...); names != nil {
+		if names = append(names, holders.hidden(writer, reader)...); names != nil {
 			all = append(all, model.Unseen{Version: reader, Fields: names})
 		}
 	}
-	for _, other := range catalog.Versions() {
+	readers := slices.DeleteFunc(catalog.Versions(), func(other *schema.Version) bool {
 		isLater := other.Number > v.Number && !t.amends(v) // and has a part of the report to itself
-		if other != v && !isLater && !catalog.Retired(other.Number) {
-			add(other.Number, v)
-		}
+		return other == v || isLater || catalog.Retired(other.Number)
+	})
+	if v != t.versions[len(t.versions)-1] {
+		readers = readers[max(len(readers)-maxEarlyReaders, 0):]
+	}
+	for _, other := range readers {
+		add(other.Number, v)
 	}
 	if v.Parent != 0 {
 		add(v.Number, catalog.Version(v.Parent))

@@ -38,7 +38,7 @@ func (l *subject) judge() model.CheckedLens {
 	checked := model.CheckedLens{Kind: l.Kind, Collection: l.collection, From: l.older.names, To: l.newer.names}
 	g := newGenerator(l.Lens)
 	both := [2]*findings{newFindings(l.older), newFindings(l.newer)}
-	for round := range rounds {
+	for round := range l.rounds() {
 		for i, f := range both {
 			t := f.send(g.values(f.side, round))
 			t.count(&checked.Generated, "", "")
@@ -64,6 +64,16 @@ func (l *subject) judge() model.CheckedLens {
 		checked.Warnings = l.zeroWarnings()
 	}
 	return checked
+}
+
+// rounds returns how many sets of values to send. A lens over items that reads none of their fields treats all values alike,
+// so two do if the items are wide, and each is slow to make.
+func (l *subject) rounds() int {
+	const manyFields = 12
+	if l.Items != nil && !slices.ContainsFunc(l.Expressions(), readsInput) && len(itemFields(l.newer.defs[0].Type)) > manyFields {
+		return 2
+	}
+	return rounds
 }
 
 // zeroWarnings says where one side of an alter can hold null, and the other has only its zero to show.

@@ -27,6 +27,6 @@ func TestTheWorkOfCheckingAVersionGrowsNoFasterThanItsChain(t *testing.T) {
 		return testing.AllocsPerRun(1, func() { must.Get(proposal.Report()) })
 	}
 	if growth := work(32) / work(16); growth > 2.5 {
-		must.KnownBug(t, "a chain that is twice as long takes %.1f times the work", growth)
+		t.Errorf("a chain that is twice as long takes %.1f times the work", growth)
 	}
 }
