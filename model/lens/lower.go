@@ -72,6 +72,9 @@ func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, er
 		} else if err != nil {
 			return nil, nil, invalid("op %d, on %s %s at version %d: %v", i+1, n.Collection, quote(n.ID), a.Version, err)
 		}
+		if tooLarge := d.rereads.Err(); tooLarge != nil {
+			return nil, nil, tooLarge
+		}
 		if len(d.ops) == 0 && i == len(named)-1 { // an edit that changes nothing still gets a verdict
 			d.ops = append(d.ops, d.idle)
 		}
@@ -116,6 +119,8 @@ type draft struct {
 	// These two are of that op too.
 	opening  *Opening
 	isOfForm bool
+	// rereads are counted only for a program, whose space waits for its edit to be lowered.
+	rereads Rereads
 
 	// These are made once an op needs them.
 	lists         *lists

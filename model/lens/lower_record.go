@@ -147,6 +147,9 @@ func (b *builder) read() bool {
 	if src := b.seen(); !b.isRead && src != nil {
 		if r := src.Record(b.op.Table, b.op.ID); r.IsLive() || r.Exists() && !b.op.Create {
 			b.shown, b.born = b.Fold(b.op.Table, b.started(b.shape.formulas, subject{b.op.ID, r, src})), r.Born
+			for i := 0; b.Program && len(b.named) > 1 && i < len(b.shape.fields); i++ {
+				b.rereads.Add(b.op.Key, b.shape.fields[i].Slot, r.Cells)
+			}
 		}
 	}
 	b.isRead = true

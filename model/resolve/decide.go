@@ -78,8 +78,10 @@ type decision struct {
 	// changed has the index of each record in out.Changed. adopted has those among them that have been given a parent.
 	changed map[lens.Key]int
 	adopted map[family][]string
-	// inSight has records that are neither deleted nor below a deleted one, with all their ancestors. It spares the ops on a long chain from each walking it.
-	inSight map[lens.Key]bool
+	kin     kinship
+	rereads lens.Rereads
+	// lastDeletes has the index of the last op that deletes or undeletes each record, once that is needed.
+	lastDeletes map[lens.Key]int
 
 	// These are about the op that is being decided. The first step is on its own record.
 	index int
@@ -106,8 +108,8 @@ func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
 		d.by = field.NewActor(d.op, stamp.Of(d.op, i))
 		before := len(d.out.Effects)
 		err = d.decideOp()
-		if size += valueBytes(d.out.Effects[before:]); size > maxResultBytes && i > 0 && err == nil {
-			err = &lens.Error{Code: lens.TooLarge, Reason: "the edit's ops merge into too many large values; send them as several edits"}
+		if size += valueBytes(d.out.Effects[before:]); i > 0 && err == nil {
+			err = d.checkWork(size)
 		}
 	}
 	if err != nil {
@@ -119,6 +121,16 @@ func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
 // maxResultBytes bounds the result of an edit with several ops. Each merge logs its whole value, however small the change,
 // so thousands of them in one edit could take all of a node's memory.
 const maxResultBytes = 32 << 20
+
+// checkWork rejects an edit whose ops so far, with results of some size, have taken more than one edit may.
+func (d *decision) checkWork(resultBytes int) *lens.Error {
+	if resultBytes > maxResultBytes {
+		return &lens.Error{Code: lens.TooLarge, Reason: "the edit's ops merge into too many large values; send them as several edits"}
+	} else if d.kin.visits > maxVisits {
+		return &lens.Error{Code: lens.TooLarge, Reason: "the edit's ops have too many records above and below them; send them as several edits"}
+	}
+	return d.rereads.Err()
+}
 
 // valueBytes returns the size of the values that some effects hold.
 func valueBytes(effects []lens.Effect) (bytes int) {
@@ -219,8 +231,9 @@ func (d *decision) commit() *lens.Error {
 		if i > 0 || len(e.Omitted)+len(e.Overwrote)+len(e.Cells)+len(e.Opened)+len(e.Closed) > 0 {
 			d.out.Effects = append(d.out.Effects, *e)
 		}
-		if d.put(s.key, s.record); d.inSight[s.key] {
-			d.inSight = nil
+		d.forgetAbove(s.key, &s.record.Record)
+		if d.put(s.key, s.record); !s.deletes() {
+			d.kin.seenAt = nil
 		}
 	}
 	for i, s := range d.steps {

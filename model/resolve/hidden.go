@@ -1,7 +1,6 @@
 package resolve
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -115,56 +114,31 @@ func hidden(worker, deleter *field.Actor, below lens.Key, work []lens.Set) lens.
 	return c
 }
 
-// deletedAbove returns the deleted records that a record is below, nearest first.
-func (d *decision) deletedAbove(key lens.Key, r *lens.Record) []lens.Key {
-	if len(d.t.BoundAbove(key.Table)) == 0 {
-		return nil
-	} else if d.inSight == nil && len(d.edit.Ops) > 1 {
-		d.inSight = map[lens.Key]bool{}
-	}
-	return d.deletedAncestors(key, r, d.record, d.inSight)
-}
-
-// deletedAncestors searches upwards for deleted records. References may go round in a circle.
-// It passes over the records that are known to be in sight, and adds to those unless the map is nil.
-func (res *Resolver) deletedAncestors(key lens.Key, r *lens.Record, find func(lens.Key) *Record, inSight map[lens.Key]bool) (deleted []lens.Key) {
-	visited, isCircle := map[lens.Key]bool{key: true}, false
-	for queue := []lens.Key{key}; len(queue) > 0; queue = queue[1:] {
-		if queue[0] != key {
-			r = find(queue[0]).Public()
-		}
-		for _, link := range res.t.BoundAbove(queue[0].Table) {
-			parent := lens.Key{Table: link.Table, ID: r.Text(link.Slot)}
-			if isCircle = isCircle || parent == key; parent.ID == "" || visited[parent] || inSight[parent] {
-				continue
-			}
-			if visited[parent], queue = true, append(queue, parent); find(parent).Public().Deleted() {
-				deleted = append(deleted, parent)
-			}
-		}
-	}
-	if delete(visited, key); len(deleted) == 0 && !isCircle && inSight != nil {
-		maps.Copy(inSight, visited)
-	}
-	return deleted
-}
-
 // reportBuried reports the work that a delete had not seen, on its record and on the live records below that.
 func (d *decision) reportBuried(own *step) {
 	if d.isSuperseded() {
 		return
 	}
-	visited := map[lens.Key]bool{own.key: true}
+	// Two deletes that go by one cursor alone have seen the same work.
+	cursor, byCursor := d.op.Seen.Cursor, own.keptDelete == nil && d.op.Again == nil && !d.op.WholeCopy && len(d.op.Seen.Except)+len(d.op.Seen.Mine) == 0
+	isSeen := func(key lens.Key) bool { at, ok := d.kin.seenAt[key]; return ok && at == cursor && byCursor }
+	visited, opened := map[lens.Key]bool{own.key: true}, len(own.effect.Opened)
 	for queue := []lens.Key{own.key}; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
-		own.effect.Opened = append(own.effect.Opened, own.buriedWork(key.Table, d.record(key), relative(key, own.key))...)
+		conflicts := own.buriedWork(key.Table, d.record(key), relative(key, own.key))
+		if own.effect.Opened = append(own.effect.Opened, conflicts...); len(d.edit.Ops) > 1 {
+			d.kin.bury(key, len(conflicts))
+		}
 		for _, link := range d.t.BoundBelow(key.Table) {
 			for _, id := range d.children(link.Table, link.Slot, key.ID) {
-				if child := (lens.Key{Table: link.Table, ID: id}); !visited[child] && !d.Record(link.Table, id).Deleted() {
+				if child := (lens.Key{Table: link.Table, ID: id}); !visited[child] && !isSeen(child) && !d.Record(link.Table, id).Deleted() {
 					visited[child], queue = true, append(queue, child)
 				}
 			}
 		}
+	}
+	if byCursor && len(own.effect.Opened) == opened && d.index+1 < len(d.edit.Ops) {
+		d.kin.noteSeen(visited, cursor)
 	}
 	seen := map[lens.ConflictID]bool{} // an item's move is one op on two records
 	own.effect.Opened = slices.DeleteFunc(own.effect.Opened, func(c lens.Conflict) bool {
@@ -177,12 +151,15 @@ func (d *decision) reportBuried(own *step) {
 // isSuperseded reports whether a later op of the edit deletes or undeletes the present op's record.
 // Only the last need look at the records below it, of which there may be very many.
 func (d *decision) isSuperseded() bool {
-	for i := d.index + 1; i < len(d.edit.Ops); i++ {
-		if later := &d.edit.Ops[i]; later.Key == d.op.Key && later.Find(lens.DeletedSlot) != nil {
-			return true
+	if d.lastDeletes == nil && d.index+1 < len(d.edit.Ops) {
+		d.lastDeletes = map[lens.Key]int{}
+		for i := range d.edit.Ops {
+			if op := &d.edit.Ops[i]; op.Find(lens.DeletedSlot) != nil {
+				d.lastDeletes[op.Key] = i
+			}
 		}
 	}
-	return false
+	return d.lastDeletes[d.op.Key] > d.index
 }
 
 // deletes reports whether the step's op is a delete, or keeps one that had lost.

@@ -172,7 +172,7 @@ func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(
 	fresh.sound, fresh.last = res.revision, r.last
 	note := res.Pack(key.Table, fresh)
 	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
-	for _, above := range res.deletedAncestors(key, &fresh.Record, find, nil) {
+	for _, above := range res.deletedAncestors(key, &fresh.Record, find, new(kinship)) {
 		opened := slices.DeleteFunc(res.unreportedWork(key, fresh, above.Table, find(above)), func(c lens.Conflict) bool { return !replayed[c.Lost.Op] })
 		if len(opened) > 0 {
 			effects = append(effects, lens.Effect{Op: len(effects), Record: lens.Address{Key: above}, Opened: opened})

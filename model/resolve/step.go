@@ -110,13 +110,17 @@ func (s *step) write(w *lens.Write) {
 		s.writeAsLogged(f, w)
 		return
 	}
-	own := s.claims.take(f)
+	own, cells, merged := s.claims.take(f), s.claims.cells, len(s.effect.Cells)
 	if f.items != nil {
 		s.writeItems(f, &own, w)
 	} else {
 		s.writeValue(f, &own, w)
 	}
 	s.claims.fields = append(s.claims.fields, own)
+	// The edit's result has a bound of its own, which covers a write that logs the whole value.
+	if d := s.decision; d != nil && len(d.edit.Ops) > 1 && f != deletedField && (len(s.effect.Cells) == merged || f.items == nil && len(f.slots) > 1) {
+		d.rereads.Add(s.key, f.slots[0], cells)
+	}
 }
 
 // fieldOf returns the field of a slot, with the merge settings that hold for this record, or nil if the catalog lacks it.
