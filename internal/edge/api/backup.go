@@ -138,9 +138,24 @@ func (b steadyBody) Read(p []byte) (int, error) {
 
 func (s *Server) finishRestore(c *call) error {
 	var in model.RestoreEnd
-	if err := c.decode(&in); err != nil {
+	if by := c.grant; c.query.Has("length") {
+		return s.readLongBody(c, func(ctx context.Context, pieces io.Reader) error {
+			if body, err := io.ReadAll(io.LimitReader(pieces, MaxRequestBytes)); err != nil {
+				return err
+			} else if err := decodeExactly(body, &in); err != nil {
+				return model.BadRequest.With("the body cannot be read: %s", explainJSON(err))
+			}
+			return s.endRestore(ctx, by, in)
+		})
+	} else if err := c.decode(&in); err != nil {
+		return err
+	} else if err := s.endRestore(c.ctx, by, in); err != nil {
 		return err
 	}
+	return c.reply(struct{}{})
+}
+
+func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.RestoreEnd) error {
 	// An entry that a shard could not apply would stop every node.
 	catalog, err := schema.Replay(in.Catalog)
 	var t *lens.Translator
@@ -150,7 +165,7 @@ func (s *Server) finishRestore(c *call) error {
 	if err != nil || in.Backup == "" {
 		return model.BadRequest.With("give the backup's id and its catalog, as its manifest has them")
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
+	ctx, cancel := context.WithTimeout(ctx, operatorWaits*s.Wait)
 	defer cancel()
 	restored, err := s.Shards.Restored(ctx)
 	if err != nil {
@@ -166,8 +181,8 @@ func (s *Server) finishRestore(c *call) error {
 	if in.SetAside {
 		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli()), Since: in.Began}
 	}
-	if in.RevokeAll && c.grant.HasToken() {
-		in.Revoked = auth.WithAllRevoked(in.Revoked, c.grant)
+	if in.RevokeAll && by.HasToken() {
+		in.Revoked = auth.WithAllRevoked(in.Revoked, by)
 	}
 	if restored.Erasing && !in.Erasing {
 		if err := s.Eraser.Clean(ctx); err != nil {
@@ -185,8 +200,8 @@ func (s *Server) finishRestore(c *call) error {
 	if err != nil {
 		return restoreProblem(err)
 	}
-	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)
-	return c.reply(struct{}{})
+	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", by.Subject)
+	return nil
 }
 
 func restoreProblem(err error) error {

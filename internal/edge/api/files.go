@@ -175,7 +175,7 @@ func (s *Server) adoptFiles(c *call) error {
 	if err := c.decode(&struct{}{}); err != nil {
 		return err
 	}
-	err := s.Files.AdoptStore(c.ctx)
+	err := s.Lasting.AdoptStore(c.ctx, c.grant)
 	s.Logger.Info("an operator asked to adopt this node's file store", "by", c.grant.Subject, "error", err)
 	if err != nil {
 		return err

@@ -1142,6 +1142,7 @@ paths:
   /v1/admin/restore/finish:
     post:
       operationId: finishRestore
+      parameters: [*wholeLength, *pieceOffset, *bodyName]
       summary: Bring in the backup's catalog, once every part is in, and start serving
       requestBody:
         required: true
@@ -1923,6 +1924,7 @@ components:
       type: object
       properties:
         addresses: { type: array, description: Peer addresses., items: { type: string } }
+        keepTokens: { type: boolean, description: Only for abandon. Tokens go on working even if no file store says which were revoked. }
     Split:
       type: object
       required: [shard]

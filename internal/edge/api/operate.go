@@ -68,7 +68,13 @@ func (s *Server) removeNodes(c *call) error {
 	return s.changeMembers(c, atLeastOne(s.Cluster.RemoveNodes))
 }
 
-func (s *Server) abandonNodes(c *call) error { return s.changeMembers(c, s.Cluster.Abandon) }
+func (s *Server) abandonNodes(c *call) error {
+	var in model.Abandon
+	if err := c.decode(&in); err != nil {
+		return err
+	}
+	return s.changeCluster(c, in, func(ctx context.Context) error { return s.Lasting.Abandon(ctx, c.grant, in) })
+}
 
 func (s *Server) declareDestroyed(c *call) error { return s.changeMembers(c, s.Cluster.Destroyed) }
 

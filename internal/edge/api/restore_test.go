@@ -46,7 +46,7 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				b = take("tuesday")
 			case "a later backup beside it":
 				take("tuesday")
-				must.Do(t, b.LearnFromNeighbours())
+				must.Do(t, b.LearnFromNeighbours(t.Output()))
 			case "the old cluster":
 				must.Do(t, b.LearnFromCluster(t.Context(), old.client()))
 			case "an old data directory":

@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -45,9 +46,15 @@ type keyring struct {
 	next  chan struct{} // closed when a fetch ends that has yet to begin; nil if none is planned
 }
 
+// keysInFile takes a file that is empty at two reads in a row to have no keys. At the first, it may be in the middle of being replaced.
 func keysInFile(path string) (*keyring, error) {
+	var last error
 	r := &keyring{refresh: fileRefresh, fetch: func() (keySet, error) {
 		keys, err := readKeys(path)
+		if errors.Is(err, errEmptyFile) && errors.Is(last, errEmptyFile) {
+			return nil, nil
+		}
+		last = err
 		return keys.public(), err
 	}}
 	r.take(r.fetch())

@@ -40,10 +40,14 @@ func isSecret(key jose.JSONWebKey) bool {
 	return secret
 }
 
+var errEmptyFile = errors.New("no key found: it is empty")
+
 func readKeys(path string) (keySet, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
+	} else if strings.TrimSpace(string(data)) == "" {
+		return nil, fmt.Errorf("%s: %w", path, errEmptyFile)
 	}
 	parse := parsePEM
 	if json.Valid(data) {

@@ -79,7 +79,7 @@ func (s *Service) carryOut(
 		}
 	}
 	if len(fates) > 0 {
-		if err := s.Note(ctx, model.Lists{Erased: fates}); err != nil {
+		if err := s.Note(ctx, model.Lists{Erased: fates}); err != nil && !is(err, model.StoreFull) { // to erase them makes room
 			return nil, err
 		}
 	}

@@ -91,6 +91,7 @@ type Service struct {
 	// Owner is set by [Service.GuardStore].
 	Owner *ownership.Guard
 
+	formerStores  []string
 	uploaded      quota.Meter
 	events, bytes *prometheus.CounterVec
 }

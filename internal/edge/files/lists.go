@@ -16,7 +16,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -39,7 +38,7 @@ func listsFolder(cluster uint64) string { return fmt.Sprint("lists/", cluster) }
 // sinceNote is the name of the note that says since when the lists are complete.
 const sinceNote = "since.json"
 
-// withLists runs some work on the folder of the cluster's lists, unless it has no store of its own.
+// withLists runs some work on the folder of the cluster's lists, unless it has no store.
 func (s *Service) withLists(ctx context.Context, work func(ctx context.Context, folder string) error) error {
 	cluster := ClusterOf(s.Shards.Translator().Catalog().Entries())
 	if s.Store == nil || cluster == 0 {
@@ -47,18 +46,19 @@ func (s *Service) withLists(ctx context.Context, work func(ctx context.Context, 
 	}
 	ctx, cancel := withStoreTimeout(ctx, 0)
 	defer cancel()
-	if err := s.Owner.Check(ctx); errors.Is(err, ownership.ErrForeign) || errors.Is(err, ownership.ErrUnproven) {
-		return nil
-	} else if err != nil {
-		return s.failed(err)
+	if err := s.CheckOwner(ctx); err != nil {
+		return err
 	}
+	s.leaveFormerStores(ctx, cluster)
 	return s.failed(work(ctx, listsFolder(cluster)))
 }
+
+func noteName(encoded []byte) string { return fmt.Sprintf("%.16x.json", sha256.Sum256(encoded)) }
 
 func (s *Service) putNote(ctx context.Context, folder, name string, note model.Note) error {
 	encoded, _ := json.Marshal(note) // it has only text, times and whole numbers
 	hash := fmt.Sprintf("%x", sha256.Sum256(encoded))
-	return s.Store.Put(ctx, folder+"/"+cmp.Or(name, hash[:32]+".json"), bytes.NewReader(encoded), int64(len(encoded)), hash)
+	return s.Store.Put(ctx, folder+"/"+cmp.Or(name, noteName(encoded)), bytes.NewReader(encoded), int64(len(encoded)), hash)
 }
 
 // BeginLists notes that the lists in the store are complete from now on, unless they are already. Each backup calls it.
@@ -71,18 +71,23 @@ func (s *Service) BeginLists(ctx context.Context) error {
 	})
 }
 
-// Note adds to the lists in the store. A full store must not stop an erasure, so the lists then cease to count as complete.
+// Note adds to the lists in the store. If that is full, the lists cease to count as complete.
 func (s *Service) Note(ctx context.Context, lists model.Lists) error {
 	err := s.withLists(ctx, func(ctx context.Context, folder string) error {
 		if err := s.putNote(ctx, folder, "", model.Note{Lists: lists}); !errors.Is(err, filestore.ErrFull) {
 			return err
+		} else if err := s.Store.Remove(ctx, folder, sinceNote); err != nil {
+			return err
 		}
-		return s.Store.Remove(ctx, folder, sinceNote)
+		return model.StoreFull.With("the file store is full")
 	})
-	if err != nil {
-		return fmt.Errorf("it is in force, but a restore could undo it until you have asked again: %w", err)
+	const unnoted = "it is in force, but a recovery could undo it until you have asked again: "
+	if problem, ok := errors.AsType[*model.Problem](err); ok {
+		problem.Detail = unnoted + problem.Detail
+	} else if err != nil {
+		return fmt.Errorf(unnoted+"%w", err)
 	}
-	return nil
+	return err
 }
 
 // Directory returns the absolute path of the store, or "" if that is not a directory.
@@ -117,7 +122,9 @@ func Noted(ctx context.Context, store filestore.Store, cluster uint64) ([]model.
 			}
 			if err != nil {
 				return fmt.Errorf(unread, path, err)
-			} else if json.Unmarshal(data.Bytes(), &notes[i]) != nil && name != sinceNote { // without which the lists only count as incomplete
+			} else if name == sinceNote {
+				_ = json.Unmarshal(data.Bytes(), &notes[i]) // without it, the lists only count as incomplete
+			} else if name != noteName(data.Bytes()) || json.Unmarshal(data.Bytes(), &notes[i]) != nil {
 				damage[i] = fmt.Errorf(unread, path, ErrDamagedNote)
 			}
 			return nil

@@ -207,7 +207,11 @@ func (s *site) forgetHistories() {
 
 func (s *site) erase(name, id string) {
 	operator := admin.New(s.nodes[0].URL, s.as(auth.Grant{Subject: "operator", Admin: true}).token)
-	must.Get(operator.EraseRecord(s.ctx, name, "jobs", id, 2, model.Erase{}))
+	if _, err := operator.EraseRecord(s.ctx, name, "jobs", id, 2, model.Erase{}); !s.store.full.Load() {
+		must.Do(s.t, err)
+	} else if !admin.Is(err, model.StoreFull) || !strings.Contains(err.Error(), "it is in force, but") {
+		s.t.Fatalf("an erasure that could not be noted ends with %v", err)
+	}
 }
 
 func (s *site) heard(author, follows string, at time.Time) {

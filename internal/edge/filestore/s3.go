@@ -151,18 +151,23 @@ func (b *bucket) List(ctx context.Context, folder string) (names []string, _ err
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		if object.Err != nil {
 			return nil, translate(object.Err)
+		} else if !isFolderMarker(object.Key) {
+			names = append(names, path.Base(object.Key))
 		}
-		names = append(names, path.Base(object.Key))
 	}
 	return names, ctx.Err()
 }
+
+// isFolderMarker reports whether an object only stands for a folder. Some tools write those as they copy a directory.
+func isFolderMarker(key string) bool { return strings.HasSuffix(key, "/") }
 
 func (b *bucket) Folders(ctx context.Context, prefix string) (folders []string, _ error) {
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, prefix), "/"), Recursive: true}) {
 		if object.Err != nil {
 			return nil, translate(object.Err)
+		} else if !isFolderMarker(object.Key) {
+			folders = append(folders, path.Join(path.Dir(prefix), path.Base(path.Dir(object.Key))))
 		}
-		folders = append(folders, path.Join(path.Dir(prefix), path.Base(path.Dir(object.Key))))
 	}
 	return slices.Compact(folders), ctx.Err()
 }

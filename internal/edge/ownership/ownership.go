@@ -111,6 +111,18 @@ func (g *Guard) Check(ctx context.Context) error {
 	}
 }
 
+// CheckMark returns nil if the store has any mark of the cluster's. It needs no other node.
+func (g *Guard) CheckMark(ctx context.Context) error {
+	if g == nil {
+		return nil
+	}
+	marks, err := g.Store.List(ctx, folder)
+	if err == nil && len(slices.DeleteFunc(marks, g.isForeign)) == 0 {
+		return ErrNotShared
+	}
+	return err
+}
+
 func (g *Guard) checkOrClaim(ctx context.Context) error {
 	recorded, err := g.refresh(ctx)
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -71,10 +70,7 @@ func Open(node *cluster.Node, dir string, logger *slog.Logger) *List {
 
 // Stored returns the copy of the list in a node's data directory.
 func Stored(dir string) (known auth.Cutoffs, _ error) {
-	data, err := os.ReadFile(filepath.Join(dir, fileName))
-	if err == nil {
-		err = json.Unmarshal(data, &known)
-	}
+	err := ReadCopy(filepath.Join(dir, fileName), &known)
 	return known, err
 }
 
@@ -89,7 +85,8 @@ func (l *List) Learn(ctx context.Context, epoch uint64) error {
 	return err
 }
 
-func (l *List) isLearned() bool {
+// IsLearned reports whether the node judges tokens.
+func (l *List) IsLearned() bool {
 	epoch := l.learned.Load()
 	return epoch != 0 && epoch == l.node.Identity().Epoch
 }
@@ -132,7 +129,7 @@ func (v informed) Verify(ctx context.Context, token string) (*auth.Grant, error)
 	if excepted {
 		wait = adminsWait - time.Since(v.list.opened)
 	}
-	for began := time.Now(); !v.list.isLearned(); {
+	for began := time.Now(); !v.list.IsLearned(); {
 		isLate := time.Since(began) >= wait
 		if isLate && excepted {
 			break
@@ -172,18 +169,6 @@ func (l *List) refresh(ctx context.Context) (uint64, error) {
 		l.logger.Warn("the copy of the revocations cannot be written", "error", err)
 	}
 	return l.items, nil
-}
-
-// WriteCopy replaces a node's copy of some list. A loss of power leaves the old copy or the new.
-func WriteCopy(path string, list any) error {
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err == nil {
-		err = errors.Join(json.NewEncoder(file).Encode(list), file.Sync(), file.Close())
-	}
-	if err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }
 
 // Revoke takes back every token that has been issued to a subject so far. A token says when it was issued

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -91,6 +92,10 @@ func (c *Client) postInPieces(ctx context.Context, target, contentType, path str
 		return err
 	}
 	defer file.Close()
+	return c.postPieces(ctx, target, contentType, file, info.Size())
+}
+
+func (c *Client) postPieces(ctx context.Context, target, contentType string, whole io.ReaderAt, size int64) (err error) {
 	var answer struct{ Body string }
 	read := func(response *http.Response) error {
 		defer response.Body.Close()
@@ -99,10 +104,10 @@ func (c *Client) postInPieces(ctx context.Context, target, contentType, path str
 		}
 		return nil
 	}
-	for offset := int64(0); offset < info.Size() && err == nil; offset += BodyBytes {
-		piece := make([]byte, min(BodyBytes, info.Size()-offset))
-		if _, err = file.ReadAt(piece, offset); err == nil {
-			at := fmt.Sprintf("%s&length=%d&offset=%d&body=%s", target, info.Size(), offset, url.QueryEscape(answer.Body))
+	for offset := int64(0); offset < size && err == nil; offset += BodyBytes {
+		piece := make([]byte, min(BodyBytes, size-offset))
+		if _, err = whole.ReadAt(piece, offset); err == nil {
+			at := fmt.Sprintf("%s&length=%d&offset=%d&body=%s", target, size, offset, url.QueryEscape(answer.Body))
 			_, err = c.persistWith(ctx, http.MethodPost, at, contentType, piece, read)
 		}
 	}
@@ -127,7 +132,14 @@ func (c *Client) postFile(ctx context.Context, target, contentType, path string)
 
 // FinishRestore gives the cluster the backup's catalog and revocations, after which it serves.
 func (c *Client) FinishRestore(ctx context.Context, end model.RestoreEnd) error {
-	_, err := Post[struct{}](ctx, c, "/v1/admin/restore/finish", end)
+	const target = "/v1/admin/restore/finish"
+	if body, err := json.Marshal(end); err == nil && len(body) > BodyBytes {
+		err = c.postPieces(ctx, target+"?", "application/json", bytes.NewReader(body), int64(len(body)))
+		if !Is(err, model.BadRequest) { // a node of release 0.2 takes it only whole
+			return err
+		}
+	}
+	_, err := Post[struct{}](ctx, c, target, end)
 	return err
 }
 

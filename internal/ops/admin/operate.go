@@ -97,7 +97,13 @@ func (c *Client) RemoveNodes(ctx context.Context, addresses ...string) error {
 
 // AbandonNodes declares nodes gone for good, which may lose acknowledged edits.
 func (c *Client) AbandonNodes(ctx context.Context, addresses ...string) error {
-	return c.changeMembers(ctx, "abandon", addresses)
+	return c.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}})
+}
+
+// Abandon is [Client.AbandonNodes] with its options.
+func (c *Client) Abandon(ctx context.Context, in model.Abandon) error {
+	_, err := Post[model.Abandon](ctx, c, "/v1/admin/cluster/abandon", in)
+	return err
 }
 
 // DeclareDestroyed says that the disks of nodes that are down are gone, so that the others need not wait for them.

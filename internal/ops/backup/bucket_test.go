@@ -66,10 +66,14 @@ func (b *faultyBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func TestEveryRoundAndRestoreOutlastsABucketsBriefFaults(t *testing.T) {
+func setBucketKeys(t *testing.T) {
 	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_REGION": "test"} {
 		t.Setenv(name, value)
 	}
+}
+
+func TestEveryRoundAndRestoreOutlastsABucketsBriefFaults(t *testing.T) {
+	setBucketKeys(t)
 	cluster := start(t, local.Config{Shards: 1, Migrations: migrations})
 	cluster.storyWithPhoto(crew)
 	refuse := func(w http.ResponseWriter, status int, applies bool) bool {

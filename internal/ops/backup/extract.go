@@ -95,18 +95,6 @@ func (a *Archive) extractPart(ctx context.Context, w io.Writer, chunks []string)
 	return Part{int64(size), hex.EncodeToString(hash.Sum(nil))}, err
 }
 
-func (b *Backup) learnFromArchive(dir string) error {
-	a, err := OpenArchive(dir)
-	if err != nil {
-		return err
-	}
-	latest, err := a.latestManifest(context.Background())
-	if err != nil {
-		return err
-	}
-	return b.learnFromBackup(dir, latest)
-}
-
 // latestManifest returns that of the latest point that can be read. Its lists include those of all earlier ones.
 func (a *Archive) latestManifest(ctx context.Context) (*Manifest, error) {
 	numbers, err := a.numbers(ctx)

@@ -1,34 +1,14 @@
 package backup_test
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 )
-
-func TestAnOldDiskUndoesNoRevocationWithoutAFileStore(t *testing.T) {
-	t.Parallel()
-	key, saved := newIssuer(t), filepath.Join(t.TempDir(), "disk")
-	s := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", ""}}))
-	stolen, node := key.sign(auth.Grant{Subject: "thief"}), s.cluster.Nodes[0]
-	must.Do(t, errors.Join(node.Kill(), os.CopyFS(saved, os.DirFS(node.Dir)), node.Start(), s.cluster.WaitReady(s.ctx)))
-	must.Get(s.Revoke(s.ctx, "thief"))
-
-	s.replaceDisks(key, func(n *local.Node) { must.Do(t, errors.Join(os.RemoveAll(n.Dir), os.Rename(saved, n.Dir))) })
-	if !s.isRevokedAt(s.URLs[0], stolen) {
-		must.Get((&admin.Client{URLs: s.URLs, Token: stolen, Patience: patience}).Catalog(s.ctx))
-		must.KnownBug(t, "the revoked token works again")
-	}
-}
 
 func TestARecordStaysErasedWhenOnlyABackupIsLeft(t *testing.T) {
 	t.Parallel()

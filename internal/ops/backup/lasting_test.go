@@ -3,7 +3,6 @@ package backup_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +42,7 @@ func (key issuer) admit(s *site) *site {
 }
 
 // replaceDisks stops every node, has a function change their data directories, and recovers the cluster.
-func (s *site) replaceDisks(key issuer, change func(*local.Node)) {
+func (s *site) replaceDisks(key issuer, how model.Abandon, change func(*local.Node)) {
 	for _, n := range s.cluster.Nodes {
 		must.Do(s.t, n.Kill())
 	}
@@ -59,14 +58,14 @@ func (s *site) replaceDisks(key issuer, change func(*local.Node)) {
 	if len(s.URLs) == 1 { // it cannot tell that its disk is old, and serves until the recovery
 		must.Get((&admin.Client{URLs: s.URLs, Token: key.sign(auth.Grant{Subject: "ana"}), Patience: patience}).Catalog(s.ctx))
 	}
-	must.Do(s.t, s.AbandonNodes(s.ctx))
+	must.Do(s.t, s.Abandon(s.ctx, how))
 	must.Do(s.t, s.cluster.WaitReady(s.ctx))
 }
 
 // loseDirectory empties the disks that hold the directory.
 func (s *site) loseDirectory(key issuer) {
 	holders := must.Get(s.Cluster(s.ctx)).Directory.Replicas
-	s.replaceDisks(key, func(n *local.Node) {
+	s.replaceDisks(key, model.Abandon{KeepTokens: true}, func(n *local.Node) {
 		if slices.ContainsFunc(holders, func(r cluster.ReplicaStatus) bool { return r.Address == n.Peer }) {
 			must.Do(s.t, os.RemoveAll(n.Dir))
 		}
@@ -106,7 +105,7 @@ func TestAnOldDiskUndoesNoRevocationAndNoErasure(t *testing.T) {
 	must.Get(s.EraseRecord(s.ctx, crew, "inspections", "gone", 1, model.Erase{}))
 	must.Get(s.Revoke(s.ctx, "thief"))
 
-	s.replaceDisks(key, func(n *local.Node) { must.Do(t, errors.Join(os.RemoveAll(n.Dir), os.Rename(saved, n.Dir))) })
+	s.replaceDisks(key, model.Abandon{}, func(n *local.Node) { must.Do(t, errors.Join(os.RemoveAll(n.Dir), os.Rename(saved, n.Dir))) })
 	if !s.isRevokedAt(s.URLs[0], stolen) {
 		t.Fatal("the token works again")
 	}
@@ -266,10 +265,6 @@ func TestARecoveredNodeIsNotReadyWhileItCannotReadItsFileStore(t *testing.T) {
 	key, store := newIssuer(t), t.TempDir()
 	s := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", store}}))
 	must.Do(t, errors.Join(os.WriteFile(store+"/lists", nil, 0o600), s.AbandonNodes(s.ctx)))
-	for !strings.Contains(fmt.Sprint(admin.New(s.URLs[0], "").Ready(s.ctx)), "revocations") {
-		if !pause.For(s.ctx, 10*time.Millisecond) {
-			t.Fatal("the node says that it is ready")
-		}
-	}
+	s.awaitStuckRecovery()
 	must.Do(t, errors.Join(os.Remove(store+"/lists"), s.cluster.WaitReady(s.ctx)))
 }

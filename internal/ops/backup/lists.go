@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,35 +61,6 @@ func (b *Backup) IsOf(catalog []schema.Entry) bool {
 	return files.ClusterOf(catalog) == files.ClusterOf(b.Catalog)
 }
 
-// Neighbours returns the path of everything in the backup's parent directory.
-func (b *Backup) Neighbours() (paths []string) {
-	if IsBucket(b.archive) {
-		return nil
-	}
-	dir, _ := filepath.Abs(cmp.Or(b.archive, b.dir))
-	entries, _ := os.ReadDir(filepath.Dir(dir)) // they are only a source if they can be read
-	for _, entry := range entries {
-		paths = append(paths, filepath.Join(filepath.Dir(dir), entry.Name()))
-	}
-	return paths
-}
-
-// LearnFromNeighbours adds what the cluster's other backups and lists of erasures beside this one hold.
-func (b *Backup) LearnFromNeighbours() error {
-	for _, path := range b.Neighbours() {
-		if isFile(path) {
-			if err := b.learnFromList(path); err != nil && !errors.Is(err, errNoList) {
-				return err
-			}
-		} else if IsArchive(path) {
-			_ = b.learnFromArchive(path) // like a backup, it is only a source if it can be read and is the cluster's
-		} else if other, err := Open(path); err == nil && b.IsOf(other.Catalog) {
-			b.Learn(other.Lists, other.Finished)
-		}
-	}
-	return nil
-}
-
 func isFile(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode().IsRegular()
@@ -124,14 +94,8 @@ func (b *Backup) LearnFromFileStores(ctx context.Context, restored *admin.Client
 func (b *Backup) LearnFromDirectory(dir string) error {
 	if isFile(dir) {
 		return b.learnFromList(dir)
-	} else if IsArchive(dir) {
-		return b.learnFromArchive(dir)
-	} else if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
-		other, err := Open(dir)
-		if err != nil {
-			return err
-		}
-		return b.learnFromBackup(dir, &other.Manifest)
+	} else if IsArchive(dir) || isFile(filepath.Join(dir, manifestName)) {
+		return b.learnFromBackup(dir)
 	}
 	if notes, err := b.notesIn(dir); len(notes) > 0 {
 		return b.learnNotes(notes, err)
@@ -146,8 +110,24 @@ func (b *Backup) LearnFromDirectory(dir string) error {
 	return b.learnNotes(b.notesIn(filepath.Join(dir, "files")))
 }
 
-func (b *Backup) learnFromBackup(dir string, other *Manifest) error {
-	if !b.IsOf(other.Catalog) {
+// LearnFromBucket adds the lists in a bucket, which is the old cluster's file store or a continuous backup.
+func (b *Backup) LearnFromBucket(ctx context.Context, location string) error {
+	store, err := filestore.OpenPatientStore(location)
+	if err != nil {
+		return err
+	} else if notes, err := files.Noted(ctx, store, files.ClusterOf(b.Catalog)); len(notes) > 0 || err != nil {
+		return b.learnNotes(notes, err)
+	} else if err := b.learnFromBackup(location); err != nil {
+		return fmt.Errorf("it is not the cluster's file store, and %w", err)
+	}
+	return nil
+}
+
+func (b *Backup) learnFromBackup(dir string) error {
+	other, err := manifestAt(dir)
+	if err != nil {
+		return err
+	} else if !b.IsOf(other.Catalog) {
 		return fmt.Errorf("%s is a backup of another cluster", dir)
 	}
 	b.Learn(other.Lists, other.Finished)

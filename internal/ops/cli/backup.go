@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -222,7 +223,7 @@ func EraseAgain(ctx context.Context, client *admin.Client, erasures []model.Eras
 }
 
 func learnLists(ctx context.Context, notes io.Writer, b *backup.Backup, client *admin.Client, sources []string) (err error) {
-	if err := b.LearnFromNeighbours(); err != nil {
+	if err := b.LearnFromNeighbours(notes); err != nil {
 		return err
 	}
 	_, unread := upgrade.LearnLists(ctx, b, b.Neighbours()...)
@@ -231,7 +232,7 @@ func learnLists(ctx context.Context, notes io.Writer, b *backup.Backup, client *
 	}
 	for _, source := range sources {
 		if strings.HasPrefix(source, "http://") || strings.HasPrefix(source, "https://") {
-			err = b.LearnFromCluster(ctx, &admin.Client{URLs: strings.Split(source, ","), Token: client.Token, Patience: client.Patience, HTTP: client.HTTP})
+			err = learnFromURL(ctx, b, client, source)
 		} else if found, unread := upgrade.LearnLists(ctx, b, source); found > 0 {
 			err = errors.Join(unread...)
 		} else if upgrade.IsOldBackup(source) {
@@ -244,6 +245,18 @@ func learnLists(ctx context.Context, notes io.Writer, b *backup.Backup, client *
 		}
 	}
 	return b.LearnFromFileStores(ctx, client)
+}
+
+// learnFromURL reads the old cluster or a bucket. A bucket's URL has a path, as a cluster's may behind a proxy, and must not get the token.
+func learnFromURL(ctx context.Context, b *backup.Backup, client *admin.Client, source string) error {
+	old := &admin.Client{URLs: strings.Split(source, ","), Patience: client.Patience, HTTP: client.HTTP}
+	if u, err := url.Parse(source); err == nil && len(old.URLs) == 1 && strings.Trim(u.Path, "/") != "" {
+		if _, err := admin.Get[any](ctx, old, "/healthz"); err != nil {
+			return b.LearnFromBucket(ctx, source)
+		}
+	}
+	old.Token = client.Token
+	return b.LearnFromCluster(ctx, old)
 }
 
 func showProgress(out io.Writer, verb string) func(backup.Progress) {

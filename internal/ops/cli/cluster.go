@@ -224,7 +224,11 @@ Use it only for a node that is not running, and only if the other nodes have the
 }
 
 func newClusterAbandonCommand(r *remote) *cobra.Command {
-	cmd := directiveCommand(r, (*admin.Client).AbandonNodes, &cobra.Command{
+	var keepTokens bool
+	abandon := func(client *admin.Client, ctx context.Context, addresses ...string) error {
+		return client.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}, KeepTokens: keepTokens})
+	}
+	cmd := directiveCommand(r, abandon, &cobra.Command{
 		Use:   "abandon [ADDRESS...]",
 		Short: "Stop waiting for data that is gone for good; may lose acknowledged edits",
 		Long: `Start the replicas that are waiting to hear from the nodes named, or for a quorum of disks that
@@ -232,8 +236,12 @@ have been emptied. Acknowledged edits that only those held are lost. Where a quo
 nodes are gone, first start empty nodes at their addresses.
 
 It begins a new epoch, so every device downloads its spaces again. A node that is named may come
-back only with an empty data directory.`,
+back only with an empty data directory.
+
+Unless the cluster has a file store outside its data directories, nothing can say which tokens were
+revoked or what was erased. Every token but yours is then revoked, and you must repeat the erasures.`,
 	})
+	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "let tokens go on working, even if nothing says which were revoked")
 	cmd.Args = cobra.ArbitraryArgs
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged edits may be lost")
 	cmd.PreRunE = func(*cobra.Command, []string) error {

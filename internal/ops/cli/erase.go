@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
@@ -112,6 +113,10 @@ give that child another parent, or erase it, and run the command again.`,
 				return err
 			}
 			defer file.Close()
+			catalog, err := client.Catalog(cmd.Context())
+			if err != nil {
+				return err
+			}
 			var all []model.Erasure
 			var numbers []int // of the line that has each
 			count := 0
@@ -121,6 +126,8 @@ give that child another parent, or erase it, and run the command again.`,
 					break
 				} else if err != nil {
 					return fmt.Errorf("%s, line %d: %w", args[0], count+1, err)
+				} else if line.Cluster != 0 && line.Cluster != files.ClusterOf(catalog.Entries) {
+					return fmt.Errorf("%s, line %d: it lists an erasure of another cluster, so nothing was erased: check --url", args[0], count+1)
 				}
 				for _, e := range line.All() {
 					all, numbers = append(all, e), append(numbers, count+1)

@@ -156,6 +156,9 @@ func (e *Eraser) erase(ctx context.Context, order Order) (spaces []string, _ err
 	}
 	noting := e.note(ctx, order)
 	spaces, err = e.finishAll(ctx, order, answer.Marked)
+	if err == nil && noting != nil { // a full store may have room by now
+		noting = e.note(ctx, order)
+	}
 	if err = cmp.Or(err, noting); err == nil && giver != "" {
 		err = &Refusal{IsErased: true, Reason: "the earlier values of one of its items remain in the history of a record that had it before, " +
 			giver + ": only an erasure of that one removes them"}

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
@@ -52,6 +51,8 @@ type Config struct {
 type Keeper struct {
 	Config
 	isStuck atomic.Bool
+	// proposed has the revocations that an operator's step is to bring, while that is under way.
+	proposed atomic.Pointer[model.Revoked]
 
 	saving  sync.Mutex
 	saved   int // how many of the orders the disk has
@@ -70,10 +71,9 @@ type item struct {
 // New returns a keeper that answers other nodes at once. It needs [Keeper.Run] and [Keeper.Tend].
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config}
-	data, err := os.ReadFile(filepath.Join(k.Dir, fileName))
-	if err == nil {
-		err = json.Unmarshal(data, &k.orders)
-	}
+	var stored item
+	err := revocation.ReadCopy(filepath.Join(k.Dir, fileName), &stored)
+	k.orders = stored.Orders
 	if k.saved = len(k.orders); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		k.Logger.Warn("the copy of the order to set edits aside cannot be read, and will be fetched again", "error", err)
 	}
@@ -82,7 +82,7 @@ func New(config Config) *Keeper {
 		if err := json.Unmarshal(offered, &orders); err != nil {
 			return nil, err
 		}
-		return json.Marshal(model.Lists{Revoked: k.Revocations.All(), Orders: k.learn(orders...)})
+		return json.Marshal(model.Lists{Revoked: k.revoked().Revoked, Orders: k.learn(orders...)})
 	})
 	return k
 }
@@ -111,7 +111,7 @@ func (k *Keeper) learn(more ...model.SetAside) []model.SetAside {
 	k.mu.Unlock()
 	if len(orders) == k.saved {
 		return orders
-	} else if err := revocation.WriteCopy(filepath.Join(k.Dir, fileName), orders); err != nil {
+	} else if err := revocation.WriteCopy(filepath.Join(k.Dir, fileName), item{Orders: orders}); err != nil {
 		k.Logger.Warn("the copy of the orders to set edits aside cannot be written", "error", err)
 	} else {
 		k.saved = len(orders)

@@ -37,10 +37,12 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
-// Ready returns an error while the node has tried in vain to make a recovery good.
+// Ready returns an error while the node cannot judge tokens.
 func (k *Keeper) Ready() error {
 	if k.isStuck.Load() {
 		return errors.New("the node cannot gather the revocations from before an unsafe recovery: its log says why")
+	} else if !k.Revocations.IsLearned() {
+		return errors.New("the node has yet to learn from the directory which tokens are revoked")
 	}
 	return nil
 }
@@ -81,7 +83,7 @@ func (k *Keeper) gather(ctx context.Context, epoch uint64) error {
 		for _, theirs := range k.askOthers(ctx) {
 			all.Add(theirs)
 		}
-		all.Add(model.Lists{Revoked: k.Revocations.All()})
+		all.Add(k.revoked())
 		err = k.adopt(ctx, all, item{Gathered: epoch})
 	}
 	if err != nil && ctx.Err() != context.Canceled {
@@ -98,6 +100,9 @@ func (k *Keeper) noted(ctx context.Context) (model.Lists, error) {
 		if err := k.Shards.Learn(ctx, uint32(shard)); err != nil {
 			return model.Lists{}, err
 		}
+	}
+	if err := k.Files.Owner.CheckMark(ctx); err != nil { // a missing mount would look like a store with no notes
+		return model.Lists{}, err
 	}
 	notes, err := files.Noted(ctx, k.Files.Store, files.ClusterOf(k.Shards.Translator().Catalog().Entries()))
 	return model.ListsIn(notes), err

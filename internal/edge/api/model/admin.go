@@ -107,6 +107,13 @@ type Members struct {
 	Addresses []string `json:"addresses,omitempty"`
 }
 
+// Abandon orders an unsafe recovery.
+type Abandon struct {
+	Members
+	// KeepTokens lets tokens go on working, even if the cluster has no file store that says which were revoked.
+	KeepTokens bool `json:"keepTokens,omitempty"`
+}
+
 // A Split names a shard that is to be split in two.
 type Split struct {
 	Shard uint32 `json:"shard"`
