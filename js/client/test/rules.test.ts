@@ -37,7 +37,12 @@ test("every story and random history gets the verdicts that Go gives", () => {
       const layer = pending.begin({ space: SPACE, version: from.Version, writer: 1, seq: 1 });
       for (const { kind, table, id, sets } of ops)
         pending.add(layer, opOn(KINDS[kind], table, id, sets));
-      const judge = new Judge(book, { claims, admin }, (table, id) => records.get(table + id));
+      const judge = new Judge(
+        book,
+        { claims, admin },
+        (table, id) => records.get(table + id),
+        (table) => [...records.keys()].map((key) => key.slice(`${table}`.length)),
+      );
       const objection = judge.edit(layer.parts);
       const got = objection ? `${WORDS[objection.code]} ${objection.rule}` : "allowed";
       expect(got, `${name}, edit ${from.Position}`).toBe(want);

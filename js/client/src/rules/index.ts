@@ -39,8 +39,11 @@ export function checkRules<C extends SchemaTypes<C>>(
   for (const name of HIDDEN_CLAIMS) delete claims[name];
   const admin = String(claims.scope).split(" ").includes("shapeshift:admin");
 
-  const judge = new Judge(books.get(lenses)!, { claims, admin }, (table, id) => {
-    return view.record(table, id);
-  });
+  const judge = new Judge(
+    books.get(lenses)!,
+    { claims, admin },
+    (table, id) => view.record(table, id),
+    (table, link, parent) => view.children(table, link, parent).map(({ id }) => id),
+  );
   return judge.edit(layer.parts);
 }

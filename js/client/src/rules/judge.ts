@@ -49,6 +49,8 @@ interface Change {
   unborn?: boolean;
   /** The record only leaves or enters a parent. */
   isRelink?: boolean;
+  /** Only the values of its parent change. */
+  isOfParent?: boolean;
 }
 
 const NOUNS = { create: "creation", update: "update", delete: "deletion" };
@@ -66,6 +68,8 @@ export class Judge {
     private readonly book: Book,
     private readonly caller: Caller,
     private readonly record: (table: Slot, id: string) => StoredRecord | undefined,
+    /** Gives some ids, among which are all whose link held a parent before the edit. */
+    private readonly children: (table: Slot, link: Slot, parent: string) => Iterable<string>,
   ) {}
 
   edit(parts: readonly PendingOp[]): Objection | undefined {
@@ -102,22 +106,41 @@ export class Judge {
       this.judge(outer);
       this.judgeParents(outer);
     }
+    for (const rule of [...this.book.rules.values()].flat())
+      if (rule.valid && !rule.misfit) this.judgeChildren(rule, parts);
     return this.objection;
+  }
+
+  /** Tests the records whose parents the edit has changed in what a rule about values reads. */
+  private judgeChildren(rule: CompiledRule, parts: readonly PendingOp[]): void {
+    const read = rule.inputs.filter(({ from }) => from === "parent");
+    const { slot: table, link } = rule.collection;
+    const writtenIn = (of: Slot) =>
+      parts.flatMap(({ address }) => (address.table === of ? address.id : []));
+    for (const id of read.length > 0 ? new Set(writtenIn(link!.table)) : []) {
+      const [was, is] = [this.stored(link!.table, id), this.current(link!.table, id)];
+      const isSame = read.every(({ slot }) => equal(this.value(slot!, was), this.value(slot!, is)));
+      if (!is.live || (was.live && isSame)) continue;
+      for (const each of new Set([...this.children(table, link!.slot, id), ...writtenIn(table)])) {
+        const child = this.current(table, each);
+        const change = { table, before: child, after: child, written: [], isOfParent: true };
+        if (text(child, link!.slot) === id && this.shows(rule, child))
+          this.test(rule, change, "update", is);
+      }
+    }
   }
 
   private shape(table: Slot): Shape | undefined {
     return this.book.lenses.shape(this.book.version, table);
   }
 
-  private current(table: Slot, id: string): State {
+  private stored(table: Slot, id: string): State {
     const record = this.record(table, id) ?? missingRecord();
-    const stored = {
-      ...record,
-      id,
-      exists: record.born > 0,
-      live: record.born > 0 && !isDeleted(record),
-    };
-    return this.touched.get(`${table}/${id}`) ?? stored;
+    return { ...record, id, exists: record.born > 0, live: record.born > 0 && !isDeleted(record) };
+  }
+
+  private current(table: Slot, id: string): State {
+    return this.touched.get(`${table}/${id}`) ?? this.stored(table, id);
   }
 
   /** Returns the record's parent, or both if it moves. */
@@ -266,14 +289,15 @@ export class Judge {
 
   private fail(
     rule: CompiledRule,
-    { after }: Change,
+    { after, isOfParent }: Change,
     action: Action,
     code: Objection["code"],
     why: string,
   ) {
     if (this.objection?.code === code || this.objection?.code === "rule_refused") return;
     const verb = code === "rule_refused" ? "refuses" : "cannot judge";
-    const what = `the ${NOUNS[action]} of ${rule.collection.name} "${after.id}"`;
+    const noun = isOfParent ? "change to the parent" : NOUNS[action];
+    const what = `the ${noun} of ${rule.collection.name} "${after.id}"`;
     const reason = `rule ${rule.name} ${verb} ${what}${why && ": " + why}`;
     this.objection = { code, rule: rule.name, reason, message: rule.message };
   }
