@@ -175,10 +175,10 @@ func Start(config Config) (*Node, error) {
 	})
 	sweeper := repair.New(leader, n.Shards.Count, config.Cluster.Logger)
 	n.Files = files.New(files.Config{
-		Options: config.Files, Require: member.Require, Shards: shards, Leader: leader, Budget: shared, EraseWithin: config.EraseWithin, Logger: config.Cluster.Logger, Metrics: registry,
+		Options: config.Files, DataDir: config.Cluster.Dir, Require: member.Require, Shards: shards, Leader: leader,
+		Budget: shared, EraseWithin: config.EraseWithin, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.Files.GuardStore(member)
-	n.Files.RememberStore(config.Cluster.Dir)
 	n.Files.Yield = n.Gateway.Yield
 	eraser := erasure.New(erasure.Config{
 		Cluster: member, Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin,

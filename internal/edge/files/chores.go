@@ -22,6 +22,9 @@ const (
 // RunChores does the chores of the shards that this node leads, until ctx ends.
 func (s *Service) RunChores(ctx context.Context) {
 	for pause.For(ctx, max(s.EraseWithin/choresShare, sweepRest)) {
+		if s.Shards.Revision() > 0 {
+			s.formerStores()
+		}
 		if err := s.DoChores(ctx); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("some files have yet to be copied or deleted", "error", err)
 		}

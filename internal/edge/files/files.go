@@ -25,6 +25,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,6 +71,7 @@ type Options struct {
 // Config is what a service is made from.
 type Config struct {
 	Options
+	DataDir string
 	Shards  *routing.Client
 	Leader  *lead.Leader
 	Require func(cluster.Gate) error
@@ -91,7 +93,8 @@ type Service struct {
 	// Owner is set by [Service.GuardStore].
 	Owner *ownership.Guard
 
-	formerStores  []string
+	remembering   sync.Once
+	remembered    []string
 	uploaded      quota.Meter
 	events, bytes *prometheus.CounterVec
 }

@@ -18,25 +18,28 @@ import (
 // formerStoresFile is in the data directory, and has a path on each line.
 const formerStoresFile = "file-stores"
 
-// RememberStore reads and adds to the list in a node's data directory. Call it before any other method.
-func (s *Service) RememberStore(dataDir string) {
-	path := filepath.Join(dataDir, formerStoresFile)
-	listed, err := os.ReadFile(path)
-	s.formerStores = append(strings.FieldsFunc(string(listed), func(r rune) bool { return r == '\n' }), filepath.Join(dataDir, "files"))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	if own := s.Directory(); err == nil && own != "" && !s.InDataDirectory && !slices.Contains(s.formerStores, own) {
-		err = os.WriteFile(path, append(listed, own+"\n"...), 0o600)
-	}
-	if err != nil {
-		s.Logger.Warn("the node cannot keep its list of the file stores that it has used", "error", err)
-	}
+// formerStores returns those that the node has used, and adds the present one. It must not be called during an upgrade, which can be undone.
+func (s *Service) formerStores() []string {
+	s.remembering.Do(func() {
+		path := filepath.Join(s.DataDir, formerStoresFile)
+		listed, err := os.ReadFile(path)
+		s.remembered = append(strings.FieldsFunc(string(listed), func(r rune) bool { return r == '\n' }), filepath.Join(s.DataDir, "files"))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		if own := s.Directory(); err == nil && own != "" && !s.InDataDirectory && !slices.Contains(s.remembered, own) {
+			err = os.WriteFile(path, append(listed, own+"\n"...), 0o600)
+		}
+		if err != nil {
+			s.Logger.Warn("the node cannot keep its list of the file stores that it has used", "error", err)
+		}
+	})
+	return s.remembered
 }
 
 func (s *Service) leaveFormerStores(ctx context.Context, cluster uint64) {
 	own, _ := os.Stat(s.Directory()) // a bucket has none
-	for _, path := range s.formerStores {
+	for _, path := range s.formerStores() {
 		if former, err := os.Stat(path); err != nil || os.SameFile(former, own) {
 			continue
 		} else if _, err := os.Stat(filepath.Join(path, listsFolder(cluster), sinceNote)); err != nil {
