@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // destroy kills every node, and deletes their disks and the file store.
@@ -104,5 +105,56 @@ func TestAFollowerKeepsThePointsThatAreOlderThanTheSpaceOfAnErasure(t *testing.T
 	s.round(f)
 	if points := s.points(destination); len(points) != 2 {
 		t.Errorf("%d points are kept", len(points))
+	}
+}
+
+func TestAnOldErasureCostsNoLaterRestorePoint(t *testing.T) {
+	t.Parallel()
+	const young = "south:new"
+	for name, c := range map[string]struct {
+		space string
+		edits uint64
+		play  func(*site)
+	}{
+		"a new space meets an erased field": {young, 0, func(s *site) {
+			must.Do(s.t, s.cluster.Stop())
+			must.Do(s.t, s.cluster.Start())
+			must.Do(s.t, s.cluster.WaitReady(s.ctx))
+		}},
+		"a late edit adds to an erased record": {crew, 1, func(s *site) {
+			s.write(crew, "cy", model.Edit{Seq: 1, Ops: []lens.NamedOp{{Op: "create", Collection: "inspections.photos", ID: "p", Parent: "a"}}})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := start(t, local.Config{Shards: 1, Migrations: migrations, Args: []string{"--erase-within", "1m"}})
+			head := func(space string) uint64 { return must.Get(s.Log(s.ctx, space, 0)).Head }
+			// The log announces an erasure after so many edits.
+			awaitErasure := func(space string, edits uint64) {
+				for head(space) <= edits {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+			eraseRecord := func() { must.Get(s.EraseRecord(s.ctx, crew, "inspections", "a", 3, model.Erase{})) }
+			edits := uint64(len(s.story(crew)))
+			if c.space == young {
+				must.Get(s.Retire(s.ctx, 1))
+				must.Get(s.Retire(s.ctx, 2))
+				must.Get(s.EraseField(s.ctx, model.EraseField{Version: 1, Field: "inspections.fax"}))
+				awaitErasure(crew, edits)
+			}
+			eraseRecord()
+			must.Get(s.Submit(s.ctx, young, model.Edits{Version: 3, Writer: "di", Edits: []model.Edit{edit(1, "create", "x", fields{"title": "New"})}}))
+			destination, before := newDestination(t), head(c.space)
+			f := s.follower(destination, backup.Retention{Keep: time.Hour})
+			s.round(f)
+
+			c.play(s)
+			awaitErasure(c.space, before+c.edits)
+			eraseRecord() // which returns once its space has nothing left to do
+			if s.round(f); len(s.points(destination)) != 2 {
+				t.Errorf("%d points are kept", len(s.points(destination)))
+			}
+		})
 	}
 }

@@ -39,22 +39,35 @@ type round struct {
 
 // erasureMarks has, for every space, a text that changes whenever erased values or files leave it. The list of erasures would not do,
 // since an erasure is listed when it begins, and a field's can take long.
+//
+// The text has two words. The first is the mark of release 0.2, which also changes with erasures that remove nothing. It is compared
+// only with a point of that release.
 type erasureMarks map[string]string
 
 func (m erasureMarks) add(item command.Item) {
 	_, isState := erase.StateRows.Of(item)
 	file, _ := files.In(item)
-	if mark, isKnown := m[item.Space]; isState || file.Erased {
-		m[strings.Clone(item.Space)] = checksum([]byte(mark + item.Key + item.Value))
-	} else if !isKnown {
-		m[strings.Clone(item.Space)] = ""
+	mark, isKnown := m[item.Space]
+	if isKnown && !isState && !file.Erased {
+		return
 	}
+	former, present, _ := strings.Cut(mark, " ")
+	if isState || file.Erased {
+		former = checksum([]byte(former + item.Key + item.Value))
+	}
+	if file.Erased {
+		present = checksum([]byte(present + item.Key + item.Value))
+	} else if isState && erase.DecodeState(item.Value).Rewrites > 0 {
+		present = checksum(fmt.Append(nil, present, erase.DecodeState(item.Value).Rewrites))
+	}
+	m[strings.Clone(item.Space)] = former + " " + present
 }
 
-// erasedSince ignores new spaces, since each of those begins by erasing the fields that were erased before it.
+// erasedSince ignores new spaces, of which the earlier point has nothing.
 func (m erasureMarks) erasedSince(earlier erasureMarks) bool {
 	for space, mark := range earlier {
-		if m[space] != mark {
+		former, present, _ := strings.Cut(m[space], " ")
+		if _, was, hasBoth := strings.Cut(mark, " "); hasBoth && was != present || !hasBoth && mark != former {
 			return true
 		}
 	}

@@ -27,6 +27,15 @@ func newFields(v *space.View) []schema.Slot {
 	return erased[min(erase.ReadState(v).Fields, uint64(len(erased))):]
 }
 
+// isYoung reports whether a space's log shows that it began after the last erasure of a field.
+func isYoung(v *space.View) bool {
+	for first := range v.Log(v.Floor()) {
+		isLater := func(e schema.Entry) bool { return e.Kind == schema.Erase && e.Revision > first.Revision }
+		return v.Floor() == 0 && !slices.ContainsFunc(v.Translator().Catalog().Entries(), isLater)
+	}
+	return false
+}
+
 // clean makes the searches that are due. Each finds its work in a snapshot, and does it in short transactions that are safe to repeat.
 func (s *site) clean() error {
 	for {
@@ -34,7 +43,9 @@ func (s *site) clean() error {
 		var due erase.Due
 		var head uint64
 		err := s.do(func(tx *lead.Tx) {
-			if fields = newFields(tx.View); len(fields) > 0 {
+			if fields = newFields(tx.View); len(fields) > 0 && isYoung(tx.View) {
+				erase.SearchEdits(tx)
+			} else if len(fields) > 0 {
 				erase.Search(tx, 0)
 			}
 			due, head = erase.Searches(tx.View), tx.Head()
@@ -63,7 +74,7 @@ func (s *site) clean() error {
 			if now := newFields(tx.View); len(now) >= len(fields) && slices.Equal(now[:len(fields)], fields) { // or else it has been done
 				announceFields(tx, fields)
 			}
-			if due.Done(tx); due.After == 0 {
+			if due.Done(tx); due.IsOfRecords {
 				erase.NoteRewrite(tx)
 			}
 		})
@@ -138,7 +149,13 @@ func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
 		})
 		if err != nil || !found {
 			return head, err
-		} else if err := s.do(func(tx *lead.Tx) { files.Condemn(tx, named, "", "") }); err != nil {
+		}
+		err = s.do(func(tx *lead.Tx) {
+			if files.Condemn(tx, named, "", ""); isYoung(tx.View) { // a move has brought the values
+				erase.Search(tx, 0)
+			}
+		})
+		if err != nil {
 			return 0, err
 		} else if err := s.fold(head); err != nil {
 			return 0, err

@@ -162,7 +162,7 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 		return false
 	}
 	var erased []erase.Erasure
-	named := files.Mentions{}
+	named, isUnborn := files.Mentions{}, why.origin.IsInferred
 	for _, a := range family {
 		s, record := seatOf(tx.View, a), recordOf(tx.View, a)
 		if s.Erased {
@@ -178,6 +178,7 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 			record = move.Copy(tx.View, a)
 			move.Forget(tx, a)
 		}
+		isUnborn = isUnborn && !record.Exists()
 		erased = append(erased, erase.Erasure{Address: a, Items: held, Spared: givenItems(a.Key, record)})
 		named.Add(encodeRecord(tx.View, a.Key, record))
 		for _, f := range slices.Collect(erase.FormerFiles(tx.View, a)) {
@@ -191,7 +192,11 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 	erased[0].Items = append(erased[0].Items, items...)
 	files.Doom{IsNew: why.isNew}.Put(tx, named)
 	erase.Announce(tx, why.subject, erased)
-	erase.Search(tx, 0)
+	if isUnborn {
+		erase.SearchEdits(tx)
+	} else {
+		erase.Search(tx, 0)
+	}
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -27,6 +28,9 @@ const (
 	unaskedRow = "w" // an address whose seat, in another space, has yet to be asked whether it is erased -> nothing
 )
 
+// onlyEdits ends the name of a row that [SearchEdits] has made.
+const onlyEdits = "edits"
+
 // StateRows is the kind of row that a space has once anything has been erased there.
 var StateRows = space.NewKind('T', "state of erasure")
 
@@ -34,15 +38,24 @@ var StateRows = space.NewKind('T', "state of erasure")
 type State struct {
 	Last   uint64 // the position of the last erasure
 	Fields uint64 // how many of the catalog's erased slots the space has announced
-	// Rewrites rises whenever erased values have been replaced, so that each replica compacts its tables.
+	// Rewrites rises whenever erased values have been replaced, so that each replica compacts its tables, and a continuous backup
+	// gives up its earlier restore points.
 	Rewrites uint64
 }
 
 // ReadState returns the state of a space.
 func ReadState(v *space.View) (s State) {
-	v.Decode(StateRows, "", func(r *wire.Reader) { s = State{r.Uint(), r.Uint(), r.Uint()} })
+	v.Decode(StateRows, "", s.read)
 	return s
 }
+
+// DecodeState returns the state that such a row holds.
+func DecodeState(stored string) (s State) {
+	s.read(new(wire.NewReader(stored)))
+	return s
+}
+
+func (s *State) read(r *wire.Reader) { *s = State{r.Uint(), r.Uint(), r.Uint()} }
 
 func (s State) put(tx *lead.Tx) {
 	tx.Put(StateRows, "", wire.Freeze(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, s.Last), s.Fields), s.Rewrites)))
@@ -131,11 +144,18 @@ func Search(tx *lead.Tx, after uint64) {
 	tx.Put(DueRows, row, wire.Freeze(wire.AppendUint(nil, after)))
 }
 
+// SearchEdits is like a [Search] from 0, for values that no record of the space has ever had.
+func SearchEdits(tx *lead.Tx) {
+	tx.Put(DueRows, searchRow+space.Number(tx.Head())+onlyEdits, wire.Freeze(wire.AppendUint(nil, 0)))
+}
+
 // A Due is the searches that had been asked for at one moment.
 type Due struct {
 	// After is the earliest of their positions.
 	After uint64
-	rows  map[string]string
+	// IsOfRecords says that records may have had the values, now or in the past.
+	IsOfRecords bool
+	rows        map[string]string
 }
 
 // IsEmpty reports whether there were none.
@@ -145,7 +165,9 @@ func (d *Due) IsEmpty() bool { return len(d.rows) == 0 }
 func Searches(v *space.View) Due {
 	due := Due{After: v.Head(), rows: map[string]string{}}
 	for row, stored := range v.Rows(DueRows, searchRow, "") {
-		due.After, due.rows[row] = min(due.After, new(wire.NewReader(stored)).Uint()), stored
+		after := new(wire.NewReader(stored)).Uint()
+		due.After, due.rows[row] = min(due.After, after), stored
+		due.IsOfRecords = due.IsOfRecords || after == 0 && !strings.HasSuffix(row, onlyEdits)
 	}
 	return due
 }
