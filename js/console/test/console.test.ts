@@ -72,6 +72,28 @@ test("only an admin's token gets in", async () => {
   await shows(region("Devices by version"), /v3 1 v1 2/);
 });
 
+test.each([
+  [
+    "convert: inspections.title, to: {n: int}, up: int(title), down: string(n)",
+    "fails on 12 of 12 real values",
+  ],
+  ["embed: inspections, into: sites.visits, parent: title", "will not show 12 real records"],
+])("a check of every record judges all its pages together: %s", async (step, finding) => {
+  // The six records fit on one page, which is served twice.
+  await page.route("**/catalog/check", async (route) => {
+    const { after, ...postData } = route.request().postDataJSON();
+    const report = await (await route.fetch({ postData })).json();
+    await route.fulfill({ json: { ...report, complete: !!after, next: after ? null : "more" } });
+  });
+  await visit("preview");
+  const steps = `[{create: sites, fields: {name: string}}, {${step}}]`;
+  await page.getByLabel("Migration file").fill(`version: 6\nsteps: ${steps}\n`);
+  await button("Check every record").click();
+  await shows(region("Version 6"), "Tried on all 12 records");
+  await page.unroute("**/catalog/check");
+  expect(await textOf(page.getByRole("main"))).toContain(finding);
+});
+
 test("a migration is previewed on real records, and then published", async () => {
   await visit("preview");
   await page

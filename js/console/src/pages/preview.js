@@ -17,6 +17,9 @@ const COUNTS = /** @type {const} */ (["values", "fellBack", "failed", "inexact",
 /** How many records, and how many examples of each outcome, are kept over the pages of a check. */
 const MAX_EXAMPLES = 3;
 
+/** The percentage of real values on which a lens may fail. */
+const maxFailing = 1;
+
 /**
  * The draft outlives a visit to another page.
  * @type {Api.File}
@@ -75,10 +78,21 @@ export function previewPage({ signal }) {
  */
 async function check(file, all, goOn) {
   /** @type {(after?: string) => Promise<Api.Checked>} */
-  const page = (after) => post("admin/catalog/check", { files: [file], all, after });
+  const page = (after) => post("admin/catalog/check", { files: [file], all, after, maxFailing });
   const total = await page();
   while (all && total.next && goOn(total.progress)) add(total, await page(total.next));
+  if (all) total.versions.flatMap(({ lenses }) => lenses).forEach(limitFailures);
   return total;
+}
+
+/**
+ * The server judges a sample, but sees only one page of a whole check.
+ * @param {Api.Checked["versions"][0]["lenses"][0]} lens
+ */
+function limitFailures(lens) {
+  const { failed, values } = lens.real;
+  if (failed > Math.ceil((values * maxFailing) / 100))
+    lens.mistake ||= `it fails on ${failed} of ${values} real values, and --max-failing allows ${maxFailing}%`;
 }
 
 /**
@@ -97,6 +111,7 @@ function add(total, page) {
       MAX_EXAMPLES,
     );
     version.lenses.forEach((lens, j) => addTally(lens.real, more.lenses[j].real));
+    version.hidden?.forEach((hidden, j) => (hidden.records += more.hidden?.[j].records ?? 0));
   });
 }
 
