@@ -53,6 +53,9 @@ test("a snapshot goes on when the log is trimmed past its start", async (t) => {
     link.allow((TEXT_BYTES * RECORDS) / 4);
     db.connect();
     await until("the link is spent", () => link.isSpent());
+    // To disconnect drops whatever the device has yet to take in.
+    const due = ((round + 1) * RECORDS) / 5;
+    await until("the device has taken most of that in", () => db.details.progress?.received > due);
     assert.equal(db.space(SPACE).drafts.list().length, 0);
     db.disconnect();
     // Records on both sides of the download change, and then the log forgets that they did.

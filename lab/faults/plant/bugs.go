@@ -12,6 +12,7 @@ type bug struct {
 	faults  []string        // the kinds of fault that bring it out
 	breaks  history.Promise // what the checker must report, among whatever else
 	moves   bool            // it needs records that move
+	count   int             // how many faults its run has, if it needs a longer one than most
 }
 
 func in(file, old, new string) []overlay.Change {
@@ -93,6 +94,7 @@ var bugs = []bug{
 	},
 	{
 		name: "no-repair", faults: killLeader, breaks: history.Durable,
+		count: 24, // so that devices upgrade and race before the wrong lens is amended
 		changes: in("model/resolve/repair.go", "func (res *Resolver) NeedsRepair(",
 			"func (res *Resolver) NeedsRepair(schema.Slot, *Record) bool { return false }\nfunc (res *Resolver) neededRepair("),
 	},

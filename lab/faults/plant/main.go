@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -70,7 +71,7 @@ func (b bug) plant(ctx context.Context) error {
 	if err := overlay.Build(ctx, node, b.changes); err != nil {
 		return fmt.Errorf("%s: %w", b.name, err)
 	}
-	config := faults.Config{Node: node, Dir: dir, Seed: seed, Nodes: nodes, Faults: faultCount, Kinds: b.faults, Rate: rate}
+	config := faults.Config{Node: node, Dir: dir, Seed: seed, Nodes: nodes, Faults: cmp.Or(b.count, faultCount), Kinds: b.faults, Rate: rate}
 	if b.moves {
 		config.Moves, config.Rate = true, movingRate
 	}

@@ -120,13 +120,11 @@ const subtler = [
     "P2 device used",
     "a device shows its pending addition twice",
     (events) => {
-      const edit = last(events, "edit", ({ w, delta }) => w === 0 && delta === 20);
-      const read = last(
-        events,
-        "read",
-        ({ w, id, at }) => w === 0 && id === edit.id && at < edit.at,
-      );
-      const view = { stamps: read.view.stamps.with(0, edit.n), used: read.view.used + 40 };
+      const readBefore = (edit) =>
+        last(events, "read", ({ w, id, at }) => w === edit.w && id === edit.id && at < edit.at);
+      const edit = last(events, "edit", (each) => each.delta === 20 && readBefore(each));
+      const read = readBefore(edit);
+      const view = { stamps: read.view.stamps.with(edit.w, edit.n), used: read.view.used + 40 };
       events.push({ ...read, at: edit.at + 0.001, began: undefined, view });
     },
   ],
