@@ -27,6 +27,9 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
+AUDIT_RUNS := audit-3 audit-5 audit-steered
+SECOND_AUDIT_RUNS := audit-second-erasing audit-second-growing audit-second-steered
+
 .PHONY: build demo app sdk packages postgres examples clean
 .PHONY: release freeze image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-upgrade test-s3 test-surroundings
@@ -34,6 +37,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: ordinary lifecycle test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
 .PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage
+.PHONY: test-slow test-upgrade-records test-upgrade-stories audit-probes audit-second-probes $(AUDIT_RUNS) $(SECOND_AUDIT_RUNS) system-postgres
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-upgrade bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -87,6 +91,16 @@ test:
 		test-checks lint-js lint-examples lint-audit lint-checks
 	@echo "All tests and linters passed."
 
+# The checks that take minutes each, longest first. Each keeps about five cores busy. The promise checks leave out
+# their overload, which would starve the others.
+SLOW_JOBS ?= $(shell expr $(JOBS) / 5 + 1)
+test-slow: build faultnode lab-godevice $(SDK) $(SQLITE)
+	@$(MAKE) $(TOGETHER) --jobs=$(SLOW_JOBS) audit-second-probes planted-bugs audit-probes \
+		test-upgrade promises-drills promises-hardware promises-3 promises-5 \
+		promises-clashes-3 promises-clashes-5 promises-restores-3 promises-restores-5 \
+		$(AUDIT_RUNS) $(SECOND_AUDIT_RUNS) promises-stories SKIP=load
+	@echo "All slow checks passed."
+
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
 test-go test-js: export SHAPESHIFT_BIN := $(abspath $(BIN))
 
@@ -136,11 +150,15 @@ $(RELEASE_01)/$(BIN):
 	mkdir -p $(RELEASE_01) && git archive ef08afd4 | tar -x -C $(RELEASE_01)
 	go build -C $(RELEASE_01) -o $(BIN) ./cmd/shapeshift
 
-test-upgrade: export SHAPESHIFT_OLD_BIN := $(RELEASE_01)/$(BIN)
-test-upgrade: build $(RELEASE_01)/$(BIN)
+test-upgrade: test-upgrade-records test-upgrade-stories
+
+test-upgrade-records: $(RELEASE_01)/$(BIN)
 	cp internal/ops/upgrade/testdata/record.go $(RELEASE_01) && go run -C $(RELEASE_01) record.go 400 histories.zst
 	go test ./internal/ops/upgrade -run Recorded -histories $(RELEASE_01)/histories.zst
-	node --test --test-concurrency 1 lab/upgrade/*.test.mjs
+
+test-upgrade-stories: export SHAPESHIFT_OLD_BIN := $(RELEASE_01)/$(BIN)
+test-upgrade-stories: build $(SDK) $(SQLITE) $(RELEASE_01)/$(BIN)
+	node --test --test-reporter=spec --test-concurrency 1 lab/upgrade/*.test.mjs
 
 # Its downtime, with so many crews of 5,000 records. These need 15 GB.
 CREWS ?= 2000
@@ -169,12 +187,19 @@ test-known: build $(SDK)
 	cd lab/bugs && node --test --test-reporter=spec --test-concurrency=2
 
 SEED ?= 1
-audit: PROBES = $(filter-out probes/leaders.test.js,$(patsubst lab/audit/%,%,$(wildcard lab/audit/probes/*.test.js)))
-audit: test-audit
+audit:
+	@$(MAKE) --no-print-directory audit-probes $(AUDIT_RUNS)
 	cd lab/audit && $(TSX) --test --test-reporter=spec probes/leaders.test.js # alone: leaders stay put on a busy machine
-	cd lab/audit && $(TSX) main.js --seed $(SEED) --nodes 3
-	cd lab/audit && $(TSX) main.js --seed $(SEED) --nodes 5
-	cd lab/audit && $(TSX) main.js --seed $(SEED) --nodes 5 --steer
+
+audit-probes: build $(SDK) $(SQLITE)
+	cd lab/audit && $(TSX) --test --test-reporter=spec --test-concurrency=3 \
+		$(filter-out probes/leaders.test.js,$(patsubst lab/audit/%,%,$(wildcard lab/audit/probes/*.test.js)))
+
+audit-3: RUN = --nodes 3
+audit-5: RUN = --nodes 5
+audit-steered: RUN = --nodes 5 --steer
+$(AUDIT_RUNS): build $(SDK) $(SQLITE)
+	cd lab/audit && $(TSX) main.js --seed $(SEED) $(RUN)
 
 # The check of ordinary use: crews on real nodes, judged by what each user meant. FLAGS=--help lists its options.
 SAVES ?= 10000
@@ -194,12 +219,22 @@ test-checks: build lab-godevice $(SDK)
 lab-godevice:
 	go build -o bin/lab-godevice ./lab/harness/godevice
 
-# A second audit, of moves, files, merging, rules, erasure and the sink in combination. It needs PostgreSQL installed.
-audit-second: build $(SDK) $(SQLITE)
+# A second audit, of moves, files, merging, rules, erasure and the sink in combination.
+audit-second:
+	@$(MAKE) --no-print-directory audit-second-probes $(SECOND_AUDIT_RUNS)
+
+audit-second-probes: build $(SDK) $(SQLITE) system-postgres
 	cd lab/audit/second && $(TSX) --test --test-reporter=spec --test-concurrency=2 probes/*.test.js
-	cd lab/audit/second && $(TSX) main.js --seed $(SEED) --erase
-	cd lab/audit/second && $(TSX) main.js --seed $(SEED) --grow --trim --sink
-	cd lab/audit/second && $(TSX) main.js --seed $(SEED) --nodes 5 --steer --sink --erase
+
+audit-second-erasing: RUN = --erase
+audit-second-growing: RUN = --grow --trim --sink
+audit-second-steered: RUN = --nodes 5 --steer --sink --erase
+$(SECOND_AUDIT_RUNS): build $(SDK) $(SQLITE) system-postgres
+	cd lab/audit/second && $(TSX) main.js --seed $(SEED) $(RUN)
+
+# That audit uses the machine's own PostgreSQL. On Debian this installs it if it is missing.
+system-postgres:
+	test -x "$$(pg_config --bindir)/initdb" || { apt-get update -qq && apt-get install -y -qq postgresql libpq-dev; }
 
 # The third audit's probes alone, which take about six minutes.
 THIRD = chains chase churn erased-files merges new-rules one-copy queries races recomputed tickets
@@ -217,7 +252,7 @@ promises-stories: build lab-godevice $(SDK) $(SQLITE)
 	$(TSX) lab/promises/stories.mjs
 
 promises-3 promises-5: promises-%: build $(SDK) $(SQLITE)
-	$(TSX) lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+	$(TSX) lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes $* --skip=$(SKIP) --tamper $(FLAGS)
 
 promises-hardware: build faultnode $(SDK) $(SQLITE)
 	$(TSX) lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes 3 --hardware --skip load --tamper $(FLAGS)
