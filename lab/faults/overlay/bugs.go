@@ -20,12 +20,12 @@ var (
 	// NoGuestReceipts forgets the verdict on an edit that has followed its record.
 	NoGuestReceipts = InShard("decide/seats.go", "w.putOnSeats(e, anchor, receipt)", "_ = anchor")
 	// LateEditsOvertaken sends the edits behind one that must follow its record before it has.
-	LateEditsOvertaken = InShard("routing/submit.go", "\t\treply, err = k.follow(ctx, &reply.Search)\n", `if later, run := *k.Submission, k.rest[0]; k.found != nil && run.Edits.Count > 1 {
+	LateEditsOvertaken = InShard("routing/submit.go", "\t\treply, err := k.follow(ctx, search)\n", `if later, run := *k.Submission, k.rest[0]; k.found != nil && run.Edits.Count > 1 {
 			next, _ := run.Slice(1, 2)
 			later.Runs = []Run{next}
 			_, _ = k.Submit(ctx, later)
 		}
-		reply, err = k.follow(ctx, &reply.Search)
+		reply, err := k.follow(ctx, search)
 	`)
 )
 
