@@ -23,8 +23,8 @@ func (s *Server) events(c *call) error {
 		return model.Forbidden.With("the token does not allow reading any space")
 	}
 	for _, pattern := range in.Spaces {
-		if !isPattern(pattern) {
-			return model.BadRequest.With("%.200q can match no space: give a pattern such as north:*", pattern)
+		if err := checkPattern(pattern); err != nil {
+			return err
 		} else if !c.grant.CanRead(pattern) { // only a * of the token's can match a * in it
 			return model.Forbidden.With("the token does not allow reading all of %s", pattern)
 		}
@@ -42,6 +42,13 @@ func (s *Server) events(c *call) error {
 		}
 	}
 	return f.follow()
+}
+
+func checkPattern(pattern string) error {
+	if !isPattern(pattern) {
+		return model.BadRequest.With("%.200q can match no space: give a pattern such as north:*", pattern)
+	}
+	return nil
 }
 
 // isPattern reports whether some space could match a pattern.

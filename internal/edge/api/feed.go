@@ -57,6 +57,11 @@ func (s *Server) feed(c *call) error {
 	if err := c.decode(&f.in); err != nil {
 		return err
 	}
+	for _, pattern := range f.in.Spaces {
+		if err := checkPattern(pattern); err != nil {
+			return err
+		}
+	}
 	for name, cursor := range f.in.Cursors {
 		mark, ok := reads.ParseMark(cursor)
 		if !ok || checkSpace(name) != nil {

@@ -21,3 +21,8 @@ func TestACursorOfTheFeedSaysWhatAnEditHadSeen(t *testing.T) {
 	billing.send(1, update("read", `{"title": "Billed"}`), update("raced", `{"title": "Billed"}`)).verdicts("applied", "applied")
 	s.get("/v1/spaces/" + space + "/conflicts?version=1").has(`{"conflicts": [{"id": "raced"}]}`)
 }
+
+func TestTheFeedRefusesAPatternThatCanMatchNoSpace(t *testing.T) {
+	t.Parallel()
+	start(t).do("POST", "/v1/admin/feed", `{"version": 1, "once": true, "spaces": ["north:*", " south:*"]}`).fails(model.BadRequest)
+}

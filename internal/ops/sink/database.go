@@ -84,7 +84,8 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 		if db.schema, found, err = s.chooseSchema(ctx, tx); err != nil {
 			return err
 		}
-		if db.tables = tablesOf(catalog, version, db.schema); found != nil {
+		isRecoded := tx.Conn().PgConn().ParameterStatus("server_encoding") != "UTF8"
+		if db.tables = tablesOf(catalog, version, db.schema, isRecoded); found != nil {
 			return cmp.Or(found.admits(want, db.schema), db.checkLayout(found.layout))
 		}
 		return db.create(ctx, tx, want)

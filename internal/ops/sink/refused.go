@@ -14,7 +14,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 )
 
-// The sink's own tables can hold any record. But a value may be too long for an index that the database's owner has added.
+// The sink's own tables can hold any record. But a value may be too long for an index that the database's owner has added,
+// or be refused by a trigger, or have a character that the database's encoding lacks.
 // Any writer can make such a record, so it must stop nothing else.
 // The sink finds such records by trial, and writes all the rest.
 // Each has no row until the feed sends it in a form that fits. Until then the sink names its space, holds as_of back,
@@ -26,10 +27,15 @@ type rowName struct{ collection, id string }
 // refusedRows has, by space, the records that have no row, and why.
 type refusedRows map[string]map[rowName]error
 
-// isAboutValues reports whether PostgreSQL has refused bad data, or met one of its limits.
+// isAboutValues reports whether PostgreSQL has refused bad data or met one of its limits, or a trigger has raised an exception.
+// That may have any code, and only those of class 40 ask for another try.
 func isAboutValues(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (failure.Code[:2] == "22" || failure.Code[:2] == "54")
+	if !ok {
+		return false
+	}
+	class := failure.Code[:2]
+	return class == "22" || class == "54" || class == "P0" || failure.Routine == "exec_stmt_raise" && class != "40"
 }
 
 // writeShare commits lines in one transaction, but for the records that PostgreSQL refuses.

@@ -1,6 +1,10 @@
 package sink_test
 
 import (
+	"crypto/rand"
+	"fmt"
+	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -43,5 +47,51 @@ func TestATimeIsNotRoundedIntoTheNextYear(t *testing.T) {
 	o.copyOrders()
 	if got := o.selects("SELECT (at AT TIME ZONE 'UTC')::text FROM v2.orders"); got != "2027-12-31 23:59:59.999999" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestARecordThatATriggerRefusesHoldsUpNoOther(t *testing.T) {
+	for name, refusal := range map[string]string{"a plain exception": "RAISE 'no'", "a code of its own": "RAISE SQLSTATE '45000'", "an assertion": "ASSERT false"} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrders(t)
+			o.copyOrders()
+			o.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + refusal + "; END $$;" +
+				"CREATE TRIGGER inserts BEFORE INSERT ON v2.orders FOR EACH ROW WHEN (new.id = 'bad') EXECUTE FUNCTION refuse()")
+			o.write("north:a", 1, create("orders", "bad", nil), create("orders", "good", nil))
+			s := o.sink(2)
+			s.Once, s.Trouble = true, func(err error) {
+				if !strings.Contains(err.Error(), `such as orders "bad"`) {
+					t.Fatal(err)
+				}
+			}
+			if err := s.Run(t.Context()); err == nil || o.selects(orderIDs) != "north:a/good north:a/o" {
+				t.Errorf("got %v, with the orders %s", err, o.selects(orderIDs))
+			}
+			o.execute("CREATE TRIGGER deletes BEFORE DELETE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
+			o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "good"})
+			if err := s.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "SQLSTATE") {
+				t.Errorf("a row could not be removed, and the sink ended with %v", err)
+			}
+		})
+	}
+}
+
+// Windows-1252 has no Ł. It also puts € before é, where the feed's pages have it after.
+func TestIDsInADatabaseWithAnotherEncoding(t *testing.T) {
+	o := newOrders(t)
+	name, address := strings.ToLower("db"+rand.Text()), must.Get(url.Parse(o.url))
+	o.execute("CREATE DATABASE " + name + " ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0")
+	address.Path = "/" + name
+	o.url = address.String()
+	o.copyOrders()
+	o.execute("DELETE FROM v2._shapeshift_cursors") // so that the space is copied in ranges
+	const each = 150                                // several pages
+	for i := range each {
+		set := fields{"customer": strings.Repeat("x", 50_000)}
+		o.write("north:a", 1, create("orders", fmt.Sprint("é", i), set), create("orders", fmt.Sprint("Ł", i), set), create("orders", fmt.Sprint("€", i), set))
+	}
+	o.fallsShort()
+	if got := o.selects("SELECT count(*) FROM v2.orders"); got != fmt.Sprint(1+2*each) {
+		t.Errorf("there are %s orders", got)
 	}
 }

@@ -91,8 +91,8 @@ func (s *Sink) trouble(err error) {
 func isFinal(err error) bool {
 	_, refused := errors.AsType[refusal](err)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		// The classes for bad data, a broken constraint, a wrong password, database or table, and a limit. No record is to blame: see refused.go.
-		return slices.Contains([]string{"22", "23", "28", "3D", "3F", "42", "54"}, failure.Code[:2])
+		// The classes for a broken constraint, and a wrong password, database or table. No record is to blame: see refused.go.
+		return isAboutValues(err) || slices.Contains([]string{"23", "28", "3D", "3F", "42"}, failure.Code[:2])
 	}
 	return refused || admin.Is(err, model.NeedsAuth) || admin.Is(err, model.Forbidden) || admin.Is(err, model.BadRequest)
 }

@@ -3,6 +3,7 @@ package sink
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,7 @@ type table struct {
 	names, types []string // of the columns after the space and the id
 	fields       *object
 	longIDs      bool // its ids come from values, so they may be of any length
+	isRecoded    bool // the database does not store text as UTF-8
 	parts        []part
 	// Indexes are made after all tables, so that PostgreSQL gives none the name of one.
 	create, index string
@@ -62,12 +64,12 @@ type object struct {
 	keys   map[string]*object
 }
 
-func tablesOf(catalog *schema.Catalog, version *schema.Version, within string) map[string]*table {
+func tablesOf(catalog *schema.Catalog, version *schema.Version, within string, isRecoded bool) map[string]*table {
 	tables, taken := map[string]*table{}, []string{stateTable, cursorTable}
 	qualified := func(name string) string { return pgx.Identifier{within, claim(&taken, name)}.Sanitize() }
 	for _, collection := range version.Collections() {
 		t, sources := newTable(catalog.Columns(version, collection)), version.Sources(collection)
-		t.longIDs = len(sources) > 0 && sources[0].Source.Kind != schema.Union
+		t.longIDs, t.isRecoded = len(sources) > 0 && sources[0].Source.Kind != schema.Union, isRecoded
 		t.layOut(qualified(collection), func(number int) string { return qualified(fmt.Sprint(stateTable, "_", collection, "_", number)) })
 		tables[collection] = t
 	}
@@ -158,10 +160,22 @@ func (t *table) newPart(name string, from, to int) part {
 	}
 	p.upsert = fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT space, id%s FROM (SELECT unnest($1::text[]), unnest($2::text[])%s) u (space, id%s) "+
 		"ON CONFLICT (%s) DO %s", name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, arrays, aliases, key, conflict)
-	p.remove = "DELETE FROM " + name + " WHERE space = $1 AND id = ANY($2::text[])"
-	p.clear = "DELETE FROM " + name + " WHERE space = $1 AND id NOT IN (SELECT unnest($2::text[])) AND id > $3"
-	p.clearThrough = p.clear + " AND id <= $4"
+	id := "id"
+	if t.isRecoded {
+		id = `encode(convert_to(id, 'UTF8'), 'hex') COLLATE "C"`
+	}
+	p.remove = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s = ANY($2::text[])", name, id)
+	p.clear = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s NOT IN (SELECT unnest($2::text[])) AND %[2]s > $3", name, id)
+	p.clearThrough = p.clear + " AND " + id + " <= $4"
 	return p
+}
+
+// sought returns an id as the statements that remove rows compare it. Another encoding may lack its characters, or order them differently.
+func (t *table) sought(id string) string {
+	if t.isRecoded {
+		return hex.EncodeToString([]byte(idText(id)))
+	}
+	return idText(id)
 }
 
 // A row has the text of each column, or nil for null. A nil row has been removed.
@@ -188,7 +202,7 @@ func (r *rows) add(batch *pgx.Batch, space string, change model.FeedChange) erro
 			return err
 		}
 		if byID[id] = row; change.Range != nil {
-			kept = append(kept, idText(id))
+			kept = append(kept, r.sought(id))
 		}
 	}
 	for _, id := range change.Removed {
@@ -196,9 +210,9 @@ func (r *rows) add(batch *pgx.Batch, space string, change model.FeedChange) erro
 	}
 	for _, p := range r.parts {
 		if span := change.Range; span != nil && span.Through != nil {
-			batch.Queue(p.clearThrough, space, kept, idText(span.After), idText(*span.Through))
+			batch.Queue(p.clearThrough, space, kept, r.sought(span.After), r.sought(*span.Through))
 		} else if span != nil {
-			batch.Queue(p.clear, space, kept, idText(span.After))
+			batch.Queue(p.clear, space, kept, r.sought(span.After))
 		}
 	}
 	return nil
@@ -210,7 +224,7 @@ func (r *rows) flush(batch *pgx.Batch) {
 		var removed []string
 		for _, id := range slices.Sorted(maps.Keys(byID)) { // in order, so that they meet the same pages of the index
 			if byID[id] == nil {
-				removed = append(removed, idText(id))
+				removed = append(removed, r.sought(id))
 				continue
 			}
 			columns[0].add([]byte(space))

@@ -56,7 +56,9 @@ type delivery struct {
 	live, whole context.Context
 	end         context.CancelCauseFunc
 	room, slots *semaphore.Weighted
-	working     sync.WaitGroup
+	// retries keeps the lanes that have failed to half of the slots.
+	retries *semaphore.Weighted
+	working sync.WaitGroup
 	// cut has the spaces whose later events have been dropped, and are left to the next stream.
 	cut map[string]bool
 	// failing is the sum of that of the lanes.
@@ -65,8 +67,9 @@ type delivery struct {
 
 // stream delivers from the cursors on. It returns nil only if the feed has come to its end, and all of it has been accepted.
 func (r *run) stream(ctx context.Context) error {
-	d := &delivery{run: r, whole: ctx, room: semaphore.NewWeighted(queueBytes), slots: semaphore.NewWeighted(int64(cmp.Or(r.Requests, DefaultRequests)))}
-	d.cut = map[string]bool{}
+	requests := int64(cmp.Or(r.Requests, DefaultRequests))
+	d := &delivery{run: r, whole: ctx, room: semaphore.NewWeighted(queueBytes), slots: semaphore.NewWeighted(requests)}
+	d.cut, d.retries = map[string]bool{}, semaphore.NewWeighted(max(requests/2, 1))
 	d.live, d.end = context.WithCancelCause(ctx)
 	request := r.request
 	request.Cursors, r.asOf = maps.Clone(r.cursors), time.Time{}
@@ -153,34 +156,61 @@ func problemOf(event admin.RawEvent) error {
 
 // drain sends a lane's events, one request at a time, until it is empty or the stream ends.
 func (d *delivery) drain(l *lane) {
-	for more := true; more && d.waitUntil(l.notBefore) && d.slots.Acquire(d.live, 1) == nil; d.slots.Release(1) {
-		d.mu.Lock()
-		events, notBefore := d.sender.next(l.queue), d.notBefore
-		d.mu.Unlock()
-		if more = d.waitUntil(notBefore); !more {
-			continue
-		} else if time.Since(events[0].read) > cmp.Or(d.Freshness, time.Minute) {
-			d.end(errStale)
-		} else if asked, err := d.sender.send(d.whole, events); err == nil {
-			more = d.accepted(l, events)
-		} else if isFinal(err) || d.whole.Err() != nil {
-			d.end(err)
+	for more := true; more && d.waitUntil(l.notBefore); {
+		if l.pause == 0 {
+			more = d.sendNext(l)
 		} else {
-			d.backOff(l, len(events), asked, err)
+			more = d.retry(l)
 		}
 	}
 }
+
+// retry is sendNext for a lane whose last request failed. If this one fails too, no other retry takes its place for a while.
+// So a receiver that is down gets few of them, however many spaces are waiting.
+func (d *delivery) retry(l *lane) (more bool) {
+	if d.retries.Acquire(d.live, 1) != nil {
+		return false
+	}
+	defer d.retries.Release(1)
+	if more = d.sendNext(l); more && l.pause > 0 {
+		pause.For(d.live, d.firstPause()/2)
+	}
+	return more
+}
+
+// sendNext makes a lane's next request, and reports whether to go on.
+func (d *delivery) sendNext(l *lane) (more bool) {
+	if d.slots.Acquire(d.live, 1) != nil {
+		return false
+	}
+	defer d.slots.Release(1)
+	d.mu.Lock()
+	events, notBefore := d.sender.next(l.queue), d.notBefore
+	d.mu.Unlock()
+	if !d.waitUntil(notBefore) {
+		return false
+	} else if time.Since(events[0].read) > cmp.Or(d.Freshness, time.Minute) {
+		d.end(errStale)
+	} else if asked, err := d.sender.send(d.whole, events); err == nil {
+		return d.accepted(l, events)
+	} else if isFinal(err) || d.whole.Err() != nil {
+		d.end(err)
+	} else {
+		d.backOff(l, len(events), asked, err)
+	}
+	return true
+}
+
+func (d *delivery) firstPause() time.Duration { return cmp.Or(d.FirstPause, time.Second) }
 
 func (d *delivery) waitUntil(t time.Time) bool {
 	return t.IsZero() || pause.For(d.live, time.Until(t))
 }
 
-// backOff puts off the lane's next request. It also keeps the request's slot for a first pause, so
-// a receiver that is down gets few requests however many spaces are waiting.
+// backOff puts off the lane's next request.
 func (d *delivery) backOff(l *lane, sent int, asked time.Duration, err error) {
-	first := cmp.Or(d.FirstPause, time.Second)
 	d.mu.Lock()
-	l.pause = min(max(2*l.pause, first), longestPause)
+	l.pause = min(max(2*l.pause, d.firstPause()), longestPause)
 	l.notBefore = time.Now().Add(l.pause + rand.N(l.pause)/4)
 	if until := time.Now().Add(asked); asked > 0 && until.After(d.notBefore) {
 		d.notBefore = until
@@ -192,7 +222,6 @@ func (d *delivery) backOff(l *lane, sent int, asked time.Duration, err error) {
 	d.ration(l, weight-l.failing, sent)
 	d.mu.Unlock()
 	d.trouble(err)
-	pause.For(d.live, first)
 }
 
 // accepted moves the cursor past the first events of a lane, and reports whether it has more.

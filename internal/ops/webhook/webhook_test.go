@@ -13,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/webhook"
 )
 
 func TestAFailedRequestIsRepeatedUnderItsIDAfterGrowingPauses(t *testing.T) {
@@ -59,6 +60,26 @@ func TestASpaceThatFailsHoldsUpNoOtherAndLosesNothing(t *testing.T) {
 	o.answerWith(nil)
 	o.hears("north:bad", append(bad, o.create("north:bad", 1200, 1201)...)...)
 	o.eventually("progress", func() bool { return asOf.Load() > written })
+}
+
+func TestMoreFailingSpacesThanRequestsHoldUpNoOther(t *testing.T) {
+	o := start(t)
+	const failing = 3 * webhook.DefaultRequests
+	var failures atomic.Int64
+	o.sink.FirstPause, o.sink.Freshness = time.Hour, time.Hour
+	o.answerWith(func(_ http.ResponseWriter, e event) int {
+		if e.Space == "north:good" {
+			return 200
+		}
+		failures.Add(1)
+		return 500
+	})
+	for i := range failing {
+		o.create(fmt.Sprint("north:bad", i), 0, 1)
+	}
+	o.follow()
+	o.eventually("failures", func() bool { return failures.Load() >= webhook.DefaultRequests })
+	o.hears("north:good", o.create("north:good", 0, 20)...)
 }
 
 func TestSpacesThatFailDoNotFillTheSinksMemory(t *testing.T) {
