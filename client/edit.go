@@ -38,6 +38,7 @@ type Edit struct {
 	isAbsorbed bool
 	// revision is that of the catalog when the client heard the verdict.
 	revision uint64
+	repeats  []repeat
 }
 
 // notes are what the client stores of an edit besides what it sends.
@@ -132,7 +133,9 @@ func (e *Edit) Wait(ctx context.Context) (Verdict, error) {
 		ctx = e.client.closed
 	case <-ctx.Done():
 	}
-	if p.isKept() {
+	if p.isKept() && p.verdict.Applied() {
+		return e.verdictOnRepeats(), nil
+	} else if p.isKept() {
 		return p.verdict, nil
 	}
 	return Verdict{}, context.Cause(ctx)

@@ -112,6 +112,13 @@ func TestAFormDestroysNoHiddenValueThatMayBeNewerInSilence(t *testing.T) {
 				c.relaunch(1)
 				return shown
 			},
+			"a restored form that has been saved unchanged": func(c *crew) fields {
+				c.boMakes(each.his)
+				c.relaunch(1)
+				shown := copyOf(c.job())
+				c.save(shown, fields{"notes": nil})
+				return shown
+			},
 		} {
 			for isTold, set := range map[bool]fields{true: each.destroys, false: each.spares} {
 				run(fmt.Sprint(name, "/", how, "/", isTold), func(c *crew) {
@@ -158,4 +165,69 @@ func TestAWholeCopyRemovesAnEntryWithAConflictOnlyIfItMayBeOlder(t *testing.T) {
 			c.boIsTold(isStale)
 		})
 	}
+}
+
+func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
+	run := oldApps(t)
+	for name, saves := range map[string][]fields{
+		"put back":             {{"due": checks()}, {"due": checks("Seal")}},
+		"dragged and reworded": {{"due": checks(), "done": checks("Seal, checked")}},
+		"renamed and reworded": {{"valves": fields{"inlet": fields{"text": "Shut"}}}},
+	} {
+		for _, photo := range []any{nil, "a.jpg"} {
+			for _, syncs := range []bool{false, true} {
+				run(fmt.Sprint(name, "/", photo, "/", syncs), func(c *crew) {
+					seal := fields{"text": "Seal", "photo": photo}
+					c.boWrites(jobs, "j", fields{"due": []any{seal}, "valves": fields{"inlt": seal}})
+					for _, set := range saves {
+						if must.Get(c.hers.Update(jobs, "j", set)); syncs {
+							c.sync(c.ana)
+						}
+						c.relaunch(1)
+					}
+					c.boIsTold(photo != nil)
+				})
+			}
+		}
+	}
+	run("removed beside another addition", func(c *crew) {
+		c.boMakes(photoOfSeal)
+		must.Get(c.hers.Update(jobs, "j", fields{"due": checks(), "done": checks("Vent")}))
+		must.Get(c.hers.Update(jobs, "j", fields{"due": checks("Pump")}))
+		c.boIsTold(false)
+	})
+}
+
+func TestNoPartOfASaveDoesNothingInSilence(t *testing.T) {
+	run := oldApps(t)
+	run("a second save from one base takes a value back", func(c *crew) {
+		shown := c.job()
+		c.save(shown, fields{"status": "done"})
+		if _, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"status": "working", "notes": "Live"}, Base: shown}); err == nil {
+			c.Error("it was not refused")
+		}
+		c.save(shown, fields{"notes": "Live"})
+		c.ends(fields{"status": "done", "notes": "Live"})
+	})
+	run("a restored form removes an entry that has moved", func(c *crew) {
+		shown := copyOf(c.job())
+		must.Get(c.his.Create(jobs, "k", nil))
+		c.boMakes(lens.NamedOp{Op: "update", Collection: "jobs.steps", ID: "s", Parent: "k"})
+		c.relaunch(1)
+		c.save(shown, fields{"steps": checks()})
+		c.boIsTold(true)
+	})
+	run("a write repeats one that is rejected", func(c *crew) {
+		must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"notes": "Leak"}}, lens.NamedOp{Op: "delete", Collection: jobs, ID: "missing"}))
+		verdicts := map[*client.Edit]lens.Code{
+			must.Get(c.hers.Update(jobs, "j", fields{"notes": "Leak"})):     lens.RecordMissing,
+			must.Get(c.hers.Update(jobs, "j", fields{"status": "working"})): "",
+		}
+		c.sync(c.ana)
+		for e, want := range verdicts {
+			if got := must.Get(e.Wait(c.ctx)); got.Code != want {
+				c.Errorf("the verdict is %v, want %q", got, want)
+			}
+		}
+	})
 }

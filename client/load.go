@@ -45,6 +45,7 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 		return err
 	}
 	c.translator, c.shown = translator, pending.New(translator)
+	c.shown.LatelyApplied = c.latelyApplied
 	c.shown.Author, c.shown.Subject = c.identity.Author, c.identity.Subjects[c.config.User]
 	c.shown.SetEpoch(c.identity.Epoch)
 	for _, s := range c.spaces {

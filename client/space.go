@@ -69,15 +69,19 @@ func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 // showed as its Base. Its changes then merge or conflict with any write that has arrived since. With no Base, the user is
 // taken to have seen what the device shows now. If such an op also repeats a value that is on show, it may be an old copy of
 // the record, so to undo a colleague's change is then a conflict.
+//
+// Pass the very map that [Space.Get] or [Space.List] returned, if you can. A copy may be from an earlier launch, so it can have a
+// conflict with any value that the app's version cannot show. For a form's next save, the Base is the values that it has saved.
+// It is an error to give a field as the Base has it, if an earlier save from that map has changed it.
 func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
 	return s.write(func(e *pending.Edit) error {
 		_, err := s.shown().Save(e, named)
 		return err
-	})
+	}, named...)
 }
 
-// write queues an edit whose ops a function makes.
-func (s *Space) write(build func(*pending.Edit) error) (edit *Edit, err error) {
+// write queues an edit whose ops a function makes, perhaps from some named ones.
+func (s *Space) write(build func(*pending.Edit) error, named ...lens.NamedOp) (edit *Edit, err error) {
 	if err := wire.CheckSpace(s.name); err != nil {
 		return nil, err
 	}
@@ -88,6 +92,7 @@ func (s *Space) write(build func(*pending.Edit) error) (edit *Edit, err error) {
 		if err := build(&e.edit); err != nil {
 			return err
 		}
+		e.repeats = s.repeatsOf(e.edit.Ops, named)
 		s.flagProvisional(e.edit.Ops)
 		if err := c.enqueue([]*Edit{e}, nil); err != nil {
 			return err

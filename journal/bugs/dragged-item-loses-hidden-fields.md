@@ -10,4 +10,4 @@
 
 **Test.** [hidden-values.test.js](../../lab/bugs/hidden-values.test.js) and [hidden_values_test.go](../../internal/edge/api/hidden_values_test.go).
 
-**Cost.** One pass over each edit's changed items. A drag that also rewords the item is not recognised.
+**Cost.** One pass over each edit's changed items. A drag that also rewords the item [came later](dragged-and-reworded-item-loses-its-photo.md).

@@ -115,6 +115,24 @@ story("a restored form that removes an item which has moved has a conflict", asy
   assert.notDeepEqual(all.bo.db.conflicts, []);
 });
 
+for (const mover of ["office", "program"])
+  story(`a program's removal of an item is a conflict if another moved it: ${mover}`, async () => {
+    const steps = [{ id: "s", name: "a" }];
+    const { w } = await crew({ steps });
+    await w.post(
+      1,
+      { op: "update", collection: "jobs.steps", id: "s", parent: "k" },
+      { writer: mover },
+    );
+    const save = { op: "create", collection: "jobs", id: "j", set: { steps: [] }, base: { steps } };
+    const before = (await w.conflicts(1)).length;
+    await w.post(1, save, { writer: "program" });
+    assert.deepEqual(
+      [(await w.conflicts(1)).length > before, (await w.get(1, "jobs", "k")).steps.length],
+      mover === "office" ? [true, 0] : [false, 1],
+    );
+  });
+
 story("a restored form that moves an item which has been removed has a conflict", async () => {
   const all = await crew({ steps: [{ checks: named("a") }, {}] });
   const shown = await restored(all, "jobs", "j", ({ jobs }) =>

@@ -36,6 +36,22 @@ const DRAGS = {
     (item) => ({ valves: { inlt: item } }),
     (job) => (job.valves = { inlet: job.valves.inlt }),
   ],
+  "another key, with a new text": [
+    (item) => ({ valves: { inlt: item } }),
+    (job) => (job.valves = { inlet: { text: "Shut" } }),
+  ],
+  "another field, as a longer copy": [
+    (item) => ({ steps: [item] }),
+    (job) => Object.assign(job, { steps: [], done: [{ text: "Seal, checked" }] }),
+  ],
+  "another field, with a new text": [
+    (item) => ({ steps: [item] }),
+    (job) => job.done.push(Object.assign(job.steps.pop(), { text: "Vent" })),
+  ],
+  "another array, with a new text": [
+    (item) => ({ steps: [item], sections: [{ name: "A", checks: [] }] }),
+    (job) => job.sections[0].checks.push(Object.assign(job.steps.pop(), { text: "Vent" })),
+  ],
   "another section": [
     (item) => ({
       sections: [
@@ -88,6 +104,29 @@ story("a removal that is undone with a copy keeps the photo", async () => {
   );
   assert.deepEqual(bo.db.conflicts, []);
 });
+
+const HOLDERS = {
+  "an array": (steps) => ({ steps }),
+  "a nested array": (checks) => ({ sections: [{ name: "A", checks }] }),
+};
+for (const [name, jobWith] of Object.entries(HOLDERS))
+  for (const item of [shot, { text: "Seal" }, { ...shot, text: "Vent" }])
+    story(
+      `to add Seal to ${name} is a conflict only if it had a photo: ${show(item)}`,
+      async () => {
+        const { w, ana, bo } = await crew(jobWith([item]));
+        await ana.s.jobs.update("j", jobWith([]));
+        await ana.sync();
+        await ana.launch();
+        await ana.s.jobs.update("j", jobWith([{ text: "Seal" }]));
+        await w.settle();
+        assert.equal(bo.db.conflicts.length, item === shot ? 1 : 0);
+        assert.equal(ana.db.conflicts.length, bo.db.conflicts.length);
+        await bo.db.conflicts[0]?.keep("lost");
+        await w.settle();
+        assert.equal(show(bo.s.jobs.get("j")).includes("seal.jpg"), item === shot);
+      },
+    );
 
 story("a row that is created anew with fewer values has none of its old ones", async () => {
   const { bo } = await crew({});

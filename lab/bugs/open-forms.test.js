@@ -119,6 +119,23 @@ story("a second save that would take a value back, and write nothing, is refused
   assert.equal(ana.s.jobs.get("j").notes, "Isolated");
 });
 
+story("a second save that may take a value back keeps that part as a rejected edit", async () => {
+  const { w, ana, bo } = await crew([PHOTOS], { notes: "Open" });
+  const shown = ana.s.jobs.get("j");
+  await ana.s.jobs.update(shown, { ...shown, notes: "Isolated" });
+  for (const url of ["a.jpg", "b.jpg"])
+    await ana.s.jobs.update(shown, { ...shown, photos: [{ url }] });
+  await w.settle();
+  await ana.launch();
+  assert.deepEqual(
+    [bo.s.jobs.get("j").notes, ana.db.rejected.map(({ code }) => code)],
+    ["Isolated", ["invalid"]],
+  );
+  await ana.db.rejected[0].retry();
+  await w.settle();
+  assert.deepEqual([bo.s.jobs.get("j").notes, ana.db.conflicts], ["Open", []]);
+});
+
 story("a second save does not bring back a member in silence", async () => {
   const { w, ana, bo } = await crew(
     [`{create: jobs, fields: {remark: string, crew: {type: array, of: string, merge: set}}}`],

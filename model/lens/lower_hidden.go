@@ -1,9 +1,12 @@
 package lens
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -40,16 +43,51 @@ func (b *builder) noteGuess() {
 	b.op.Seen.Except = append(b.op.Seen.Except, hidden...)
 }
 
-// doubtRemovals marks each removal of an item whose texts the edit gives to a new one.
+// A worded is an item's texts, with the array or the list that has it.
+type worded struct{ texts, holder string }
+
+func (w worded) words() []string {
+	return strings.FieldsFunc(w.texts, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",.;:!?()", r) })
+}
+
+// additions are the items that an edit adds: their texts, and by record and word their holders.
+type additions struct {
+	texts   map[string]bool
+	holders map[[2]string][]string
+}
+
+func (a additions) add(record string, item worded) {
+	a.texts[item.texts] = true
+	for _, word := range item.words() {
+		if key := [2]string{record, word}; len(a.holders[key]) < 2 && !slices.Contains(a.holders[key], item.holder) {
+			a.holders[key] = append(a.holders[key], item.holder)
+		}
+	}
+}
+
+// mayHave reports whether a new item has the texts of a removed one, or half of their words in another place of the same record.
+func (a additions) mayHave(record string, item worded) bool {
+	elsewhere := slices.DeleteFunc(item.words(), func(word string) bool {
+		return !slices.ContainsFunc(a.holders[[2]string{record, word}], func(holder string) bool { return holder != item.holder })
+	})
+	return item.texts != "" && (a.texts[item.texts] || 2*len(elsewhere) >= max(1, len(item.words())))
+}
+
+// doubtRemovals marks each removal of an item that the edit may have added again.
 func (d *draft) doubtRemovals() {
-	added, doubts := map[string]bool{}, map[string][]func(){}
+	type removal struct {
+		record string
+		item   worded
+		doubt  func()
+	}
+	added, removed := additions{map[string]bool{}, map[[2]string][]string{}}, []removal(nil)
 	for i := range d.ops {
 		op := &d.ops[i]
 		if sh := d.shape(d.Version, op.Table); sh.List != nil && op.Create {
-			added[d.textsOfEntry(sh, op.Writes, nil)] = true
+			added.add(d.wordedEntry(sh, op.Writes, nil))
 		} else if sh.List != nil && op.Kind() == Delete {
-			texts := d.textsOfEntry(sh, nil, d.Space.Record(op.Table, op.ID).withOwnCells().Cells)
-			doubts[texts] = append(doubts[texts], func() { op.Seen.Except = append(op.Seen.Except, d.hiddenSlots(sh, op.ID)...) })
+			parent, item := d.wordedEntry(sh, nil, d.Space.Record(op.Table, op.ID).withOwnCells().Cells)
+			removed = append(removed, removal{parent, item, func() { op.Seen.Except = append(op.Seen.Except, d.hiddenSlots(sh, op.ID)...) }})
 		}
 		for j := range op.Writes {
 			w, s := &op.Writes[j], d.Slot(op.Writes[j].Slot)
@@ -59,26 +97,38 @@ func (d *draft) doubtRemovals() {
 			if s == nil || !s.hasItems || w.Base == "" && len(d.ops) == 1 {
 				continue
 			}
-			before, after := map[string]string{}, map[string]string{}
-			if collectTexts(s.Def.Type, w.Value.Decode(), after); w.Base != "" {
-				collectTexts(s.Def.Type, w.Base.Apply(w.Value).Decode(), before)
+			gone, fresh := goneAndFresh(s, w)
+			for _, item := range fresh {
+				added.add(op.ID, item)
 			}
-			for id, texts := range after {
-				if _, stays := before[id]; !stays {
-					added[texts] = true
-				}
-				delete(before, id)
+			for id, item := range gone {
+				removed = append(removed, removal{op.ID, item, func() { w.guess(id) }})
 			}
-			for id, texts := range before {
-				doubts[texts] = append(doubts[texts], func() { w.guess(id) })
+			if d.Earlier != nil && len(fresh) > 0 && !op.WholeCopy { // the server puts back the items that a whole copy matches
+				d.doubtEarlierRemovals(op.Key, s, w, fresh)
 			}
 		}
 	}
-	for texts, all := range doubts {
-		for i := 0; texts != "" && added[texts] && i < len(all); i++ {
-			all[i]()
+	for _, r := range removed {
+		if added.mayHave(r.record, r.item) {
+			r.doubt()
 		}
 	}
+}
+
+// goneAndFresh returns the items that a write removes and those that it adds, at any depth, by their hidden ids.
+func goneAndFresh(s *Slot, w *Write) (gone, fresh map[string]worded) {
+	gone, fresh = map[string]worded{}, map[string]worded{}
+	if collectTexts(s.Def.Type, w.Value.Decode(), fmt.Sprint(s.ID), fresh); w.Base != "" {
+		collectTexts(s.Def.Type, w.Base.Apply(w.Value).Decode(), fmt.Sprint(s.ID), gone)
+	}
+	for id := range gone {
+		if _, stays := fresh[id]; stays {
+			delete(gone, id)
+			delete(fresh, id)
+		}
+	}
+	return gone, fresh
 }
 
 func (w *Write) guess(id string) {
@@ -90,7 +140,7 @@ func (w *Write) guess(id string) {
 	}
 }
 
-func (d *draft) textsOfEntry(sh *shape, writes []Write, cells []Cell) string {
+func (d *draft) wordedEntry(sh *shape, writes []Write, cells []Cell) (parent string, _ worded) {
 	for _, w := range writes {
 		if s := d.Slot(w.Slot); s != nil && s.Holds(w.Value.Decode()) { // the op is yet to be validated
 			cells = append(cells, Cell{Set: w.Set})
@@ -101,7 +151,7 @@ func (d *draft) textsOfEntry(sh *shape, writes []Write, cells []Cell) string {
 	for _, f := range sh.fields {
 		texts = withText(texts, f.Def.Type, values[f.Index].Value)
 	}
-	return strings.Join(texts, "\n")
+	return text(values[d.Slot(sh.Link.Slot).Index].Value), worded{strings.Join(texts, "\n"), sh.Name}
 }
 
 // withText returns some sorted texts, and a value among them if that is a string.
@@ -114,26 +164,26 @@ func withText(texts []string, t schema.Type, v any) []string {
 }
 
 // collectTexts finds the texts of the items in a value, at any depth, by their hidden ids.
-func collectTexts(t schema.Type, v any, found map[string]string) {
+func collectTexts(t schema.Type, v any, holder string, found map[string]worded) {
 	array, _ := v.([]any)
 	for i := 0; t.Of != nil && i < len(array); i++ {
-		collectTexts(*t.Of, array[i], found)
+		collectTexts(*t.Of, array[i], holder, found)
 	}
 	var texts []string
 	object, _ := v.(map[string]any)
 	for name, part := range object {
 		if inner := items.TypeAt(t, name); items.HasIDs(inner) {
-			collectTexts(inner, part, found)
+			collectTexts(inner, part, cmp.Or(items.ID(v), holder)+"."+name, found)
 		} else if name != "id" {
 			texts = withText(texts, inner, part)
 		}
 	}
 	if id := items.ID(v); id != "" {
-		found[id] = strings.Join(texts, "\n")
+		found[id] = worded{strings.Join(texts, "\n"), holder}
 	}
 }
 
-// losesHiddenEntry reports whether a write gives an entry of a map another key, although the entry has hidden values.
+// losesHiddenEntry reports whether a write may give an entry of a map another key, although the entry has hidden values.
 func (d *draft) losesHiddenEntry(key Key, s *Slot, w *Write) bool {
 	if s.Def.Type.Kind != schema.Map || len(s.route) == 0 {
 		return false
@@ -145,19 +195,21 @@ func (d *draft) losesHiddenEntry(key Key, s *Slot, w *Write) bool {
 	all := d.FoldField(s, d.Space.Record(key.Table, key.ID).withOwnCells().Cells)
 	implied := d.FoldField(s, []Cell{{Set: Set{s.ID, encoded(all[s.Index].Value)}}})
 	saved, _ := s.Bare(w.Value.Decode()).(map[string]any)
-	gone, fresh := maps.Clone(entries(all, s)), map[any]bool{}
-	for name, entry := range saved {
+	gone, adds := maps.Clone(entries(all, s)), false
+	if w.Base != "" {
+		gone, _ = w.Base.Apply(w.Value).Decode().(map[string]any)
+	}
+	for name := range saved {
 		if _, stays := gone[name]; !stays {
-			fresh[encoded(entry)] = true
+			adds = true
 		}
 		delete(gone, name)
 	}
-	for name, entry := range gone {
+	for name := range gone {
 		isHidden := func(form *Slot) bool {
-			has := entries(all, form)[name]
-			return has != nil && entries(implied, form) != nil && !equal(has, entries(implied, form)[name])
+			return entries(implied, form) != nil && destroyed(entries(all, form)[name], entries(implied, form)[name], nil, "") != nil
 		}
-		if fresh[encoded(entry)] && slices.ContainsFunc(s.Field(), isHidden) {
+		if adds && slices.ContainsFunc(s.Field(), isHidden) {
 			return true
 		}
 	}

@@ -218,6 +218,10 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 		case stays[at] && was.isListed():
 			kept = append(kept, was.id)
 		case stays[at]:
+		case !was.isListed() && d.wasTakenAway(w, was.id):
+			n := w.removal(was.id, was.fields)
+			n.missed = []Exception{{Slot: w.Link.Slot}}
+			ops = append(ops, n)
 		case !was.isListed():
 			dropped = append(dropped, was.fields)
 		case was.isSure && !d.movesAway(w, was.id):

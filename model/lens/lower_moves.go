@@ -3,6 +3,7 @@ package lens
 import (
 	"cmp"
 	"maps"
+	"slices"
 )
 
 // An entry that one edit takes out of a whole list and puts in another has moved, and keeps the values that its author cannot see.
@@ -78,6 +79,14 @@ func (d *draft) movesAway(w *wholeList, id string) bool {
 		}
 	}
 	return false
+}
+
+// wasTakenAway reports whether a colleague has moved to another record an entry that the author saw in a list, and that the edit puts
+// nowhere. If the list has had a copy of that entry, the author means the copy.
+func (d *draft) wasTakenAway(w *wholeList, id string) bool {
+	r := d.now().Record(w.Slot, id)
+	return r.IsLive() && !slices.Contains([]string{"", w.parent}, r.Text(w.Link.Slot)) && r.Last(w.Link.Slot).Position != r.Born/MaxOps && !d.isOwn(r.Last(w.Link.Slot)) &&
+		!d.wholeLists().listed[Key{w.Slot, id}] && !d.now().Record(w.Slot, mintID(w.shape, w.parent+"/"+id, 0)).Exists()
 }
 
 // holding returns the space that says which record has an entry: the one that the author knew, unless that lacks it.

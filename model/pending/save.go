@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
+	"iter"
 	"maps"
 	"slices"
 
@@ -26,8 +27,14 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	author.Writer, author.Former, author.Device = e.Writer, s.beforeDeletes, s.device.Author
 	author.Opened = make([]*lens.Opening, len(named))
 	openings := make([]opening, len(named))
+	if s.device.LatelyApplied != nil {
+		author.Earlier = s.earlierOps
+	}
 	copy(views, from)
 	for i := range named {
+		if err := s.checkResave(e.Version, &named[i]); err != nil {
+			return nil, err
+		}
 		if views[i] == nil {
 			openings[i] = s.openingOf(e.Version, &named[i])
 			author.Opened[i] = &openings[i].Opening
@@ -56,7 +63,7 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	}
 	s.device.Tie(e)
 	for _, n := range named {
-		if n.Op != lens.Delete.String() {
+		if s.noteSave(e, &n); n.Op != lens.Delete.String() {
 			continue
 		} else if row, ok := t.Row(e.Version, n.Collection, n.ID, s); ok {
 			cmp.Or(s.rememberRow(e.Version, n.Collection, row), new(View)).isDeleted = true
@@ -70,6 +77,18 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 		}
 	}
 	return views, nil
+}
+
+// recentOps is how many of the device's last ops on a record are searched for a removal that a save may undo.
+const recentOps = 64
+
+func (s *Space) earlierOps(record lens.Key) iter.Seq[*lens.Op] {
+	ops, shown := s.device.LatelyApplied(s.name, record), s.device.ops[record]
+	for _, q := range shown[max(0, len(shown)-recentOps):] {
+		ops = append(ops, q.op())
+	}
+	slices.Reverse(ops)
+	return slices.Values(ops[:min(len(ops), recentOps)])
 }
 
 // saving is a space with the earlier ops of the edit that is being made.

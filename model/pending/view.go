@@ -50,6 +50,18 @@ func (v *View) Draft() map[string]any {
 	return doc
 }
 
+// Undecided returns the edits that now lie on the view's records, and have no verdict.
+func (v *View) Undecided() (edits []*Edit) {
+	for _, key := range slices.SortedFunc(maps.Keys(v.records), lens.Key.Compare) {
+		for _, q := range v.space.device.ops[key] {
+			if q.Verdict == nil {
+				edits = append(edits, q.Edit)
+			}
+		}
+	}
+	return edits
+}
+
 // Record implements [lens.Source].
 func (v *View) Record(table schema.Slot, id string) *lens.Record {
 	if c, ok := v.records[lens.Key{Table: table, ID: id}]; ok {
@@ -189,7 +201,10 @@ func (all *views) add(v *View) {
 	recent := slices.Clone(all.of(v.name))
 	if i := slices.IndexFunc(recent, v.showsAs); i >= 0 {
 		old := recent[i]
-		v.opened, v.handouts = old.opened, slices.Concat(old.handouts[max(0, len(old.handouts)+1-recentHandouts):], v.handouts)
+		if old.opened.serial < v.opened.serial {
+			v.opened = old.opened
+		}
+		v.isSaved, v.handouts = v.isSaved && old.isSaved, slices.Concat(old.handouts[max(0, len(old.handouts)+1-recentHandouts):], v.handouts)
 		recent = slices.Delete(recent, i, i+1)
 	}
 	if _, ok := all.newer[v.name]; !ok && len(all.newer)%recentRecords == 0 {
@@ -250,7 +265,7 @@ func (s *Space) beforeDeletes(holder lens.Key, row lens.Name) iter.Seq[[]lens.Ce
 // ForgetViews forgets the views that have been given out, as a device must when their cursors are void.
 func (d *Device) ForgetViews() {
 	for _, s := range d.spaces {
-		s.views = views{}
+		s.views, s.saved = views{}, nil
 	}
 }
 

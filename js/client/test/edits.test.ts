@@ -47,8 +47,7 @@ describe("fields", () => {
     const { db, inspections } = await launch(1);
     await inspections.create({ id: "a", title: "Valve", notes: "Loose" });
     await inspections.update("a", (draft) => void (draft.notes = "Loose"));
-    const nothing = await inspections.update("a", (draft) => void (draft.fax = null));
-    expect(await nothing.verdict).toEqual({ status: "applied" });
+    await inspections.update("a", (draft) => void (draft.fax = null));
     expect(db.pending).toHaveLength(1);
   });
 

@@ -6,6 +6,7 @@ import type { Listeners } from "../base/listeners.js";
 import { newId } from "../base/random.js";
 import { CompositeWriter, keyOf } from "../edit/composite.js";
 import type { Editor } from "../edit/editor.js";
+import { repeatOf } from "../edit/repeats.js";
 import { RowWriter } from "../edit/rows.js";
 import { RecordWriter, type Write } from "../edit/writer.js";
 import type { Shape } from "../lens/index.js";
@@ -61,11 +62,14 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
     view.refresh();
     return new Writer(view, shape, write);
   };
+  const ask = (id: string, change: unknown) =>
+    (write.asked ??= []).push(() => repeatOf(view, shape, id, change));
   return {
     ...reads(place),
     create(fields) {
       const id = idFor(shape, fields);
       writer().create(id, fields as Plain);
+      ask(id, fields);
       return id;
     },
     update(target: string | object, change: Change<Untyped[string]>) {
@@ -76,6 +80,7 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
       } else if (typeof change === "function")
         writer().edit(id, change as (draft: unknown) => unknown);
       else writer().update(id, change);
+      ask(id, change);
     },
     increment: (id, field, by) => writer().increment(id, field, by),
     delete: (id) => writer().delete(id),

@@ -26,7 +26,8 @@ import type { Layer, PendingOp } from "../replica/pending.js";
 import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
-import { losesHiddenEntry } from "./carry.js";
+import { losesHiddenEntry } from "./hidden.js";
+import { withDoubtedRemovals } from "./returns.js";
 import type { Shown } from "./shown.js";
 import { withStart } from "./starts.js";
 import { descendants, mayTakeNewer, noteUnseen, type FormWrites } from "./unseen.js";
@@ -81,6 +82,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   const needsOf = (table: number, other: string) =>
     view.record(table, other).basis.create?.stamp.op;
 
+  const key = { table: shape.slot, id };
   const seen = sightOf(
     view,
     layer,
@@ -89,7 +91,10 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   );
   const op: OwnOp = {
     ...addressOf(shape.slot, id, settle ?? redo ?? look),
-    writes: writes.map((write) => withStart(view, { table: shape.slot, id }, basis, write)),
+    writes: writes.map((write) =>
+      // The server puts back the items that a whole copy matches.
+      withStart(view, key, basis, intent.wholeCopy ? write : withDoubtedRemovals(view, key, write)),
+    ),
     seen,
   };
   if (create) op.create = true;
@@ -184,8 +189,7 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   sight.saw(basis, isDelete ? undefined : touched);
   noteUnseen(view, sight, intent);
   for (const write of writes)
-    if (losesHiddenEntry(view, view.record(shape.slot, id).cells, write))
-      sight.sawNothingOf(write.slot);
+    if (losesHiddenEntry(view, shape, id, write)) sight.sawNothingOf(write.slot);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
   if (kindOf(intent) === "restore" && shown?.stale?.length) sight.sawNothingOf(DELETED);

@@ -18,7 +18,7 @@ import {
 import type { Layer } from "../replica/pending.js";
 import { disowned } from "../store/copies.js";
 import { heldUpTo, QUEUE, UNKNOWN_EPOCH, type OwnOp, type WrittenEdit } from "../store/layout.js";
-import { asWritten, dismiss, enqueue, noteWriter } from "../store/queue.js";
+import { asWritten, dismiss, enqueue, noteWriter, withhold } from "../store/queue.js";
 import { withAllRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
@@ -28,12 +28,16 @@ import type { Views } from "../view/views.js";
 import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
 import { doubtRemovals } from "./carry.js";
 import { complete } from "./complete.js";
+import { verdictOn } from "./repeats.js";
 import type { Edit, Verdict } from "./types.js";
-import type { Write } from "./writer.js";
+import { SAVED_BEFORE, type Write } from "./writer.js";
 
 interface Built {
   layer: Layer;
   write: Write;
+  /** The ops that are to be listed as rejected. */
+  withheld: OwnOp[];
+  saved?: Promise<Edit>;
 }
 
 interface Unsaved {
@@ -79,9 +83,11 @@ export class Editor {
     const shown = this.build(space, build);
     const { writer, seq, version, made, ops } = shown.layer;
     if (ops.length === 0) {
-      // What it would have written may be on show only because of an edit that is still being saved.
+      const repeats = shown.write.asked?.map((ask) => ask()) ?? [];
+      const verdict = verdictOn(repeats, (layer) => this.verdictOf(layer));
+      verdict.catch(() => {}); // if an edit cannot be saved, this call fails too
       if (this.busy) await this.lastSave;
-      return { verdict: Promise.resolve({ status: "applied" }) };
+      return { verdict };
     }
 
     const user = this.options.user();
@@ -108,6 +114,7 @@ export class Editor {
     const saved = new Promise<Edit>((resolve, reject) =>
       this.unsaved.push({ edit, shown, resolve, reject }),
     );
+    shown.saved = saved;
     if (this.steadying > 0) views.replica.pin(shown.layer);
     this.lastSave = saved;
     if (!this.saving) void this.saveAll();
@@ -199,6 +206,11 @@ export class Editor {
     return this.saved();
   }
 
+  private async verdictOf(layer: Layer): Promise<Verdict> {
+    if (layer.key) return this.options.verdict(layer.key);
+    return (await this.unsaved.find(({ shown }) => shown.layer === layer)!.shown.saved!).verdict;
+  }
+
   private writerOf(space: string): Numbered {
     const user = this.options.user();
     if (this.writers.user !== user) this.writers = { user, bySpace: new Map() };
@@ -230,11 +242,16 @@ export class Editor {
         throw error;
       }
     };
-    const built = Object.assign(shown, { write });
+    const withheld: OwnOp[] = [];
+    write.withhold = (intents) =>
+      withheld.push(
+        ...intents.map((intent) => complete(view, { ...shown.layer, writer: 0 }, intent)),
+      );
+    const built = Object.assign(shown, { write, withheld });
     try {
       build(write);
       if (shown.layer.ops.length === 0) replica.discard(shown);
-      doubtRemovals(view, shown.layer.ops);
+      doubtRemovals(view, shown.layer.ops, write.carried);
       return built;
     } catch (error) {
       this.discard(built);
@@ -253,7 +270,9 @@ export class Editor {
     const { views, verdict, onChange } = this.options;
     let batch: Unsaved[] = [];
     const take = (tx: Transaction) =>
-      (batch = [...this.unsaved]).map(({ edit }) => {
+      (batch = [...this.unsaved]).map(({ edit, shown: { withheld: ops } }) => {
+        if (ops.length > 0)
+          withhold(tx, { ...edit, ops, writer: randomNumber(), seq: 1 }, SAVED_BEFORE);
         const isDisowned = heldUpTo(tx, edit.space).epoch === UNKNOWN_EPOCH;
         return enqueue(tx, {
           ...tied(tx, isDisowned ? disowned(edit, edit.made.epoch) : edit),

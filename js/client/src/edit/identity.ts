@@ -36,6 +36,8 @@ export interface Origins {
   /** Reports whether the app has itself taken an item out of the record. */
   hasRemoved?(item: string): boolean;
   stands?: Stands;
+  /** Takes the objects that a draft has put in another array or list. */
+  carried?: object[];
 }
 
 /** By view and slot, the items that saves from that view have added, and their later values. */
@@ -50,7 +52,7 @@ export function identify(
   shown: Shown | undefined,
   saved: unknown,
   value: Value,
-  { withIds, draft, passed, earlier, hasRemoved, stands }: Origins,
+  { withIds, draft, passed, earlier, hasRemoved, stands, carried }: Origins,
 ): Given & { base: Value } {
   const { slot, node, path } = field;
   const { type } = field.def;
@@ -79,6 +81,7 @@ export function identify(
       earlier = undefined;
     }
     if (ids.has(original)) [item[ID], isSameArray] = [ids.get(original)!, true];
+    else if (original !== own) carried?.push(original as object);
   });
 
   // A form that is saved twice adds its new items once.

@@ -1,17 +1,15 @@
 // A form's values prove that its user has seen whatever they show. They prove nothing about what its version cannot show, such as
 // an item's photo or a finer figure. So where a save destroys such a value, it claims only what the device had when the form was opened.
 
-import { entry, equal, isPlain } from "../base/data.js";
-import { isSameCursor, kindOf, MAX_OPS, nameOfKey, NOBODY, setsOf } from "../lens/index.js";
-import type { Cell, Cursor, Key, Shape, Slot, SlotWrite, Value, View } from "../lens/index.js";
-import { at, idOf, listOf, strip } from "../lens/items/index.js";
-import { isDifference, layOp } from "../replica/lay.js";
-import { FIRST_PENDING_POSITION, type PendingOp } from "../replica/pending.js";
+import { entry } from "../base/data.js";
+import { isSameCursor, kindOf, MAX_OPS, nameOfKey, setsOf } from "../lens/index.js";
+import type { Cell, Cursor, Key, Shape, Slot, SlotWrite, View } from "../lens/index.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import type { SightBuilder } from "../replica/sight.js";
 import { device } from "../store/layout.js";
 import type { Opening } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
-import { hiddenSlots, shownCells } from "./carry.js";
+import { destroyedBy, hiddenSlots } from "./hidden.js";
 import type { Shown } from "./shown.js";
 
 /** Some writes to a record, with the form that they come from. */
@@ -111,36 +109,3 @@ const cellsSince = (view: SpaceView, { table, id }: Key, { epoch, position }: Cu
         stamp.position < FIRST_PENDING_POSITION &&
         (stamp.position > position || (stamp.epoch !== epoch && epoch !== view.cursor.epoch)),
     );
-
-/** Returns the hidden ids of the items in which a write destroys a value that is not on show, and "" for one outside any item. */
-function destroyedBy(view: SpaceView, shape: Shape, id: string, write: SlotWrite): Set<string> {
-  const { reader, version } = view.lenses;
-  if (isDifference(reader, write, version)) return new Set();
-  const record = view.record(shape.slot, id);
-  const after = { ...record, cells: [...record.cells] };
-  layOp(reader, after, { op: { writes: [write] }, stamp: { ...NOBODY, version } } as PendingOp);
-  const states = [record.cells, shownCells(view, shape, record.cells), after.cells];
-  const { marks, hasIds } = reader.nodes.get(write.slot)!;
-  return new Set(
-    [...marks].flatMap((slot) => {
-      const type = hasIds ? undefined : reader.nodes.get(slot)!.def.type;
-      return destroyed(states.map((cells) => strip(type, reader.slotValue(slot, cells))));
-    }),
-  );
-}
-
-/** Compares a value with what the values on show imply, and with what it becomes. */
-function destroyed(values: Value[], item = ""): string[] {
-  const [now, implied, after] = values;
-  if (now === null || equal(now, implied) || equal(now, after)) return [];
-  if (isPlain(now)) {
-    const members = (name: string) => values.map((each) => at(each, name));
-    const own = idOf(implied) || item;
-    const found = Object.keys(now).flatMap((name) => destroyed(members(name), own));
-    return after === null && found.length > 0 ? [own] : found;
-  }
-  if (!idOf(listOf(now)[0])) return [item];
-  const byId = values.map((each) => new Map(listOf(each).map((one) => [idOf(one), one])));
-  const forms = (id: string) => byId.map((each) => each.get(id) ?? null);
-  return [...byId[0].keys()].flatMap((id) => destroyed(forms(id), item));
-}

@@ -1,8 +1,8 @@
 // One collection as part of an edit that is being made. Its writes are synchronous.
 
-import { equal, isPlain, valueAt } from "../base/data.js";
+import { equal, isPlain, put, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
-import { isDeleted, type Fields, type Shape } from "../lens/index.js";
+import { isDeleted, type Fields, type Shape, type Value } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
 import { withOp, type Basis } from "../replica/sight.js";
 import { openingOf, isSpreadFrom, UNDATED, type Opening } from "../view/opening.js";
@@ -13,6 +13,7 @@ import type { Intent } from "./complete.js";
 import { detach, isWithin, withDraft } from "./draft.js";
 import { Memo } from "./memo.js";
 import { OpBuilder, type Copies, type Manner } from "./ops.js";
+import type { Repeat } from "./repeats.js";
 import { withLists } from "./saved.js";
 import { findForm, type Save, type Shown } from "./shown.js";
 import { ageOf } from "./unseen.js";
@@ -20,7 +21,12 @@ import { ageOf } from "./unseen.js";
 /** The edit that is being made. To call it adds ops, and returns what they do to each record. */
 export interface Write {
   (intents: readonly Intent[]): PendingOp[];
+  /** Keeps some ops among the rejected edits, and does not make them. */
+  withhold(intents: readonly Intent[]): void;
   copies?: Copies;
+  carried?: object[];
+  /** What its calls have asked for. It is read only if they turn out to write nothing. */
+  asked?: (() => Repeat)[];
   /** It has been discarded or rejected. */
   hasFailed?: boolean;
 }
@@ -34,9 +40,13 @@ export interface Flags {
 
 /**
  * By the record that a form has passed and what that showed, the paths that saves from it have changed. Another save from it may
- * be that of a second form, so a value that it has as it was is not taken back.
+ * be that of a second form, so a value that it has as it was is not taken back, but withheld.
  */
 const savedPaths = new Memo<readonly string[]>();
+const withheld = new Memo<unknown>();
+
+export const SAVED_BEFORE =
+  "a save from this record has changed it, so pass the values that were saved in its place";
 
 /** Writes to a collection that is not a composite. */
 export class RecordWriter {
@@ -87,10 +97,11 @@ export class RecordWriter {
         valueAt(values, keys) !== undefined &&
         !mayBeCopyOf(valueAt(values, keys), valueAt(fields, keys), 1);
     const changed = pathsOf(shape).filter(differsFrom(shown));
-    if (changed.length === 0 && earlier.some(differsFrom(present)))
-      throw invalid(
-        "a save from this record has changed it, so pass the values that were saved in its place",
-      );
+    const isTakenBack = (keys: readonly string[]) =>
+      !changed.includes(keys as string[]) && differsFrom(present)(keys);
+    const takenBack = earlier.filter(isTakenBack);
+    if (takenBack.length > 0 && changed.length === 0) throw invalid(SAVED_BEFORE);
+    this.withhold(passed, present, takenBack, values);
     // To add the same words or members again would bring back any that a colleague has removed since.
     const { reader, version } = view.lenses;
     const wholeCopy = shape.fields.some(
@@ -105,7 +116,27 @@ export class RecordWriter {
       savedPaths.add(passed, shown.fields, keys, () => !this.write.hasFailed);
   }
 
-  /** The same, given the document that was on show. With no opening, that is the present one. */
+  /** Withholds some paths of a form's values, each once for a value that it would replace. */
+  private withhold(
+    passed: object,
+    present: Document,
+    paths: (readonly string[])[],
+    values: unknown,
+  ): void {
+    const doubted: Fields = {};
+    for (const keys of paths) {
+      const saved = valueAt(present.fields, keys);
+      if (withheld.of(passed, keys).some((each) => equal(each, saved))) continue;
+      withheld.add(passed, keys, saved, () => !this.write.hasFailed);
+      put(doubted, keys, valueAt(values, keys) as Value);
+    }
+    if (Object.keys(doubted).length === 0) return;
+    const builder = new OpBuilder(this.view);
+    builder.update(this.shape, present, doubted);
+    this.write.withhold(builder.finish());
+  }
+
+  /** Compares some values with the document that was on show. With no opening, that is the present one. */
   saveFrom(shown: Document & Shown, values: unknown, manner: Manner, flags: Flags): void {
     const { view, shape } = this;
     const { opening, last, wholeCopy } = flags;
@@ -183,7 +214,11 @@ export class RecordWriter {
     const { write } = this;
     let parts: PendingOp[] = [];
     const stands = () => parts.length > 0 && !write.hasFailed;
-    const builder = new OpBuilder(this.view, { ...manner, stands }, (write.copies ??= new Map()));
+    const builder = new OpBuilder(
+      this.view,
+      { ...manner, stands, carried: (write.carried ??= []) },
+      (write.copies ??= new Map()),
+    );
     add(builder);
     return (parts = write(
       builder.finish().map((intent) => ({ ...intent, ...flags, cursor: intent.shown && cursor })),

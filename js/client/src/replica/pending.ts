@@ -14,6 +14,8 @@ export interface Layer extends Pick<WrittenEdit, "space" | "version" | "writer" 
   readonly ops: OwnOp[];
   readonly parts: PendingOp[];
   applied?: Applied;
+  /** Its key in the queue, once it is saved. */
+  key?: string;
 }
 
 /** What one op does to one record. The move of an item is on two. */

@@ -172,7 +172,7 @@ export class Replica {
 
   saved(unsaved: { layer: Layer }, key: string): void {
     this.unsaved.delete(unsaved);
-    this.queued.set((this.lastKey = key), unsaved.layer);
+    this.queue(key, unsaved.layer);
   }
 
   discard(unsaved: { layer: Layer }): void {
@@ -228,7 +228,7 @@ export class Replica {
     this.queued.clear();
     this.lastKey = "";
     for (const [key, edit] of this.rows.all(QUEUE))
-      if (this.belongs(edit)) this.queued.set((this.lastKey = key), this.show(edit));
+      if (this.belongs(edit)) this.queue(key, this.show(edit));
     for (const each of unsaved) each.layer = this.show(each.layer);
   }
 
@@ -337,12 +337,16 @@ export class Replica {
       if (layer) this.remove(layer);
     } else if (!layer) {
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
-      this.queued.set((this.lastKey = key), this.show(edit));
+      this.queue(key, this.show(edit));
     } else if (layer.applied !== edit.applied) {
       layer.applied = edit.applied;
       for (const { address } of layer.parts) this.watcher.onRecord(address);
     }
     return true;
+  }
+
+  private queue(key: string, layer: Layer): void {
+    this.queued.set((this.lastKey = layer.key = key), layer);
   }
 
   private belongs(edit: QueuedEdit): boolean {

@@ -5,8 +5,10 @@ import { entry } from "../base/data.js";
 import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
 import { applyDiff, keyOfOp, makeDiff } from "../lens/index.js";
 import type { Again, Code, Cursor, Diff, Op, SlotWrite, Value } from "../lens/index.js";
+import type { Readable } from "./buckets.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
-import { history, spaceOfHistory, SPACES, type Applied, type WrittenEdit } from "./layout.js";
+import { history, spaceOfHistory, SPACES } from "./layout.js";
+import type { Applied, OwnOp, WrittenEdit } from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 /** For each space. It is some 10,000 edits of a field or two. */
@@ -73,6 +75,18 @@ function stubsOf(row: Uint8Array): Keyed[] | undefined {
     ];
   });
 }
+
+/** How many rows, and how many milliseconds, `latelyApplied` goes back. */
+const [RECENT_ROWS, RECENT_MS] = [8, 7 * 86_400_000];
+
+const decodedRows = new WeakMap<Uint8Array, Keyed[]>();
+
+/** Returns the ops of the last edits to a space that were applied, oldest first. */
+export const latelyApplied = (rows: Readable, space: string): OwnOp[] =>
+  Array.from(rows.all(history(space)), ([, row]) => row)
+    .slice(-RECENT_ROWS)
+    .flatMap((row) => entry(decodedRows, row, () => decode(row)))
+    .flatMap(([, { applied, time, ops }]) => (applied && time > Date.now() - RECENT_MS ? ops : []));
 
 const spacesOf = (tx: Transaction) =>
   tx.bucketNames().flatMap((name) => spaceOfHistory(name) ?? []);

@@ -49,6 +49,13 @@ export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   return numbered(edits);
 }
 
+/** Lists as rejected an edit that the device will not send unless the app retries it. */
+export function withhold(tx: Transaction, edit: WrittenEdit, reason: string): void {
+  const edits = device(tx).edits + 1;
+  updateDevice(tx, { edits });
+  tx.put(REJECTED, numbered(edits), { ...asWritten(edit), code: "invalid", reason });
+}
+
 /** Returns an edit's ops. Those that were made on a copy from release 0.1 are provisional. */
 export function flagged(rows: Readable, { space, ops, made }: WrittenEdit): WrittenEdit["ops"] {
   const copy = rows.get(CONVERTED, space);
