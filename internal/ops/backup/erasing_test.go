@@ -78,7 +78,7 @@ func TestAChildThatReturnsToAnErasedRecordIsErasedWithItsLaterEdits(t *testing.T
 			if last != crew {
 				must.Get(fresh.Move(fresh.ctx, crew, "inspections", "a", 1, last))
 			}
-			must.Get(fresh.EraseRecord(fresh.ctx, last, "inspections", "a", 1, model.Erase{}))
+			must.Get(fresh.EraseRecord(fresh.ctx, last, "inspections", "a", 1, model.Erase{Now: true}))
 			fresh.sync(fresh.tablet(clones(storages, 0)[0]))
 			for {
 				erased, kept := must.Get(fresh.Erasures(t.Context(), "")).Erasures, ""
@@ -117,7 +117,7 @@ func withLostPhoto(t *testing.T, set fields) (fresh *site, ana, bo *client.Clien
 
 func TestALostChildReturnsWholeIfItsFormerParentIsErased(t *testing.T) {
 	fresh, ana, bo := withLostPhoto(t, fields{"inspection_id": "b", "caption": "Bo's"})
-	must.Get(fresh.EraseRecord(fresh.ctx, crew, "inspections", "a", 1, model.Erase{}))
+	must.Get(fresh.EraseRecord(fresh.ctx, crew, "inspections", "a", 1, model.Erase{Now: true}))
 	fresh.sync(ana)
 	fresh.sync(bo)
 	fresh.agree([]*client.Client{ana, bo}, "York")
@@ -138,7 +138,7 @@ func TestAnEditToALostChildIsErasedWithTheParentThatItsDeviceSaw(t *testing.T) {
 	if fresh.sync(bo); !isKept() {
 		t.Fatal("the edit to the lost photo is not kept")
 	}
-	must.Get(fresh.EraseRecord(fresh.ctx, crew, "inspections", "a", 1, model.Erase{}))
+	must.Get(fresh.EraseRecord(fresh.ctx, crew, "inspections", "a", 1, model.Erase{Now: true}))
 	if isKept() {
 		t.Error("its value has outlived the erasure")
 	}

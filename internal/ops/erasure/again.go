@@ -87,7 +87,7 @@ func OrderOf(space string, record lens.Key, subject string, how model.Erase) Ord
 	return Order{
 		Space: space, Record: record, Home: how.Home, Subject: subject, Reserve: how.Reserve, Childless: how.Childless, Spared: how.Spared,
 		Repeats: Origin{Epoch: how.Epoch, IsInferred: how.Inferred}, Succeeds: how.Succeeds,
-		Patient: !how.Now && !(how.Reserve && how.Childless), // a repeat knows what the first erasure spared
+		Patient: !how.Now && !how.Childless, // a repeat knows what the first erasure spared
 	}
 }
 
