@@ -2,12 +2,13 @@
 import assert from "node:assert";
 import { story, World } from "./world.js";
 
+const JOBS = "{create: jobs, fields: {most: int, visits: {type: list, of: {hours: int}}}}";
+const WITHIN = { name: "within", collection: "jobs.visits", valid: "hours <= parent.most" };
+const job = { collection: "jobs", id: "j" };
+
 story("a parent cannot be changed so that its child is invalid", async () => {
-  const w = await World.start([
-    "{create: jobs, fields: {most: int, visits: {type: list, of: {hours: int}}}}",
-  ]);
-  w.publishRules(1, { name: "within", collection: "jobs.visits", valid: "hours <= parent.most" });
-  const job = { collection: "jobs", id: "j" };
+  const w = await World.start([JOBS]);
+  w.publishRules(1, WITHIN);
   await w.post(1, { op: "create", ...job, set: { most: 100, visits: [{ hours: 50 }] } });
   const { reason } = await w.post(1, { op: "update", ...job, set: { most: 1 } });
   const { most, visits } = await w.get(1, "jobs", "j");
@@ -19,3 +20,14 @@ story("a parent cannot be changed so that its child is invalid", async () => {
   await ana.sync();
   assert.equal((await w.get(1, "jobs", "j")).most, 2, "one edit may lower both");
 });
+
+story(
+  "a child that is older than the rule which it breaks does not freeze its parent",
+  async () => {
+    const w = await World.start([JOBS]);
+    await w.post(1, { op: "create", ...job, set: { most: 10, visits: [{ hours: 50 }] } });
+    w.publishRules(1, WITHIN);
+    for (const op of [{ op: "update", set: { most: 20 } }, { op: "delete" }, { op: "restore" }])
+      assert.equal((await w.post(1, { ...job, ...op })).reason, undefined);
+  },
+);

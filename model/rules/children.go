@@ -9,42 +9,54 @@ import (
 )
 
 // A rule about a child's values may read its parent, so a change to the parent can break it. Such children are tested after the edit's
-// last op, which lets one edit change a parent first and then its children.
+// last op, which lets one edit change a parent first and then its children. A child that was invalid before the edit, as one that is older than
+// the rule may be, refuses nothing.
 
 // childSteps is what an edit gains for each child that it must test, beside [stepsPerByte] for the child's values. Without that, a record
 // with enough children could never be changed.
 const childSteps = 1024
 
-// judgeChildren tests the children of a record that the edit has written, and that was as in before.
-func (j *Judge) judgeChildren(tb *table, before version) {
-	after := j.current(tb, before.id)
-	differs := func(in schema.RuleInput) bool {
-		if in.From != schema.FromParent {
-			return false
-		}
-		is := j.value(tb, after, tb.index(in.Slot))
-		return !reflect.DeepEqual(j.value(tb, before, tb.index(in.Slot)), is)
+// judgeChildren tests the children of each record in which the edit has changed what their rules read.
+func (j *Judge) judgeChildren() {
+	type trial struct {
+		*rule
+		parent string
 	}
-	for _, r := range tb.childRules {
-		if !after.live || before.live && (before.excerpt == after.excerpt || !slices.ContainsFunc(r.Inputs, differs)) {
-			continue
+	isDone := map[trial]bool{}
+	for _, c := range j.parents {
+		differs := func(in schema.RuleInput) bool {
+			slot := c.table.index(in.Slot)
+			return in.From == schema.FromParent && !reflect.DeepEqual(j.value(c.table, c.before, slot), j.value(c.table, c.after, slot))
 		}
-		children := j.Book.tables[r.collection.Slot]
-		for _, id := range j.childrenOf(children, after.id) {
-			child := j.current(children, id)
-			if child.parent != after.id {
-				continue
+		for _, r := range c.table.childRules {
+			if t := (trial{r, c.after.id}); !isDone[t] && (!c.before.exists || slices.ContainsFunc(r.Inputs, differs)) {
+				isDone[t] = true
+				j.testChildren(r, c.after.id)
 			}
-			j.steps += childSteps
-			for i := range child.Cells {
-				j.steps += stepsPerByte * len(child.Cells[i].Value)
-			}
-			if j.shows(r, children, child) {
-				j.test(r, &change{table: children, before: child, after: child, isOfParent: true}, schema.OnUpdate, after)
-			}
-			if j.verdict.Code == lens.RuleRefused {
-				return
-			}
+		}
+	}
+}
+
+func (j *Judge) testChildren(r *rule, parentID string) {
+	tb := j.Book.tables[r.collection.Slot]
+	verdictOn := func(id string, read func(*table, string) version) (verdict Verdict) {
+		child, parent := read(tb, id), read(tb.parent, parentID)
+		j.steps += childSteps
+		for _, cell := range slices.Concat(child.Cells, parent.Cells) {
+			j.steps += stepsPerByte * len(cell.Value)
+		}
+		if parent.live = parent.exists; child.parent == parentID && j.shows(r, tb, child) { // a deleted parent may be restored
+			verdict, j.verdict = j.verdict, verdict
+			j.test(r, &change{table: tb, before: child, after: child, isOfParent: true}, schema.OnUpdate, parent)
+			verdict, j.verdict = j.verdict, verdict
+		}
+		return verdict
+	}
+	for _, id := range j.childrenOf(tb, parentID) {
+		if j.verdict.Code == lens.RuleRefused {
+			return
+		} else if now := verdictOn(id, j.current); now.Code != "" && now.Code != j.verdict.Code && verdictOn(id, j.stored).Code == "" {
+			j.verdict = now
 		}
 	}
 }
@@ -58,11 +70,8 @@ func (j *Judge) childrenOf(tb *table, parent string) []string {
 
 // noteKin notes what [Judge.judgeChildren] will need to know of a change.
 func (j *Judge) noteKin(c *change) {
-	if key := (lens.Key{Table: c.table.slot, ID: c.before.id}); len(c.table.childRules) > 0 && !j.isParent[key] {
-		if j.isParent == nil {
-			j.isParent = map[lens.Key]bool{}
-		}
-		j.isParent[key], j.parents = true, append(j.parents, change{table: c.table, before: c.before})
+	if len(c.table.childRules) > 0 && c.before.excerpt != c.after.excerpt {
+		j.parents = append(j.parents, *c)
 	}
 	if c.after.parent != c.before.parent && len(c.table.parent.childRules) > 0 {
 		if j.adopted == nil {
@@ -73,9 +82,8 @@ func (j *Judge) noteKin(c *change) {
 	}
 }
 
-// kin is that. Its maps are made only when they are needed.
+// kin is that.
 type kin struct {
-	parents  []change // the first to each record whose children have such rules
-	isParent map[lens.Key]bool
-	adopted  map[lens.Key][]string // a table and a parent's id -> the records that the edit has given to it
+	parents []change              // to the records whose children have such rules
+	adopted map[lens.Key][]string // a table and a parent's id -> the records that the edit has given to it
 }

@@ -112,9 +112,7 @@ func (j *Judge) Edit(ops []lens.Op, effects []lens.Effect, edit lens.Stamp) Verd
 		j.judge(&outer)
 		j.judgeParents(&outer)
 	}
-	for i := 0; i < len(j.parents) && j.verdict.Code != lens.RuleRefused; i++ {
-		j.judgeChildren(j.parents[i].table, j.parents[i].before)
-	}
+	j.judgeChildren()
 	return j.verdict
 }
 
@@ -218,19 +216,24 @@ func (c *change) parents() []string {
 func (j *Judge) current(tb *table, id string) version {
 	key := lens.Key{Table: tb.slot, ID: id}
 	v, ok := j.touched[key]
-	if ok {
-		return v
+	if !ok {
+		v = j.stored(tb, id)
+		j.touched[key] = v
 	}
-	v = version{excerpt: new(excerpt), id: id}
+	return v
+}
+
+// stored returns a record as it was before the edit.
+func (j *Judge) stored(tb *table, id string) version {
+	v := version{excerpt: new(excerpt), id: id}
 	if id == "" {
 		return v
 	}
-	if record := j.Record(key); record.Exists() {
+	if record := j.Record(lens.Key{Table: tb.slot, ID: id}); record.Exists() {
 		v = j.after(tb, v, record)
 		// A verdict must not depend on how many replaced values the caller's copy still has, which would each cost steps.
 		v.created, v.Cells = false, j.Book.t.Prune(tb.slot, v.Cells)
 	}
-	j.touched[key] = v
 	return v
 }
 

@@ -337,6 +337,6 @@
     - [tom, 4, [{op: update, set: {title: v}}, {op: delete, collection: photos, id: p}], allowed]
     - [tom, 1, [{op: create, id: k, set: {title: y, photos: [{id: r, url: x}]}}], allowed]
     - [tom, 4, [{op: delete, id: k}], allowed]
-    - [tom, 4, [{op: create, id: k, set: {title: x}}], allowed] # it stays deleted
-    - [tom, 4, [{op: restore, id: k}], refused named]
-    - [tom, 4, [{op: restore, id: k}, {op: update, id: k, set: {title: z}}], allowed]
+    - [tom, 4, [{op: create, id: k, set: {title: x}}], refused named] # it stays deleted, but could be restored
+    - [tom, 4, [{op: restore, id: k}], allowed]
+    - [tom, 4, [{op: update, id: k, set: {title: z}}, {op: update, collection: photos, id: r, set: {url: y}}, {op: update, id: k, set: {title: y}}], refused named]

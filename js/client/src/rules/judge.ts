@@ -73,7 +73,7 @@ export class Judge {
   ) {}
 
   edit(parts: readonly PendingOp[]): Objection | undefined {
-    parts.forEach((part) => {
+    const changes = parts.map((part) => {
       const [{ op }, { table, id }, kind] = [part, part.address, kindOf(part.op)];
       const before = this.current(table, id);
       const created = before.created || !before.exists;
@@ -96,6 +96,7 @@ export class Judge {
         this.judgeRelink(change);
       }
       this.judgeParents(change);
+      return change;
     });
     for (const [list, id] of this.orphans) {
       // It will be one of its parent's first items. A later op may have created that parent.
@@ -107,25 +108,33 @@ export class Judge {
       this.judgeParents(outer);
     }
     for (const rule of [...this.book.rules.values()].flat())
-      if (rule.valid && !rule.misfit) this.judgeChildren(rule, parts);
+      if (rule.valid && !rule.misfit) this.judgeChildren(rule, changes);
     return this.objection;
   }
 
-  /** Tests the records whose parents the edit has changed in what a rule about values reads. */
-  private judgeChildren(rule: CompiledRule, parts: readonly PendingOp[]): void {
+  /** Tests the records whose parents the edit has changed in what a rule about values reads, unless they failed it before. */
+  private judgeChildren(rule: CompiledRule, changes: Change[]): void {
     const read = rule.inputs.filter(({ from }) => from === "parent");
     const { slot: table, link } = rule.collection;
-    const writtenIn = (of: Slot) =>
-      parts.flatMap(({ address }) => (address.table === of ? address.id : []));
-    for (const id of read.length > 0 ? new Set(writtenIn(link!.table)) : []) {
-      const [was, is] = [this.stored(link!.table, id), this.current(link!.table, id)];
-      const isSame = read.every(({ slot }) => equal(this.value(slot!, was), this.value(slot!, is)));
-      if (!is.live || (was.live && isSame)) continue;
-      for (const each of new Set([...this.children(table, link!.slot, id), ...writtenIn(table)])) {
-        const child = this.current(table, each);
+    if (read.length === 0 || !link) return;
+    const matters = ({ before, after }: Change) =>
+      !before.exists ||
+      read.some(({ slot }) => !equal(this.value(slot!, before), this.value(slot!, after)));
+    const idsOf = (some: Change[]) => some.map(({ after }) => after.id);
+    const written = idsOf(changes.filter((c) => c.table === table));
+    for (const parentId of new Set(
+      idsOf(changes.filter((c) => c.table === link.table && matters(c))),
+    )) {
+      const test = (judge: Judge, id: string) => {
+        const [child, parent] = [judge.current(table, id), judge.current(link.table, parentId)];
         const change = { table, before: child, after: child, written: [], isOfParent: true };
-        if (text(child, link!.slot) === id && this.shows(rule, child))
-          this.test(rule, change, "update", is);
+        if (text(child, link.slot) === parentId && judge.shows(rule, child))
+          judge.test(rule, change, "update", { ...parent, live: parent.exists }); // a deleted one may be restored
+        return judge.objection;
+      };
+      for (const id of new Set([...this.children(table, link.slot, parentId), ...written])) {
+        const beforeTheEdit = new Judge(this.book, this.caller, this.record, this.children);
+        if (!test(beforeTheEdit, id)) test(this, id);
       }
     }
   }
