@@ -6,10 +6,12 @@
 
 **Cause.** One value stood as it was written, whatever its base. The swap looked just like a base that was read through a lens which had swapped the parts, and the resolver did not ask whether there had been a rejection.
 
-**Fix.** The leader knows whether an author had yet to hear of a rejection. The resolver now asks that when no unseen write explains a base, and puts the answer in the op's note, so that a repair decides alike. The swapped text then stays whole. A value that keeps something of the rejected one has a conflict, which offers the value as it was. The fields of items follow the same rule.
+**Fix.** The leader keeps rejected edits. The resolver now asks whether the author had one to that field on show, when no unseen write explains a base, and puts the answer in the op's note, so that a repair decides alike. The swapped text then stays whole. A value that keeps something of the rejected one has a conflict, which offers the value as it was. The fields of items follow the same rule.
 
 We did not merge the words instead. "Pump A", a rejected "Valve B" and then "Valve C" would give "Pump C", which nobody wrote. Nor is every such write doubted, since most are corrections of the very value that was rejected.
 
-**Test.** [rejected.yaml](../../spec/vectors/lenses/rejected.yaml).
+The first form of this fix asked only whether the author had any unread rejection, and took no account of why. It gave a needless conflict once in a fault run, and an independent test got one for each correction of a phone number or a depth that a rule had refused. Now the rejected edit must have written the field. If a rule refused it, only a value that takes nothing of it back is doubted, and none in a field that was empty.
+
+**Test.** [rejected.yaml](../../spec/vectors/lenses/rejected.yaml), [refused_test.go](../../model/resolve/refused_test.go) and [on_rejected_test.go](../../internal/shard/decide/on_rejected_test.go).
 
 **Cost.** A number that only rises, such as a time in milliseconds, has a conflict if it is saved on top of a rejected edit that had changed it too. Only a rejection in the space that decides the write counts.

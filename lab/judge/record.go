@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -122,7 +123,7 @@ func (r *record) judgeConflict(c *conflict) {
 		}
 	case lost == won:
 		if !lost.isDoubtful {
-			r.fail("P12", "%v is in doubt, although its bases were what its author saw", lost)
+			r.fail("P12", "%v is in doubt, although its bases were what its author saw: %s", lost, r.describeDoubt(lost, c))
 		}
 	case c.Kind == lens.Hidden && c.Item == "":
 		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) {
@@ -226,3 +227,14 @@ func encode(v any) value.Raw {
 }
 
 func show(v value.Raw) string { return fmt.Sprintf("%.200q", fmt.Sprint(v.Decode())) }
+
+// describeDoubt says what an op changed, and what its conflict with itself offers.
+func (r *record) describeDoubt(o *op, doubt *conflict) (text string) {
+	for _, c := range r.changesOf(o) {
+		text += fmt.Sprintf("it changed %s from %s to %s; ", c.slot.Def.Name, show(cmp.Or(c.base, value.Null)), show(c.value))
+	}
+	for _, set := range doubt.Lost.Sets {
+		text += fmt.Sprintf("%s is offered for %s; ", show(set.Value), r.t.Slot(set.Slot).Def.Name)
+	}
+	return text + fmt.Sprintf("it follows %d rejected ops on the record", len(r.rejectedBefore(o, r.key)))
+}

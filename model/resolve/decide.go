@@ -39,6 +39,8 @@ type Edit struct {
 	// FollowsRejection, unless nil, reports whether the base of a write may hold a value from a rejected edit.
 	// It is asked only about slots that still follow a formula, and about bases that no unseen write explains.
 	FollowsRejection func(op int, slot schema.Slot) bool
+	// Rejections, unless nil, is asked next about such a base.
+	Rejections func(*lens.Op) Rejections
 }
 
 // An Outcome is the decision on an edit.

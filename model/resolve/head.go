@@ -98,7 +98,7 @@ func (res *Resolver) Follow(h Head, s *lens.Step, revision uint64) Head {
 	return h
 }
 
-// unknownEdit may follow a rejection. A step that asks has a note, and is left to [Resolver.Decide].
+// unknownEdit may follow a rejection. A step that asks which is left to [Resolver.Decide].
 var unknownEdit = &Edit{FollowsRejection: func(int, schema.Slot) bool { return true }}
 
 // DecideOnHeads gives the effect that [Resolver.Decide] would give an update of a record that is in sight and needs no repair. Each of
@@ -119,7 +119,7 @@ func (res *Resolver) DecideOnHeads(heads []Head, op *lens.Op, stamp lens.Stamp) 
 	op, stamp.Subject, stamp.Author = new(wire.CloneOp(op)), strings.Clone(stamp.Subject), strings.Clone(stamp.Author)
 	s := res.newStep(op.Key, before, op, field.NewActor(op, stamp), res.revision)
 	s.decision, s.record = &decision{Resolver: res, edit: unknownEdit, op: op, by: s.by}, &Record{Record: lens.Record{Born: 1, Cells: before.cells}}
-	if s.run(); s.note.encode() != "" || s.decision.out.Stray || s.readsConflicts {
+	if s.run(); s.note.encode() != "" || s.decision.out.Stray || s.readsBeyondHeads {
 		return lens.Effect{}, nil, false
 	}
 	s.shorten()

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
@@ -26,7 +27,7 @@ func (s *step) scene(f *compiledField, own *fieldClaims, starts []lens.Cell) *ar
 	}
 	return &array.Scene{
 		Book: own.items, Now: s.t.FoldFieldWith(f.slots[0], s.cellsAfter(starts), s.shared), By: s.by, Lineage: s.lineage,
-		Crowded: f.count(s.claims.cells) >= maxArrayCells, FollowsRejection: func() bool { return s.followsRejection(f.id(0)) },
+		Crowded: f.count(s.claims.cells) >= maxArrayCells, Rejection: sync.OnceValue(func() field.Rejection { return s.rejectionOf(f.id(0)) }),
 	}
 }
 
@@ -122,7 +123,7 @@ func (s *step) adoptClaims(own *fieldClaims, result array.Result) {
 		return
 	}
 	closed, isRestored := result.Closed, lens.SetOf(result.Restored)
-	s.readsConflicts = s.readsConflicts || len(isRestored) > 0
+	s.readsBeyondHeads = s.readsBeyondHeads || len(isRestored) > 0
 	for i := 0; len(isRestored) > 0 && i < len(s.record.Conflicts); i++ {
 		if c := &s.record.Conflicts[i]; isRestored[c.Item] && array.HidesOutermost(c) {
 			closed = append(closed, c.ID())

@@ -25,8 +25,8 @@ type note struct {
 	blank []schema.Slot
 	// items is for the code that resolves arrays.
 	items string
-	// followsRejection says that a base was not the present value, and that its author had yet to hear of a rejection.
-	followsRejection bool
+	// rejections are those that explain a base which was not the present value.
+	rejections []slotRejection
 }
 
 type slotSide struct {
@@ -35,7 +35,7 @@ type slotSide struct {
 }
 
 func (n *note) encode() string {
-	if n.first.Position == 0 && !n.followsRejection && len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
+	if n.first.Position == 0 && len(n.rejections)+len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
 		return ""
 	}
 	b := wire.AppendList(n.first.Append(nil), n.writes, func(w *lens.Write, b []byte) []byte {
@@ -44,11 +44,13 @@ func (n *note) encode() string {
 	b = wire.AppendList(wire.AppendList(b, n.starts, wire.AppendSet), n.sides, func(s *slotSide, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(b, s.slot), s.side)
 	})
-	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 || n.followsRejection {
+	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 || len(n.rejections) > 0 {
 		b = n.held.Append(b)
 	}
-	if n.followsRejection {
-		b = wire.AppendBool(b, true)
+	if len(n.rejections) > 0 {
+		b = wire.AppendList(b, n.rejections, func(r *slotRejection, b []byte) []byte {
+			return wire.AppendUint(wire.AppendUint(b, r.slot), r.kind)
+		})
 	}
 	return wire.Freeze(b)
 }
@@ -69,7 +71,11 @@ func decodeNote(s string) (n note) {
 	if in.More() {
 		n.held = field.ReadRank(&in)
 	}
-	n.followsRejection = in.More() && in.Bool()
+	if in.More() {
+		n.rejections = wire.ReadList(&in, func(r *slotRejection, in *wire.Reader) {
+			r.slot, r.kind = schema.Slot(in.Uint32()), field.Rejection(in.Uint32())
+		})
+	}
 	mustBeSound(in.Err()) // a later release may add to the end
 	return n
 }

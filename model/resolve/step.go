@@ -46,8 +46,8 @@ type step struct {
 	keptDelete *field.Actor
 	// blank are the writes so far that gave no cell.
 	blank []schema.Slot
-	// readsConflicts says that its effect depends on the conflicts that its record has open.
-	readsConflicts bool
+	// readsBeyondHeads says that its effect depends on the conflicts that its record has open, or on rejected edits.
+	readsBeyondHeads bool
 }
 
 func (res *Resolver) newStep(key lens.Key, before *claims, op *lens.Op, by *field.Actor, revision uint64) *step {
@@ -191,7 +191,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 	write := field.Write{
 		Slot: f.index(w.Slot), Value: w.Value.Decode(), Increment: w.Increment, Keeps: s.writesFromNote(),
 		By: s.by, View: s.by.View(s.lineage, aboutSlot(w.Slot)),
-		FollowsRejection: func() bool { return s.followsRejection(w.Slot) },
+		Rejection: func() field.Rejection { return s.rejectionOf(w.Slot) },
 		SeenBy: func(later *field.Actor) bool {
 			view := later.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
 			return view.Saw(s.by)
@@ -205,15 +205,6 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 		write.Base, write.Replaces = now[write.Slot].Value, true
 	}
 	return write
-}
-
-// followsRejection reports whether the op's author had yet to hear of a rejection when she made it, and notes that.
-// The base of an op that is repeated, or is from before a restore, may lack edits for other reasons.
-func (s *step) followsRejection(slot schema.Slot) bool {
-	if d := s.decision; d != nil && !s.by.Repeats && !d.crossesRestore() && d.followsRejection(slot) {
-		s.note.followsRejection = true
-	}
-	return s.note.followsRejection
 }
 
 // racesBirth reports whether the op is a device's create that had not seen the record's own. Its author saw every field empty.

@@ -172,7 +172,10 @@ func (s *Space) decide(author string, e *pending.Edit, refusal lens.Code, first 
 	edit := resolve.Edit{
 		Stamp: lens.Stamp{Epoch: at.Epoch, Position: at.Position, Version: e.Version, Author: author, Op: lens.OpKey{Writer: e.Writer, Seq: e.Seq}, Time: e.Time},
 		Ops:   e.Ops, First: first.Position, FirstEpoch: first.Epoch,
-		FollowsRejection: func(op int, _ schema.Slot) bool { return s.hasRejected(e.Writer, e.Ops[op].Seen.Cursor) },
+		FollowsRejection: func(op int, _ schema.Slot) bool {
+			return s.hasRejected(e.Writer, e.Ops[op].Seen.Cursor) || len(e.Ops[op].Seen.Mine) > 0
+		},
+		Rejections: func(op *lens.Op) resolve.Rejections { return s.rejections(author, op.Seen.Cursor) },
 	}
 	if refusal != "" {
 		edit.Judge = func(int, lens.Key, *lens.Record, *lens.Record, lens.Source) *lens.Error {
@@ -224,6 +227,19 @@ func (s *Space) hasRejected(writer uint64, since lens.Cursor) bool {
 		}
 	}
 	return false
+}
+
+// rejections gives an author's rejected edits after a cursor. One that is held may yet be applied.
+func (s *Space) rejections(author string, since lens.Cursor) resolve.Rejections {
+	return func(yield func(lens.Code, []lens.Op) bool) {
+		for i := len(s.Log) - 1; i >= 0 && s.Log[i].Position > since.Position; i-- {
+			var edit wire.Edit
+			e := s.Log[i].Read()
+			if s.Log[i].Author == author && e.Code != "" && e.Code != lens.RuleUndecided && edit.Decode(e.Body) == nil && !yield(e.Code, edit.Ops) {
+				return
+			}
+		}
+	}
 }
 
 // Expire forgets the ops up to a position, as the passing of the retention does. Conflicts stay open.

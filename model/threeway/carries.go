@@ -25,6 +25,18 @@ func Carries(base, theirs, ours any) bool {
 	return false
 }
 
+// Extends reports whether ours takes back nothing of that change: a number goes on in its direction, and a text has all the words of the base.
+func Extends(base, theirs, ours any) bool {
+	if text, isText := ours.(string); isText {
+		from, _ := base.(string)
+		return len(Surplus(from, text)) == 0
+	}
+	from, _ := base.(float64)
+	former, _ := theirs.(float64)
+	to, _ := ours.(float64)
+	return (to > from) == (from > former)
+}
+
 // compareWords counts the words that two texts share in order, and those that only one of them has.
 func compareWords(a, b string) (shared, others int) {
 	these, those := Words(a), Words(b)

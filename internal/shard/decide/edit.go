@@ -248,7 +248,7 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 	w.place(e)
 	ops, rejected := w.edit.Ops, w.standing.rejected
 	return w.resolver.Decide(w.marks, &resolve.Edit{
-		Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, Expired: w.expired(),
+		Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, Rejections: w.rejections, Expired: w.expired(),
 		FollowsRejection: func(op int, _ schema.Slot) bool { return ops[op].Seen.Cursor.Position < rejected },
 	})
 }

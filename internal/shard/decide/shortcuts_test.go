@@ -64,7 +64,7 @@ type history struct {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{rig: emptyRig(t, quota.Quotas{}), dice: rand.New(rand.NewPCG(seed, 1)).IntN, devices: map[string]*story.Device{}}
-	h.server, h.full = story.NewSpace(h.t), fullSteps{records: map[lens.Key]*resolve.Record{}, rejected: map[string]uint64{}}
+	h.server, h.full = story.NewSpace(h.t), fullSteps{records: map[lens.Key]*resolve.Record{}, rejected: map[string]uint64{}, kept: h.kept}
 	return h
 }
 
@@ -251,6 +251,7 @@ func inEpoch(entry *story.Entry) *pending.Edit {
 type fullSteps struct {
 	records    map[lens.Key]*resolve.Record
 	rejected   map[string]uint64
+	kept       func() []*decide.Kept
 	next       map[uint64]uint64
 	head       uint64
 	overwrites int
@@ -302,7 +303,18 @@ func (f *fullSteps) decide(t *testing.T, resolver *resolve.Resolver, layout *mar
 			t.Fatalf("the edit at %d was decided before its record was repaired", f.head)
 		}
 	}
-	want := resolver.Decide(f, &resolve.Edit{Stamp: e.Stamp, Ops: edit.Ops, FollowsRejection: func(op int, _ schema.Slot) bool {
+	rejections := func(op *lens.Op) resolve.Rejections {
+		return func(yield func(lens.Code, []lens.Op) bool) {
+			for _, k := range slices.Backward(f.kept()) {
+				var kept wire.Edit
+				wasShown := k.Writer == e.Stamp.Op.Writer || slices.ContainsFunc(op.Seen.Mine, func(n lens.Numbered) bool { return n.Writer == k.Writer && n.Seq >= k.Seq })
+				if wasShown && op.Seen.Cursor.Position < k.Position && k.Position < f.head && kept.Decode(k.Body) == nil && !yield(k.Code, kept.Ops) {
+					return
+				}
+			}
+		}
+	}
+	want := resolver.Decide(f, &resolve.Edit{Stamp: e.Stamp, Ops: edit.Ops, Rejections: rejections, FollowsRejection: func(op int, _ schema.Slot) bool {
 		return edit.Ops[op].Seen.Cursor.Position < f.rejected[e.Stamp.Subject]
 	}})
 	result := wire.Result{Effects: want.Effects}

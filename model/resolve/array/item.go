@@ -5,7 +5,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -34,15 +33,15 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 
 // doubtCarried reports the write of a field whose value keeps something that only a rejected edit had put in its base.
 func (r *resolution) doubtCarried(st *site, t schema.Type, w fieldWrite, base, present any) {
-	if r.sight != byCursorOrBase || r.isDecided || r.by != r.By || st.ghost != nil || r.FollowsRejection == nil ||
-		items.Equal(t, present, base) || items.Equal(t, present, w.value) || !field.Carries(&t, base, present, w.value) {
+	if r.sight != byCursorOrBase || r.isDecided || r.by != r.By || st.ghost != nil || r.Rejection == nil ||
+		items.Equal(t, present, base) || items.Equal(t, present, w.value) {
 		return
 	}
 	paths := r.paths(r.form, w.path)
 	explains := func(c claim) bool {
 		return c.kind == wrote && !r.saw(st, paths, &c, false) && (c.field == w.name || c.slot != r.slots[r.form].ID)
 	}
-	if !slices.ContainsFunc(r.node(r.form, w.path).claims, explains) && r.FollowsRejection() {
+	if !slices.ContainsFunc(r.node(r.form, w.path).claims, explains) && r.Rejection().IsCarried(&t, base, present, w.value) {
 		r.lose(r.by, r.by, r.form, w.path, map[string]any{w.name: present}, map[string]any{w.name: w.value})
 	}
 }

@@ -17,8 +17,8 @@ type Scene struct {
 	Lineage field.Lineage
 	// Crowded asks for a cell that lets a reader drop the earlier ones.
 	Crowded bool
-	// FollowsRejection is as in a [field.Write].
-	FollowsRejection func() bool
+	// Rejection is as in a [field.Write].
+	Rejection func() field.Rejection
 }
 
 // A Write is an author's change to one slot.

@@ -78,7 +78,7 @@ func (r *resolution) mayMeanAnotherPiece(h *hop, part int, from, to State) bool 
 // wasReordered reports whether an unseen or a rejected edit has given a base's pieces another order than the present one.
 // If neither has, the base was read through a lens that has been amended, and position is what counts.
 func (r *resolution) wasReordered(h *hop, base State) bool {
-	return h.reorders(base, r.now) && (r.missesAny() || r.restsOnRejected(change{slot: r.w.Slot, base: r.w.Base, value: r.w.Value}))
+	return h.reorders(base, r.now) && (r.missesAny() || r.rejectionUnder(change{slot: r.w.Slot, base: r.w.Base, value: r.w.Value}) != NotRejected)
 }
 
 // reorders reports whether two states of a text have the same pieces in other parts. Mere figures often do so by chance.

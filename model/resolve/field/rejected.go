@@ -11,8 +11,20 @@ import (
 // A write on top of a rejected edit has that edit in its base and in its value, so changes that merge leave it out. One value cannot
 // be taken apart: "Pump A", a rejected "Valve B" and then "Valve C" do not mean "Pump C". So it stands as written, and is doubted.
 
-// Carries is [threeway.Carries] for a value of some type. A date or an enum's value is chosen whole, and keeps nothing of its base.
-func Carries(t *schema.Type, base, now, value any) bool {
+// A Rejection says what became of an earlier write that an author had on show.
+type Rejection uint32
+
+// The kinds of rejection.
+const (
+	NotRejected Rejection = iota
+	Rejected
+	// Refused is the rejection by a rule, which may have been about that very value. The next write may then be its correction.
+	Refused
+)
+
+// IsCarried reports whether a value of some type keeps something of the write that was rejected in this way, which had led from the
+// present value to its base. A date or an enum's value is chosen whole, and keeps nothing.
+func (kind Rejection) IsCarried(t *schema.Type, base, now, value any) bool {
 	figure := func(decimal any) any {
 		if n, err := strconv.ParseFloat(text(decimal), 64); err == nil {
 			return n
@@ -20,21 +32,26 @@ func Carries(t *schema.Type, base, now, value any) bool {
 		return nil
 	}
 	if t.Kind == schema.Decimal {
-		return threeway.Carries(figure(base), figure(now), figure(value))
+		base, now, value = figure(base), figure(now), figure(value)
+	} else if t.Kind != schema.String && !schema.MergeSum.Suits(t) {
+		return false
 	}
-	return (t.Kind == schema.String || schema.MergeSum.Suits(t)) && threeway.Carries(base, now, value)
+	mayCorrect := kind == Refused && (now == nil || now == "" || !threeway.Extends(base, now, value))
+	return kind != NotRejected && !mayCorrect && threeway.Carries(base, now, value)
 }
 
-// restsOnRejected reports whether only a rejected edit explains why the base of a change is not the present value.
-func (r *resolution) restsOnRejected(c change) bool {
+// rejectionUnder returns the rejection that alone explains why the base of a change is not the present value, if there is one.
+func (r *resolution) rejectionUnder(c change) Rejection {
 	explains := func(other claim) bool { return r.Reaches(r.Index(other.slot), c.slot) && r.misses(&other) }
-	return !r.w.Keeps && !r.now[c.slot].Untranslated && r.clashes(c) && !slices.ContainsFunc(r.book.claims, explains) &&
-		r.w.FollowsRejection != nil && r.w.FollowsRejection()
+	if r.w.Keeps || r.w.Rejection == nil || r.now[c.slot].Untranslated || !r.clashes(c) || slices.ContainsFunc(r.book.claims, explains) {
+		return NotRejected
+	}
+	return r.w.Rejection()
 }
 
 // carriesRejected reports whether a change of one value keeps something of a rejected edit.
 func (r *resolution) carriesRejected(c change) bool {
-	return !c.shifts && r.restsOnRejected(c) && Carries(r.slots[c.slot].Type, c.base, r.now[c.slot].Value, c.value)
+	return r.rejectionUnder(c).IsCarried(r.slots[c.slot].Type, c.base, r.now[c.slot].Value, c.value)
 }
 
 // reportCarriedPieces reports a text that stays whole, and so stores a piece that only a rejected edit had put there, or an order of them.
@@ -51,7 +68,7 @@ func (r *resolution) reportCarriedPieces() {
 		pieces := func(v any) []string { return slices.Concat(h.pieces(r.alone(c.slot, v))...) }
 		absent := surplus(pieces(c.base), pieces(now), false)
 		if len(surplus(absent, pieces(c.value), false)) < len(absent) && !r.missesAny() ||
-			r.restsOnRejected(c) && (h.reorders(r.alone(c.slot, c.base), r.now) || threeway.Carries(c.base, now, c.value)) {
+			r.carriesRejected(c) || h.reorders(r.alone(c.slot, c.base), r.now) && r.rejectionUnder(c) != NotRejected {
 			r.loseWhole(r.w.By)
 		}
 	}

@@ -26,8 +26,8 @@ type Write struct {
 	View View
 	// SeenBy reports whether the author of an op that was applied earlier, though it is the later, had seen this write.
 	SeenBy func(later *Actor) bool
-	// FollowsRejection, unless nil, reports whether the author may have had an edit on show that has been rejected.
-	FollowsRejection func() bool
+	// Rejection, unless nil, says whether the author had a rejected write to the field on show.
+	Rejection func() Rejection
 
 	// Crowded asks for a cell of the whole field, which lets a reader drop all earlier cells. Narrow forbids one.
 	Crowded, Narrow bool
@@ -97,7 +97,7 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	for i := range r.made {
 		if c := &r.made[i]; c.rule != "" {
 			r.refine(c)
-		} else if r.rebase(c) || r.carriesRejected(*c) {
+		} else if r.rebase(c) || !c.shifts && r.carriesRejected(*c) {
 			r.lose(w.By, c.slot, r.before.raw(c.slot))
 		}
 	}
