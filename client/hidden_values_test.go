@@ -156,10 +156,10 @@ func TestAWholeCopyRemovesAnEntryWithAConflictOnlyIfItMayBeOlder(t *testing.T) {
 	run := oldApps(t)
 	for _, isStale := range []bool{false, true} {
 		run(fmt.Sprint(isStale), func(c *crew) {
-			job := c.job()
-			if c.boWrites("jobs.steps", "s", fields{"text": "Fill"}); !isStale {
-				job = c.job()
+			if isStale {
+				c.boWrites("jobs.steps", "s", fields{"text": "Fill"})
 			}
+			job := c.job()
 			job["steps"] = checks()
 			must.Get(c.hers.Update(jobs, "j", job))
 			c.boIsTold(isStale)

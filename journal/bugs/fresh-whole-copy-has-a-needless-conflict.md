@@ -6,7 +6,7 @@
 
 **Cause.** [A whole copy](whole-form-by-id-deletes-a-colleagues-photo.md) had no age at all.
 
-**Fix.** It is [dated](../dating-a-form.md) by an array that it shares with a record that the SDK gave out, or in Go by the map's identity. Otherwise it is as old as its record. Its values do not date it, since the user may have typed the same as a colleague. So a deep copy that removes an entry which was added or changed later still has the conflict: a stale form makes the very same call.
+**Fix.** In part. A copy is no older than its record, so it may remove an entry that nobody has touched since then. If the entry was added or changed later, the conflict stays, and must: a draft from before that, spread over the present record, makes the very same call. [To date the copy by its other arrays](stale-list-spread-over-the-present-record-removes-a-colleagues-entry.md) lost such an entry in silence. A draft function, or a patch of the list alone, has no conflict.
 
 **Test.** [dating-forms.test.js](../../lab/bugs/dating-forms.test.js), and [hidden_values_test.go](../../client/hidden_values_test.go) for the Go client.
 

@@ -129,22 +129,17 @@ for (const [name, [change, destroys, spares]] of Object.entries(HIDDEN))
       }
   });
 
-for (const isStale of [false, true])
-  story(
-    `a whole copy removes an entry with a conflict only if it is older: ${isStale}`,
-    async () => {
-      const { w, ana, bo } = await crew();
-      for (const id of ["j", "k"]) await bo.s.jobs.create({ id, ...JOB });
-      await w.settle();
-      const earlier = ana.s.jobs.get("j");
-      await bo.s.jobs.update("j", (job) => void (job.steps[0].text = "Fill"));
-      await w.settle();
-      await ana.s.jobs.update("j", { ...(isStale ? earlier : ana.s.jobs.get("j")), steps: [] });
-      await ana.s.jobs.update("k", { ...json(ana.s.jobs.get("k")), steps: [] });
-      await w.settle();
-      assert.equal(bo.db.conflicts.length > 0, isStale);
-    },
-  );
+for (const mayBeOlder of [false, true])
+  story(`a whole copy's removal is a conflict if it may be older: ${mayBeOlder}`, async () => {
+    const { w, ana, bo } = await crew();
+    await bo.s.jobs.create({ id: "j", ...JOB });
+    if (mayBeOlder) await bo.s.jobs.update("j", (job) => void job.steps.push({ text: "Fill" }));
+    await w.settle();
+    const draft = { steps: [] };
+    await ana.s.jobs.update("j", { ...ana.s.jobs.get("j"), ...draft });
+    await w.settle();
+    assert.equal(bo.db.conflicts.length, mayBeOlder ? 1 : 0);
+  });
 
 /** Starts a device that finds the restored cluster by itself, so that its app runs throughout. */
 async function runningDevice(w) {

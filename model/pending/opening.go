@@ -44,30 +44,30 @@ func (s *Space) remember(v *View, doc map[string]any) {
 	s.views.add(v)
 }
 
-// openingOf returns when the form of an op was opened, or else when the record was read that its values may be a copy of.
+// openingOf returns when the form of an op was opened. Without a Base, each of its values may be of another age.
 func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
-	var oldest, earliest *View
-	doc := n.Base
-	if doc == nil {
-		doc = n.Set
+	undated := opening{0, lens.Opening{Cursor: lens.Cursor{Epoch: s.copy.Cursor.Epoch}, IsUndated: true}}
+	if n.Base == nil {
+		return undated
 	}
+	var oldest, earliest *View
 	for _, space := range s.device.spaces {
 		for _, v := range space.views.of(lens.Name{Collection: n.Collection, ID: n.ID}) {
 			if !v.isSaved && (oldest == nil || v.opened.serial < oldest.opened.serial) {
 				oldest = v
 			}
 			for _, h := range v.handouts {
-				if doc != nil && h.identity.Value() == identityOf(doc) {
+				if h.identity.Value() == identityOf(n.Base) {
 					return h.opening
 				}
 			}
-			if n.Base != nil && (earliest == nil || v.opened.serial < earliest.opened.serial) && s.agrees(version, n, v) {
+			if (earliest == nil || v.opened.serial < earliest.opened.serial) && s.agrees(version, n, v) {
 				earliest = v
 			}
 		}
 	}
 	if earliest == nil || oldest != nil && s.agrees(version, n, oldest) {
-		return opening{0, lens.Opening{Cursor: lens.Cursor{Epoch: s.copy.Cursor.Epoch}, IsUndated: true}}
+		return undated
 	}
 	return earliest.opened
 }

@@ -5,7 +5,7 @@ import { invalid, ShapeshiftError } from "../base/errors.js";
 import { isDeleted, type Fields, type Shape, type Value } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
 import { withOp, type Basis } from "../replica/sight.js";
-import { openingOf, isSpreadFrom, UNDATED, type Opening } from "../view/opening.js";
+import { UNDATED, type Opening } from "../view/opening.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
@@ -65,11 +65,9 @@ export class RecordWriter {
     const { view, shape } = this;
     const present = this.present(id);
     const wholeCopy = isWholeCopy(shape, present, values);
-    const source =
-      wholeCopy && view.given(shape.name, id).findLast((each) => isSpreadFrom(shape, values, each));
     this.build(this.originsOf(id), (builder) => builder.update(shape, present, values), {
       wholeCopy,
-      age: ageOf(view, present, source ? openingOf(source) : UNDATED),
+      age: ageOf(view, present, UNDATED), // each of its values may be of another age
     });
   }
 

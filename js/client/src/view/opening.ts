@@ -40,14 +40,14 @@ export const openingOf = (document: Dated): Opening =>
 export const earliest = (documents: readonly Dated[]): Opening =>
   documents.map(openingOf).sort((a, b) => a.serial - b.serial)[0] ?? UNDATED;
 
-/** Reports whether a copy has one of a document's own arrays, as `{ ...record }` has. Those of plain values may be shared with others. */
+/** Reports whether a copy has a document's own arrays and no others, as `{ ...record }` has. Those of plain values may be shared with others. */
 export function isSpreadFrom(shape: Shape, copy: unknown, { fields }: View): boolean {
   const own = [
     ...shape.fields.filter(({ node }) => node.hasIds),
     ...shape.lists.filter(({ list }) => list!.form !== "first"),
   ];
-  return own.some(({ keys }) => {
-    const array = valueAt(fields, keys);
-    return Array.isArray(array) && array === valueAt(copy, keys);
-  });
+  const given = own.filter(({ keys }) => Array.isArray(valueAt(copy, keys)));
+  return (
+    given.length > 0 && given.every(({ keys }) => valueAt(copy, keys) === valueAt(fields, keys))
+  );
 }
