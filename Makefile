@@ -37,7 +37,7 @@ SECOND_AUDIT_RUNS := audit-second-erasing audit-second-growing audit-second-stee
 .PHONY: ordinary lifecycle test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
 .PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage
-.PHONY: test-slow test-upgrade-records test-upgrade-stories audit-probes audit-second-probes $(AUDIT_RUNS) $(SECOND_AUDIT_RUNS) system-postgres
+.PHONY: test-slow test-upgrade-records test-upgrade-stories test-upgrade-devices audit-probes audit-second-probes $(AUDIT_RUNS) $(SECOND_AUDIT_RUNS) system-postgres
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-upgrade bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -150,7 +150,15 @@ $(RELEASE_01)/$(BIN):
 	mkdir -p $(RELEASE_01) && git archive ef08afd4 | tar -x -C $(RELEASE_01)
 	go build -C $(RELEASE_01) -o $(BIN) ./cmd/shapeshift
 
-test-upgrade: test-upgrade-records test-upgrade-stories
+$(RELEASE_01)/$(SDK): $(RELEASE_01)/$(BIN) | $(SQLITE)
+	$(MAKE) -C $(RELEASE_01) sdk
+	cp -R js/node_modules/better-sqlite3/build $(RELEASE_01)/js/node_modules/better-sqlite3
+
+test-upgrade: test-upgrade-records test-upgrade-stories test-upgrade-devices
+
+test-upgrade-devices: export SHAPESHIFT_OLD := $(RELEASE_01)
+test-upgrade-devices: build lab-godevice $(SDK) $(RELEASE_01)/$(SDK)
+	cd lab/bugs && node --test --test-reporter=spec --test-name-pattern='release 0\.1' twins.test.js upgraded-*.test.js
 
 test-upgrade-records: $(RELEASE_01)/$(BIN)
 	cp internal/ops/upgrade/testdata/record.go $(RELEASE_01) && go run -C $(RELEASE_01) record.go 400 histories.zst
@@ -182,8 +190,8 @@ PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js pro
 test-audit: build $(SDK) $(SQLITE)
 	cd lab/audit && $(TSX) --test --test-reporter=spec $(PROBES) && $(TSX) main.js --short
 
-# The open bugs that need real devices. Each test is expected to fail, so none fails the run.
-test-known: build $(SDK)
+# The bugs that need real devices and nodes together. The tests of those that are still open are expected to fail.
+test-known: build lab-godevice $(SDK) $(SQLITE)
 	cd lab/bugs && node --test --test-reporter=spec --test-concurrency=2
 
 SEED ?= 1

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func startSiteOf(t *testing.T, nodes int) *site {
 		config.Migrations, config.Files.Store = must.Get(migration.Load(fernhollow+"migrations")), filestore.Dir{Path: s.dirs[0]}
 		s.dirs = append(s.dirs, config.Cluster.Dir)
 	})[0]
-	s.server = (&server{t: t, node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}).as(auth.Grant{Subject: "ops", Admin: true})
+	s.server = (&server{t: t, waited: new(atomic.Int64), node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}).as(auth.Grant{Subject: "ops", Admin: true})
 	return s
 }
 

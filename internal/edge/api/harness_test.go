@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ type server struct {
 	url    string
 	signer *auth.Signer
 	token  string
+	waited *atomic.Int64 // for whole answers, by all its callers, in nanoseconds
 }
 
 // start returns a server whose caller is an admin.
@@ -57,7 +59,7 @@ func start(t testing.TB, adjust ...func(*node.Config)) *server {
 			f(config)
 		}
 	})[0]
-	s := &server{t: t, node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}
+	s := &server{t: t, waited: new(atomic.Int64), node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}
 	return s.as(auth.Grant{Subject: "ops", Admin: true})
 }
 
@@ -111,8 +113,10 @@ func (s *server) open(method, path, body string, headers ...string) *http.Respon
 
 func (s *server) do(method, path, body string, headers ...string) answer {
 	s.t.Helper()
+	began := time.Now()
 	response := s.open(method, path, body, headers...)
 	a := answer{s.t, response.StatusCode, response.Header, must.Get(io.ReadAll(response.Body))}
+	s.waited.Add(int64(time.Since(began)))
 	if err := conforms(response.Request, a); err != nil {
 		s.t.Errorf("%s %s does not answer as the OpenAPI file says: %.2000v", method, path, err)
 	}
@@ -135,12 +139,15 @@ func (s *server) write(version int, writer string, seq int, ops ...string) answe
 	return s.postEdits(crew, body)
 }
 
-// postEdits asks again while the subject owes time, as a client would. Whether it does depends on the machine's speed.
+// postEdits asks again while the subject owes time, as a client would. Whether it does depends on the machine's speed,
+// but it cannot before its requests have taken seconds.
 func (s *server) postEdits(spacePath, body string) answer {
 	s.t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(time.Second) {
 		if a := s.do("POST", spacePath+"/edits", body); !strings.Contains(string(a.body), budget.ErrNoTime.Error()) || time.Now().After(deadline) {
 			return a
+		} else if waited := time.Duration(s.waited.Load()); waited < 2*time.Second {
+			s.t.Errorf("the subject owes time, after requests that took only %v", waited)
 		}
 	}
 }

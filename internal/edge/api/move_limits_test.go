@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func TestALargeFamilyMovesWhole(t *testing.T) {
 	n := nodetest.Start(t, 3, func(config *node.Config) {
 		config.Cluster.Shards, config.API, config.Migrations = 6, api.Options{Wait: patience}, must.Get(migration.Load(fernhollow+"migrations"))
 	})[0]
-	s := &server{t: t, node: n.Node, url: n.URL}
+	s := &server{t: t, waited: new(atomic.Int64), node: n.Node, url: n.URL}
 	ana := &desk{server: s, space: "a:crew", name: "ana", seen: "0"}
 	ana.send(1, create("x", `{"title": "Pump"}`))
 	ana.withPhotos(0, photos, strings.Repeat("c", 1500))

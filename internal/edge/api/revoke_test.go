@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -58,7 +59,7 @@ func TestARevocationReachesTheOpenConnectionsOfEveryNode(t *testing.T) {
 		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"}))
 		config.Migrations = must.Get(migration.Load(fernhollow + "migrations"))
 	}) {
-		s := &server{t: t, node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}
+		s := &server{t: t, waited: new(atomic.Int64), node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}
 		admins = append(admins, s.as(auth.Grant{Subject: "ops", Admin: true}))
 	}
 	var stolen []*server

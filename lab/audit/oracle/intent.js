@@ -113,6 +113,14 @@ const hasOneReading = (whole, value) =>
 const isObject = (value) => value?.constructor === Object;
 const isArray = (value) => Array.isArray(value);
 
+/** If two arrays have their common items in one order, so must their merge. Repeated items are left out. */
+function keepsOrder(...sides) {
+  const isOnceInEach = (item) =>
+    sides.every((items) => items.filter((other) => same(other, item)).length === 1);
+  const [value, present, result] = sides.map((items) => items.filter(isOnceInEach));
+  return !same(value, present) || same(result, value);
+}
+
 /** Reports whether `result` is `present` with the change from `base` to `value`, and with nothing else of those two. */
 function makesChange(base, value, present, result) {
   if (same(base, value)) return same(result, present);
@@ -128,6 +136,7 @@ function makesChange(base, value, present, result) {
     return keys.every((key) => makesChange(...sides.map((side) => side?.[key] ?? null)));
   }
   if (!are(isArray) || same(base, present)) return same(result, value);
+  if (!keepsOrder(value, present ?? [], result)) return false;
   return [...value, ...(present ?? []), ...result].every((item) => {
     const [was, wanted, has, got] = [base, value, present, result].map(
       (items) => (items ?? []).filter((other) => same(other, item)).length,

@@ -62,12 +62,13 @@ test("the dispatcher loses to a delete only if that had not seen her permit", ()
   deletes(permit("job2")).finds("needless-conflict");
 });
 
-test("a conflict that is listed again under another job is not a new one", () => {
+test("a conflict that is listed again with no job is not a new one", () => {
   const listedAgain = (more = {}) =>
     race(told(anaLost))
       .sync("ana", {}, told(anaLost))
       .sync("ana", {}, told({ ...anaLost, key: "again", job: undefined, ...more }));
   listedAgain().finds();
+  listedAgain({ job: "job2" }).finds("needless-conflict");
   listedAgain({ times: "later" }).finds("needless-conflict");
 });
 

@@ -240,9 +240,15 @@ class Judge {
     this.activity.conflicts++;
     // The removal of an item is an overwrite to a version that has the array, and a delete to one that has rows.
     // The conflicts of an item go with it to another job.
+    const mayHaveMoved = this.ledger.entries.some(
+      (entry) => entry.verb === "move-item" && this.ledger.concerns(conflict, entry),
+    );
     const twin = [topic, lost, won, times].join();
-    const since = this.firstSince.get(twin) ?? lastSync;
-    this.firstSince.set(twin, since);
+    const own = `${twin},${job ?? ""}`;
+    for (const key of [twin, own])
+      if (!this.firstSince.has(key)) this.firstSince.set(key, lastSync);
+    const lacksJob = this.firstSince.has(`${twin},`);
+    const since = this.firstSince.get(mayHaveMoved || lacksJob ? twin : own)!;
     const isReplayed = this.step === this.recoveryStep || lastSync <= this.recoveryStep;
     if (isReplayed || hasGrounds(conflict, since, this.ledger)) return notice;
     this.findings.push({

@@ -1,0 +1,27 @@
+# The long checks, run again
+
+CI ran only `make test`. So we ran each long check once on 677779cf, with seed 1, on a busy machine. Seven targets failed.
+
+| Check | What it showed | Cause | What was done |
+|---|---|---|---|
+| `audit-second` and `audit-third` | A device lacked words of a text | [A bug that a fix had caused](bugs/word-vanishes-under-pending-writes.md) | The product was fixed, and the probe is unchanged |
+| `promises-3` and `promises-hardware` | A needless conflict | A winner's notice does not name the other crew's loser, so the checker did not find its conflict | It matches by positions, and any name that is given must be right. It now also requires each side to be told if it follows the space to which it wrote |
+| `promises-clashes-3` | Two needless conflicts | They looked like rival words, which are now a conflict | It allows a conflict only between authors who replaced the same word, and requires one if both replacements stand |
+| `planted-bugs` | `no-repair` was not caught, in four runs here and one on release 0.2 | Its run of 20 s seems to have no race on a sum behind the wrong lens | Its run has 24 faults instead of 6, and caught it five times |
+| `audit`, the long download | The device was sent 56 to 62 MB against a limit of 60, by the nodes of either release | The probe disconnected a device that had yet to take in what it had received. After a pause it was sent 41 MB | It waits until the device has taken in four fifths. The limit is unchanged |
+| `audit`, steered devices | A wait ran out | Not traced. All probes ran at once on overloaded cores, and it passed alone in 60 s | Three probes run at a time |
+
+`make test-slow` now runs these checks side by side.
+
+## Checks that were made stricter
+
+- **The judge of the fault suite and the fleet** only counted a raced field that no narrow rule covered. Each piece that an author adds to such a field must now stay, unless somebody who had it changes the field, or its author loses a conflict. What still cannot be judged fails the run.
+- **The check of ordinary use** took a conflict under another job for the same one. It now does so only if an item of that job has been moved, or one listing names no job.
+- **The first audit** counted the items of a merged array, and now checks their order too.
+- **The HTTP tests** asked again whenever the caller owed time, which could hide overcharging. Such a refusal now fails a test whose requests have taken less than 2 s.
+- **The second audit's checker** is tested on a fresh recording, and one case needed an addition of 20 by one device. Any device's will now do.
+
+## Still weak
+
+- The fault suite accepts a notice without requiring one, and any `id_taken` for a move.
+- The check of ordinary use would miss a delete that silently hides a permit, and accepts any conflict near a recent `keep`.
