@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // Spaces lists the spaces of a shard whose names follow AfterKey.
@@ -39,8 +40,11 @@ func describeSpaces(r *space.Reader, names iter.Seq[string], room pageRoom, coun
 var CountHeld = query.Read[int, map[string]int]{Name: "held edits", Run: func(r *space.Reader, most int) (map[string]int, error) {
 	held := map[string]int{}
 	for name := range r.SpacesWith(decide.HeldRows) {
-		for range decide.Held(r.Space(name), 0) {
-			if held[name], most = held[name]+1, most-1; most == 0 {
+		v := r.Space(name)
+		for position := range decide.Held(v, 0) {
+			if kept := decide.KeptAt(v, position); kept == nil || kept.Code != lens.RuleUndecided { // it waits for what a restore has lost
+				continue
+			} else if held[name], most = held[name]+1, most-1; most == 0 {
 				return held, nil
 			}
 		}
