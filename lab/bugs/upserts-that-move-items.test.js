@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { join } from "node:path";
-import { knownBug, show, SPACE, story, World } from "./world.js";
+import { show, SPACE, story, World } from "./world.js";
 
 async function start() {
   const w = await World.start([
@@ -50,13 +50,8 @@ story("an upsert that succeeds has dropped an item that a deleted record's row l
   if (upsert(w)) await expectVisits(w, "1", []);
 });
 
-// The visit keeps the position that it had in its former list.
-knownBug(
-  "an item takes its place beside one that has no id",
-  /^job 2 has \["Ana","Bo","Cy"\]/,
-  async () => {
-    const w = await start();
-    upsert(w, { visits: [{ id: "b" }, { id: "a" }, { who: "Cy" }] });
-    await expectVisits(w, "2", ["Bo", "Ana", "Cy"]);
-  },
-);
+story("an item takes its place beside one that has no id", async () => {
+  const w = await start();
+  upsert(w, { visits: [{ id: "b" }, { id: "a" }, { who: "Cy" }] });
+  await expectVisits(w, "2", ["Bo", "Ana", "Cy"]);
+});

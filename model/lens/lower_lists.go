@@ -42,7 +42,8 @@ type entryOp struct {
 func (b *builder) entries() (ops []entryOp, err error) {
 	for _, list := range b.lists {
 		path := list.List.Path
-		if b.kind != Create && !b.name.inCreate && list.List.Form == "" {
+		said, isSaid := lookUp(b.name.Base, path)
+		if b.kind != Create && !b.name.inCreate && list.List.Form == "" && !(b.Program && isSaid) {
 			return nil, fmt.Errorf("%s is a list, and replacing it could remove items that you have not seen: "+
 				"create, update or delete each item, with collection %q and parent %s", path, list.Name, quote(b.op.ID))
 		}
@@ -59,7 +60,7 @@ func (b *builder) entries() (ops []entryOp, err error) {
 		} else if b.Space == nil {
 			return nil, ErrNeedsRecords
 		}
-		if said, isSaid := lookUp(b.name.Base, path); isSaid {
+		if isSaid {
 			if w.base, err = list.asEntries(said); err != nil {
 				return nil, fmt.Errorf("the base: %w", err)
 			}

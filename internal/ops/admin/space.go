@@ -49,6 +49,15 @@ func (c *Client) Record(ctx context.Context, space, collection, id string, versi
 	return record, momentOf(header), err
 }
 
+// DeletedRecord reads a record that is deleted, or hidden with a deleted parent. It returns nil, and no error, for any other.
+func (c *Client) DeletedRecord(ctx context.Context, space, collection, id string, version uint32) (model.Document, error) {
+	record, err := Get[model.Document](ctx, c, fmt.Sprintf("%s?version=%d&deleted=true", spacePath(space, "records", collection, id), version))
+	if Is(err, model.NoRecord) {
+		err = nil
+	}
+	return record, err
+}
+
 // Records reads a page of a collection. after is "" or the Next of the page before.
 func (c *Client) Records(
 	ctx context.Context, space, collection string, version uint32, after string,

@@ -69,15 +69,20 @@ func TestAnImportFailsOnARecordThatARevertHasDeleted(t *testing.T) {
 	atDesk(t, func(d importDesk) {
 		d.collection = "kits"
 		d.succeed("a.csv", "id,title\nk,Wrong\n", "1 record imported")
-		revert := model.Selection{Who: 1, Since: 1, Until: 2}
-		deletion := model.Edit{Seq: 1, Ops: []lens.NamedOp{{Op: "delete", Collection: "kits", ID: "k"}}}
-		must.Get(d.client.Submit(d.Context(), d.space, model.Edits{Version: 1, Writer: revert.Writer() + "+run", Edits: []model.Edit{deletion}}))
+		d.revert("k")
 		for _, flags := range [][]string{nil, {"--upsert"}} {
 			if said, err := d.run("a.csv", "id,title\nk,Right\n", flags...); err == nil || !strings.Contains(said, "a revert has deleted") {
 				d.Errorf("%v gave %v: %s", flags, err, said)
 			}
 		}
 	})
+}
+
+// revert deletes a record as a revert does.
+func (d importDesk) revert(id string) {
+	revert := model.Selection{Who: 1, Since: 1, Until: 2}
+	deletion := model.Edit{Seq: 1, Ops: []lens.NamedOp{{Op: "delete", Collection: d.collection, ID: id}}}
+	must.Get(d.client.Submit(d.Context(), d.space, model.Edits{Version: 1, Writer: revert.Writer() + "+run", Edits: []model.Edit{deletion}}))
 }
 
 // holds checks all the records of the desk's collection.

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
+// This file asks a record's history what the record itself does not show.
+
 // writerPrefix begins the name under which each run writes, so a record's history shows what imports have given it.
 const writerPrefix = "import-"
 
@@ -22,65 +25,95 @@ func (r *run) judgeDifference(ctx context.Context, it *item) error {
 	if len(it.differs) == 0 || r.hasUnwritten.Load() {
 		return nil
 	}
-	imported, err := r.asImported(ctx, it)
-	if err != nil {
-		return err
-	}
-	changed := slices.Collect(maps.Keys(r.changes(it, imported)))
-	if imported == nil || slices.ContainsFunc(it.differs, func(path string) bool { return slices.Contains(changed, path) }) {
+	imports := r.newReplay()
+	err := r.eachEvent(ctx, it.space, it.row.key(), imports.apply)
+	imported := imports.record(it.row.key())
+	if imported == nil || slices.ContainsFunc(it.row.differences(imported), func(path string) bool { return slices.Contains(it.differs, path) }) {
 		r.hasUnwritten.Store(true)
-	}
-	return nil
-}
-
-// asImported returns, by path, what imports last wrote to a row's record. It is nil unless the history shows that one created it.
-func (r *run) asImported(ctx context.Context, it *item) (record map[string]any, err error) {
-	err = r.eachEvent(ctx, it, func(event *model.Event) {
-		if !strings.HasPrefix(event.Author, writerPrefix) || event.Translated == nil {
-			return
-		}
-		op := event.Translated.NamedOp
-		if record == nil && op.Op == lens.Create.String() && op.Collection == r.Collection {
-			record = r.emptyRecord()
-		}
-		if record != nil {
-			r.replay(record, op)
-		}
-	})
-	return record, err
-}
-
-// leaveToFormulas takes out of some changes each empty cell whose field still follows a formula, as it would in a new record.
-func (r *run) leaveToFormulas(ctx context.Context, it *item, changed map[string]any) error {
-	following := slices.DeleteFunc(slices.Collect(maps.Keys(changed)), func(path string) bool {
-		given, _ := valueAt(it.op.Set, path)
-		return given != nil || r.computed[path] == nil
-	})
-	if len(following) == 0 {
-		return nil
-	}
-	err := r.eachEvent(ctx, it, func(event *model.Event) {
-		table := r.t.Catalog().Version(cmp.Or(event.Version, r.Version)).Table(event.Written.Collection)
-		for i := 0; table != nil && i < len(table.Fields); i++ {
-			if v, _ := valueAt(event.Written.Set, table.Fields[i].Path); v != nil {
-				following = slices.DeleteFunc(following, func(path string) bool { return slices.Contains(r.computed[path], r.t.Slot(table.Fields[i].Slot)) })
-			}
-		}
-	})
-	for _, path := range following {
-		delete(changed, path)
 	}
 	return err
 }
 
-// eachEvent visits the history of a row's record, oldest first.
-func (r *run) eachEvent(ctx context.Context, it *item, visit func(*model.Event)) error {
+// judgeAbsence decides on a row whose id is taken by a record that the collection does not show. Whoever has deleted, moved or
+// erased that, or made it leave the collection, meant it to be gone. Otherwise the row is bad, unless an import has stored it.
+func (r *run) judgeAbsence(ctx context.Context, it *item) error {
+	key, imports := it.row.key(), r.newReplay()
+	var isKnown, isReverted, isDeleted, hasLeft bool
+	err := r.eachEvent(ctx, it.space, key, func(event *model.Event) {
+		imports.apply(event)
+		if op := event.Written; op.ID == key.id && (op.Op == lens.Delete.String() || op.Op == lens.Restore.String()) {
+			_, isRevert := model.SelectionOf(event.Author)
+			isDeleted = op.Op == lens.Delete.String()
+			isReverted = isDeleted && isRevert
+		}
+		if op := event.Translated; op != nil && (recordID{op.Collection, op.ID}) == key {
+			hasLeft = op.Op == lens.Delete.String() && !strings.HasPrefix(event.Author, writerPrefix)
+		}
+		isKnown = isKnown || event.Written.ID == key.id && event.Written.Op != lens.Update.String()
+	})
+	if imported := imports.record(key); isReverted {
+		it.err = fmt.Errorf("a revert has deleted the record %.60q: undo that revert and import with --upsert, or give the row a new id", key.id)
+	} else if err == nil && isKnown && !isDeleted && !hasLeft && !it.hasMadeID() && (imported == nil || !it.row.agrees(imported)) {
+		var hidden model.Document
+		if hidden, err = r.Client.DeletedRecord(ctx, it.space, key.collection, key.id, r.Version); hidden == nil {
+			it.err = fmt.Errorf("the id %.60q is that of a record which %s does not show, since a filter hides it or it is in another collection", key.id, key.collection)
+		}
+	}
+	return err
+}
+
+// isWritten reports whether anybody has given a value to a slot of a record or an item, at any version.
+func (r *run) isWritten(ctx context.Context, space string, key recordID, slot *lens.Slot) (isWritten bool, err error) {
+	err = r.eachEvent(ctx, space, key, func(event *model.Event) {
+		if table := r.tableOf(event); table != nil && event.Written.ID == key.id {
+			isWritten = isWritten || slices.ContainsFunc(table.Fields, func(f schema.Field) bool {
+				return valueAt(event.Written.Set, f.Path) != nil && r.t.Slot(f.Slot).Sets(slot)
+			})
+		}
+	})
+	return isWritten, err
+}
+
+// countItems returns how many items a parent has in a list, of which the version may show only one.
+func (r *run) countItems(ctx context.Context, space string, parent recordID, list *schema.Table) (count int, err error) {
+	ids := map[string]bool{}
+	err = r.eachEvent(ctx, space, parent, func(event *model.Event) {
+		if table := r.tableOf(event); table != nil && table.Slot == list.Slot {
+			ids[event.Written.ID] = true
+		}
+	})
+	for id := range ids {
+		if item, _, failure := r.Client.Record(ctx, space, list.Name, id, r.Version); failure != nil {
+			return 0, failure
+		} else if item != nil {
+			count++
+		}
+	}
+	return count, err
+}
+
+// tableOf returns the table that an event has written, as its own version has it, or nil.
+func (r *run) tableOf(event *model.Event) *schema.Table {
+	if version := r.t.Catalog().Version(cmp.Or(event.Version, r.Version)); version != nil {
+		return version.Table(event.Written.Collection)
+	}
+	return nil
+}
+
+// eachEvent visits the history of a record or an item, oldest first. That begins with the writes that it has from another
+// space, or from before what is left of the log.
+func (r *run) eachEvent(ctx context.Context, space string, key recordID, visit func(*model.Event)) error {
 	for after := new(model.Cursor); after != nil; {
-		page, err := r.Client.History(ctx, it.space, r.Collection, it.op.ID, r.Version, after.Position)
+		page, err := r.Client.History(ctx, space, key.collection, key.id, r.Version, after.Position)
 		if admin.Is(err, model.NoRecord) {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		for i := 0; after.Position == 0 && i < len(page.Earlier); i++ {
+			var event model.Event
+			event.Version, event.Author, event.Written = page.Earlier[i].Version, page.Earlier[i].Author, page.Earlier[i].Op
+			visit(&event)
 		}
 		for i := range page.History {
 			visit(&page.History[i])
@@ -90,34 +123,79 @@ func (r *run) eachEvent(ctx context.Context, it *item, visit func(*model.Event))
 	return nil
 }
 
-func (r *run) emptyRecord() map[string]any {
-	record := map[string]any{}
-	for _, field := range r.fields {
-		if slot := r.slots[field.Path]; slot != nil {
-			record[field.Path] = slot.Default
-		} else if field.Kind == schema.JSON && r.isList(field.Path) {
-			record[field.Path] = []any{}
-		}
-	}
-	return record
+// A replay is the records and items that imports have created, as they would be if nobody else had written.
+type replay struct {
+	*run
+	made map[recordID]*replayed
 }
 
-// replay applies an import's op. It follows a list only while items are appended, and after that the list equals no row's.
-func (r *run) replay(record map[string]any, op lens.NamedOp) {
-	path, isItem := strings.CutPrefix(op.Collection, r.Collection+".")
-	items, isFollowed := record[path].([]any)
-	switch {
-	case !isItem:
-		for _, field := range r.fields {
-			if v, given := valueAt(op.Set, field.Path); given {
-				record[field.Path] = v
+type replayed struct {
+	*node
+	parent, position string
+	isDeleted        bool
+}
+
+func (r *run) newReplay() replay { return replay{r, map[recordID]*replayed{}} }
+
+func (p replay) apply(event *model.Event) {
+	op := event.Written
+	if (event.Version != p.Version || p.shape.named(op.Collection) == nil) && event.Translated != nil {
+		op = event.Translated.NamedOp
+	} else if event.Version != p.Version {
+		return
+	}
+	key, s := recordID{op.Collection, op.ID}, p.shape.named(op.Collection)
+	if s == nil || !strings.HasPrefix(event.Author, writerPrefix) {
+		return
+	} else if p.made[key] == nil {
+		p.made[key] = &replayed{node: s.newNode(op.ID), position: lens.BornKey(uint64(len(p.made)))}
+		for path, f := range s.fields {
+			if p.made[key].values[path] = f.fallback; op.Op != lens.Create.String() {
+				p.made[key].values[path] = unknown{}
 			}
 		}
-	case isFollowed && op.Op == lens.Create.String() && op.Position == "":
-		item := map[string]any{"id": op.ID}
-		maps.Copy(item, op.Set)
-		record[path] = append(items, item)
-	default:
-		record[path] = nil
 	}
+	made := p.made[key]
+	written, _ := s.read(op.ID, op.Set) // the server has named those fields
+	maps.Copy(made.values, written.values)
+	made.parent, made.position, made.isDeleted = cmp.Or(op.Parent, made.parent), cmp.Or(op.Position, made.position), op.Op == lens.Delete.String()
+}
+
+// unknown stands for a value that no import has written, and equals no row's.
+type unknown struct{}
+
+// record returns a record with its lists, or nil if no import has written it.
+func (p replay) record(key recordID) *node {
+	all := slices.SortedFunc(maps.Values(p.made), func(a, b *replayed) int { return cmp.Compare(a.position, b.position) })
+	for _, made := range all {
+		if made.table == nil || made.table.List == nil || made.isDeleted {
+			continue
+		} else if parent := p.made[recordID{p.version.ParentOf(made.table).Name, made.parent}]; parent != nil {
+			parent.adopt(made.node)
+		}
+	}
+	return cmp.Or(p.made[key], new(replayed)).node
+}
+
+// adopt puts an item at the end of its list.
+func (n *node) adopt(item *node) {
+	path := item.table.List.Path
+	if !item.table.List.Scalar {
+		n.items[path] = append(n.items[path], item)
+	} else if value := item.values[item.table.Fields[0].Path]; showsFirst(item.table) {
+		n.values[path] = value
+	} else {
+		values, _ := n.values[path].([]any)
+		n.values[path] = append(slices.Clip(values), value)
+	}
+}
+
+// valueAt returns the value at a path, in an object that may nest, and whose keys may hold dots.
+func valueAt(object map[string]any, path string) any {
+	for key, v := range object {
+		if rest, isInside := strings.CutPrefix(path, key+"."); isInside && valueAt(membersOf(v), rest) != nil {
+			return valueAt(membersOf(v), rest)
+		}
+	}
+	return object[path]
 }

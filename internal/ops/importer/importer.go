@@ -99,39 +99,43 @@ type run struct {
 	counts       Counts
 	hasUnwritten atomic.Bool
 
-	shape shape // of a record
-	// computed has the slots, in all versions, of each field that starts from a formula.
-	computed map[string][]*lens.Slot
+	shape *shape // of a record
 	// firstUnread is the first line that is too bad for its items to be known.
 	firstUnread int
+	// mayCross says that an upsert to several spaces has met a record that exists.
+	mayCross bool
 	// later has the rows that wait until the whole source has been read.
 	later []*item
 }
 
 // An item is a row on its way to the cluster.
 type item struct {
-	line   int
-	space  string
-	op     lens.NamedOp
-	listed []recordID // the records that its lists would make
-	// emptied are the fields whose cells are empty.
-	emptied []string
+	line  int
+	space string
+	row   *node
 	// formerIDs are those that earlier releases gave a row that has none.
 	formerIDs []string
 	// unfit is why the row cannot be a new record. It may still be enough to update one.
 	unfit error
 
-	exists  bool
-	differs []string // the fields in which the record is not as the row has it
-	seen    model.Cursor
-	listOps []lens.NamedOp // are sent in place of op if an upsert changes a list
-	err     error
+	// exists says that its id is taken. record is nil unless the collection shows that record, as it was at seen.
+	exists bool
+	record *node
+	seen   model.Cursor
+	// differs has the paths at which the record is not as the row has it.
+	differs []string
+	// ops make the record, or make it equal the row.
+	ops []lens.NamedOp
+	err error
 
-	// drops and claims are the items that leave its record, and that come from others.
-	drops, claims []recordID
-	isPutOff      bool
-	// record is kept for a row that is put off.
-	record map[string]any
+	// Of the items that it lists and its record lacks, claims have ids that are taken, and newcomers do not.
+	claims, newcomers []recordID
+	brought           map[recordID]broughtItem
+	// dropped are the items that leave its record, and takers the rows that claim some of those.
+	dropped []*node
+	takers  []*item
+	// hasGone says that its turn to be sent has come, after it was put off.
+	hasGone bool
 }
 
 type recordID struct{ collection, id string }
@@ -217,16 +221,10 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 	if r.t, err = lens.New(catalog); err != nil {
 		return nil, err
 	}
-	r.computed = map[string][]*lens.Slot{}
-	for i := range r.version.Tables {
-		if table := &r.version.Tables[i]; table.List == nil && table.Collection() == im.Collection {
-			r.shape.addTable(catalog, r.version, table)
-			for _, field := range table.Fields {
-				r.slots[field.Path] = catalog.Slot(field.Slot)
-				if slots := r.t.Slot(field.Slot).Field(); slices.ContainsFunc(slots, (*lens.Slot).HasFormula) {
-					r.computed[field.Path] = slots
-				}
-			}
+	r.shape = shapeOf(r.t, r.version, im.Collection)
+	for path, f := range r.shape.fields {
+		if f.slot != nil {
+			r.slots[path] = f.slot.Def
 		}
 	}
 	return r, nil

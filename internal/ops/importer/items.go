@@ -1,115 +1,162 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // An item that one row drops and another lists has moved, and keeps the fields that the source does not have. The other row may
 // come anywhere, so an upsert puts off each row that drops an item or claims one until it has read them all.
 
-// putOff notes which items a row drops from its record, and which it claims from others. It reports whether there are any.
-func (r *run) putOff(space *spaceState, it *item, record map[string]any) bool {
-	for path, want := range r.changes(it, record) {
-		if !r.isList(path) {
+// A broughtItem is one that a row lists, and that its record does not show.
+type broughtItem struct {
+	*node
+	// isDeleted says that no row drops it, since it has been deleted, or is hidden with a deleted parent.
+	isDeleted bool
+}
+
+// sendPutOff sends the rows that were put off. Each is compared with its record as it was first read.
+func (r *run) sendPutOff(ctx context.Context) error {
+	r.refuseCrossings()
+	err := r.inEachSpace(ctx, r.later, func(ctx context.Context, space *spaceState, rows []*item) error {
+		if err := r.settleItems(ctx, rows); err != nil {
+			return err
+		}
+		for waiting := rows; len(waiting) > 0; {
+			var wave []*item
+			wave, waiting = nextWave(waiting)
+			if err := r.submit(ctx, space, wave); err != nil {
+				return err
+			}
+		}
+		return r.confirm(ctx, rows)
+	})
+	if err == nil {
+		r.report(r.later, 1)
+	}
+	return err
+}
+
+// leaving returns the items that a row drops, with those below them.
+func (it *item) leaving() (all []*node) {
+	for _, item := range it.dropped {
+		all = slices.AppendSeq(append(all, item), item.below())
+	}
+	return all
+}
+
+// refuseCrossings makes two rows bad if an item leaves one of them for the other, which is in another space.
+// It could only be copied, without what this version cannot see, and the other space's item may as well be another.
+func (r *run) refuseCrossings() {
+	takers := map[recordID][]*item{}
+	for _, it := range r.later {
+		for _, id := range it.newcomers {
+			takers[id] = append(takers[id], it)
+		}
+	}
+	for _, it := range r.later {
+		for _, item := range it.leaving() {
+			if r.lines[keyOf(it.space, item.key())] != 0 {
+				continue
+			}
+			for _, taker := range takers[item.key()] {
+				err := fmt.Errorf("the item %.60q of %s cannot move from %s, on line %d, to %s, on line %d: to replace it with a new item, give that another id",
+					item.id, item.name, it.space, it.line, taker.space, taker.line)
+				it.err, taker.err = cmp.Or(it.err, err), cmp.Or(taker.err, err)
+			}
+		}
+	}
+}
+
+// settleItems gives the rows of one space the items that they claim, and has them delete those that no row lists.
+func (r *run) settleItems(ctx context.Context, rows []*item) error {
+	free := map[recordID]*node{}
+	for _, it := range rows {
+		for _, item := range it.leaving() {
+			free[item.key()] = item
+		}
+	}
+	takers := map[int]*item{} // by line
+	for _, it := range rows {
+		if len(it.claims) == 0 {
+			continue
+		} else if err := r.bring(ctx, it, free); err != nil {
+			return err
+		}
+		takers[it.line] = it
+	}
+	for _, it := range rows {
+		r.release(it, takers)
+	}
+	return nil
+}
+
+// bring finds the items that a row claims, and compares it with those too.
+func (r *run) bring(ctx context.Context, it *item, free map[recordID]*node) error {
+	it.brought = map[recordID]broughtItem{}
+	for _, id := range it.claims { // an item comes before those below it
+		if it.brought[id].node != nil {
 			continue
 		}
-		have, _ := valueAt(record, path)
-		list, wanted := r.Collection+"."+path, idsOf(want)
-		for _, id := range idsOf(have) {
-			if id != "" && !slices.Contains(wanted, id) {
-				it.drops = append(it.drops, recordID{list, id})
-			}
-		}
-		for _, id := range wanted {
-			if holder := space.holders[recordID{list, id}]; holder != "" && holder != it.op.ID {
-				it.claims = append(it.claims, recordID{list, id})
-			}
-		}
-	}
-	if it.isPutOff = len(it.drops)+len(it.claims) > 0; it.isPutOff {
-		it.record = record
-	}
-	return it.isPutOff
-}
-
-// noteHolder notes the items of a stored record's lists.
-func (r *run) noteHolder(space *spaceState, id string, record map[string]any) {
-	for _, field := range r.fields {
-		if list, _ := valueAt(record, field.Path); field.Kind == schema.JSON && r.isList(field.Path) {
-			for _, item := range slices.DeleteFunc(idsOf(list), func(id string) bool { return id == "" }) {
-				space.holders[recordID{r.Collection + "." + field.Path, item}] = id
-			}
-		}
-	}
-}
-
-// sendPutOff sends the rows that were put off. Each is compared with its record as it was first read, but for the items that change rows.
-func (r *run) sendPutOff(ctx context.Context) error {
-	moving, isClaimed := map[xxh3.Uint128]any{}, map[xxh3.Uint128]bool{}
-	for _, it := range r.later {
-		for _, id := range it.claims {
-			isClaimed[keyOf(it.space, id)] = true
-		}
-	}
-	for _, it := range r.later {
-		for _, id := range it.drops {
-			if key := keyOf(it.space, id); isClaimed[key] {
-				moving[key] = r.takeOut(it.record, id)
-			} else if line := r.lines[key]; line != 0 {
-				it.err = fmt.Errorf("its item %.60q of %s cannot go to line %d, whose record is new or has gone", id.id, id.collection, line)
-			} else if r.firstUnread != 0 {
-				it.err = fmt.Errorf("it would delete the item %.60q of %s, which a bad row may list: correct line %d first", id.id, id.collection, r.firstUnread)
-			}
-		}
-		it.drops = slices.DeleteFunc(it.drops, func(id recordID) bool { return !isClaimed[keyOf(it.space, id)] }) // those are deleted
-	}
-	for _, it := range r.later {
-		it.isPutOff = false
-		for _, id := range it.claims {
-			if item := moving[keyOf(it.space, id)]; item != nil {
-				it.record[r.pathOf(id)] = append(r.listOf(it.record, id), item)
-			} else {
+		found := broughtItem{node: free[id]}
+		if found.node == nil {
+			deleted, err := r.Client.DeletedRecord(ctx, it.space, id.collection, id.id, r.Version)
+			if deleted == nil {
 				it.err = errItemTaken(id)
+				return err
+			} else if found.node, err = r.shape.named(id.collection).read(id.id, deleted); err != nil {
+				return err
 			}
+			found.isDeleted = true
+		}
+		it.brought[id] = found
+		for item := range found.below() {
+			it.brought[item.key()] = broughtItem{node: item}
 		}
 	}
-	return r.send(ctx, r.later, 1)
+	return r.compare(ctx, it)
 }
 
-func (r *run) pathOf(item recordID) string {
-	return strings.TrimPrefix(item.collection, r.Collection+".")
-}
-
-func (r *run) listOf(record map[string]any, item recordID) []any {
-	list, _ := valueAt(record, r.pathOf(item))
-	items, _ := list.([]any)
-	return items
-}
-
-// takeOut removes an item from a record that has it, and returns it.
-func (r *run) takeOut(record map[string]any, id recordID) (item any) {
-	list := r.listOf(record, id)
-	if i := slices.Index(idsOf(list), id.id); i >= 0 {
-		item = list[i]
-		record[r.pathOf(id)] = slices.Delete(list, i, i+1)
+// release has a row delete each item that it drops, unless another row lists it. The row then waits for that one.
+func (r *run) release(it *item, takers map[int]*item) {
+	for _, item := range it.leaving() {
+		switch line := r.lines[keyOf(it.space, item.key())]; {
+		case line == it.line:
+		case takers[line] != nil:
+			it.takers = append(it.takers, takers[line])
+		case line != 0:
+			it.err = cmp.Or(it.err, fmt.Errorf("its item %.60q of %s cannot go to line %d, whose record is new or has gone", item.id, item.name, line))
+		case r.firstUnread != 0:
+			it.err = cmp.Or(it.err, fmt.Errorf("it would delete the item %.60q of %s, which a bad row may list: correct line %d first", item.id, item.name, r.firstUnread))
+		case slices.Contains(it.dropped, item):
+			it.ops = append(it.ops, item.op(lens.Delete))
+		}
 	}
-	return item
 }
 
-// moves returns the ops that bring a row the items that it claims.
-func (it *item) moves() (ops []lens.NamedOp) {
-	for _, id := range it.claims {
-		ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: id.collection, ID: id.id, Parent: it.op.ID})
+// nextWave parts some rows into those whose items have been taken, and the rest. Rows that wait for each other go together.
+func nextWave(waiting []*item) (wave, rest []*item) {
+	for _, it := range waiting {
+		if bad := slices.IndexFunc(it.takers, func(taker *item) bool { return taker.err != nil }); bad >= 0 {
+			it.err = cmp.Or(it.err, fmt.Errorf("it gives an item to line %d, which is bad", it.takers[bad].line))
+		}
+		if it.err == nil && slices.ContainsFunc(it.takers, func(taker *item) bool { return !taker.hasGone }) {
+			rest = append(rest, it)
+		} else {
+			wave = append(wave, it)
+		}
 	}
-	return ops
+	if wave == nil {
+		wave, rest = rest, nil
+	}
+	for _, it := range wave {
+		it.hasGone = true
+	}
+	return wave, rest
 }
 
 func errItemTaken(id recordID) error {

@@ -11,7 +11,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -20,7 +22,8 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	if it.space, err = r.spaceOf(row); err != nil {
 		return err
 	}
-	it.op = lens.NamedOp{Op: lens.Create.String(), Collection: r.Collection, Set: map[string]any{}}
+	it.row = r.shape.newNode("")
+	set := map[string]any{} // by the path that each column fills
 	hasID, names := r.IDColumn != "", slices.Sorted(maps.Keys(row.Values))
 	for _, c := range row.Columns {
 		if _, filled := row.Values[c.Name]; !filled && (!c.unheaded || r.isColumn(c.Name)) {
@@ -36,30 +39,36 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 		if text, _ := textOf(v); t.isID && rounded.MatchString(text) {
 			return fmt.Errorf("%s: %w", column, errRounded(text))
 		} else if hasID = hasID || t.isID; t.isID && !r.isNull(t, v) && strings.TrimSpace(text) != "" {
-			it.op.ID = text
+			it.row.id = text
 		}
 		if t.Path == "" {
 			continue
 		} else if r.isNull(t, v) {
-			it.emptied = append(it.emptied, t.Path)
-		} else if _, twice := it.op.Set[t.Path]; twice {
+			_ = it.row.take(t.Path, nil) // any column may be empty
+		} else if _, twice := set[t.Path]; twice {
 			return fmt.Errorf("two columns fill %s", t.Path)
-		} else if it.op.Set[t.Path], err = r.convert(t, v); err != nil {
+		} else if set[t.Path], err = r.convert(t, v); err != nil {
 			return fmt.Errorf("%s: %w", column, err)
 		}
 	}
-	r.shape.withDefaults(it.op.Set)
-	if !hasID && r.Upsert {
-		return errUpsertNeedsID
-	} else if !hasID {
-		r.makeIDs(it, row, encoded)
-	} else if it.op.ID == "" {
-		return errors.New("it has no id")
-	}
 	if len(encoded) > windowBytes {
 		return errTooLarge
-	} else if it.unfit = r.check(it); it.unfit != nil && !r.Upsert {
+	} else if err := it.row.takeAll("", set); err != nil {
+		return err
+	} else if !hasID && r.Upsert {
+		return errUpsertNeedsID
+	} else if !hasID {
+		r.makeIDs(it, row, set, encoded)
+	} else if it.row.id == "" {
+		return errors.New("it has no id")
+	}
+	create := it.row.op(lens.Create)
+	create.Set = it.row.whole()
+	if it.ops, it.unfit = []lens.NamedOp{create}, r.check(create); it.unfit != nil && !r.Upsert {
 		return it.unfit
+	}
+	for item := range it.row.below() {
+		it.unfit = cmp.Or(it.unfit, r.checkShown(item, nil))
 	}
 	return r.claim(it)
 }
@@ -84,24 +93,32 @@ func (r *run) spaceOf(row Row) (space string, err error) {
 
 // makeIDs gives an id to a row that has none, and works out those under which earlier releases stored it. Release 0.1 took the
 // cells as they were written, and release 0.2 did so with the values inside them.
-func (r *run) makeIDs(it *item, row Row, encoded []byte) {
-	meaning := r.meaning(it, row, func(t *target, v any) any { return r.shape.at(t.Path).canonical(canonical(t.Kind, v)) })
-	it.op.ID, it.formerIDs = r.madeID(it.space, meaning), []string{r.madeID(it.space, encoded)}
-	if former := r.meaning(it, row, func(t *target, v any) any { return canonical(t.Kind, v) }); !slices.Equal(former, meaning) {
+func (r *run) makeIDs(it *item, row Row, set map[string]any, encoded []byte) {
+	meaning := r.meaning(row, func(t *target) any {
+		if f := r.shape.fields[t.Path]; f != nil {
+			return respell(f.Type, set[t.Path])
+		}
+		part, _ := r.shape.read("", map[string]any{t.Path: set[t.Path]}) // the whole row has been read
+		return part.content(true)
+	})
+	it.row.id, it.formerIDs = r.madeID(it.space, meaning), []string{r.madeID(it.space, encoded)}
+	if former := r.meaning(row, func(t *target) any { return canonical(t.Kind, set[t.Path]) }); !slices.Equal(former, meaning) {
 		it.formerIDs = append(it.formerIDs, r.madeID(it.space, former))
 	}
 }
 
+func (it *item) hasMadeID() bool { return it.formerIDs != nil }
+
 // meaning is the same for a row however a spreadsheet has spelled its headings and values. It has the columns that fill nothing,
 // since they may be all that tells two rows apart, but not those with no heading, which number the rows.
-func (r *run) meaning(it *item, row Row, respell func(*target, any) any) []byte {
+func (r *run) meaning(row Row, valueOf func(*target) any) []byte {
 	var parts []string
 	for column, v := range row.Values {
 		t := r.targets[column]
 		if r.isNull(t, v) || t.Path == "" && r.unheaded[column] {
 			continue
 		} else if t.Path != "" {
-			v = respell(t, it.op.Set[t.Path])
+			v = valueOf(t)
 		} else if text, isText := textOf(v); isText {
 			v = strings.ToLower(withoutZeros(cmp.Or(readNumber(text, "point"), strings.TrimSpace(text))))
 		}
@@ -121,9 +138,15 @@ func (r *run) madeID(space string, content []byte) string {
 
 var errTooLarge = fmt.Errorf("it is over the %d bytes that one edit may take", wire.MaxEditBytes)
 
-// check validates an item's op, and notes the items of lists that it would create.
-func (r *run) check(it *item) error {
-	ops, err := r.t.Resolve(r.Version, []lens.NamedOp{it.op})
+// check validates an edit, as far as that is possible with no records.
+func (r *run) check(named ...lens.NamedOp) error {
+	author := lens.Author{Version: r.Version}
+	if len(named) == 0 {
+		return nil
+	} else if r.shape.table != nil && (len(named) > 1 || named[0].Op != lens.Create.String()) {
+		author.Program, author.Space = true, lens.NewState(r.t)
+	}
+	ops, _, err := r.t.Lower(&author, named)
 	if err == nil {
 		err = r.t.Validate(r.Version, ops)
 	}
@@ -132,9 +155,34 @@ func (r *run) check(it *item) error {
 	} else if len((&wire.Edit{Ops: ops}).Append(nil)) > wire.MaxEditBytes {
 		return errTooLarge
 	}
-	for _, op := range ops {
-		if table := r.version.TableBySlot(op.Table); table.List != nil && op.Kind() == lens.Create {
-			it.listed = append(it.listed, recordID{table.Name, op.ID})
+	return nil
+}
+
+// checkShown refuses an item that its list's filter would hide, since the record could never equal its row. stored may be nil.
+func (r *run) checkShown(item, stored *node) error {
+	if len(item.table.Where) == 0 {
+		return nil
+	}
+	create := lens.NamedOp{Op: lens.Create.String(), Collection: item.name, ID: "item", Parent: "parent", Set: map[string]any{}}
+	for path := range item.fields {
+		if v, isGiven := item.values[path]; v != nil {
+			create.Set[path] = v
+		} else if !isGiven && stored != nil && stored.values[path] != nil {
+			create.Set[path] = stored.values[path]
+		}
+	}
+	ops, err := r.t.Resolve(r.Version, []lens.NamedOp{create})
+	if err != nil || stored != nil && item.agrees(stored) {
+		return err
+	}
+	record := &lens.Record{Born: 1}
+	for _, w := range ops[0].Writes {
+		record.Cells = append(record.Cells, lens.Cell{Set: w.Set})
+	}
+	for _, c := range item.table.Where {
+		if r.t.Values(item.id, record, lens.NewState(r.t), []schema.Slot{c.Slot})[0] == !c.Is {
+			return fmt.Errorf("version %d would not show the item %.100s in %s: leave it out, or import at a version that shows it",
+				r.Version, expr.ToJSON(item.content(true)), item.name)
 		}
 	}
 	return nil
@@ -143,9 +191,11 @@ func (r *run) check(it *item) error {
 // claim notes the ids of a row and of its items, unless the source has used one of them already.
 func (r *run) claim(it *item) error {
 	own := map[xxh3.Uint128]int{}
-	for i, record := range append([]recordID{{r.Collection, it.op.ID}}, it.listed...) {
+	for i, record := range append([]recordID{it.row.key()}, it.listed()...) {
 		key := keyOf(it.space, record)
-		if first := cmp.Or(r.lines[key], own[key]); first != 0 && i == 0 {
+		if first := r.lines[key]; own[key] != 0 {
+			return fmt.Errorf("two items of %s have the same id, %.60q", record.collection, record.id)
+		} else if first != 0 && i == 0 {
 			return fmt.Errorf("line %d has the same id, %.60q", first, record.id)
 		} else if first != 0 {
 			return fmt.Errorf("line %d has an item of %s with the same id, %.60q: %s", first, record.collection, record.id, itemAdvice)
@@ -154,6 +204,16 @@ func (r *run) claim(it *item) error {
 	}
 	maps.Copy(r.lines, own)
 	return nil
+}
+
+// listed returns the items to which a row gives ids, each before those below it.
+func (it *item) listed() (ids []recordID) {
+	for item := range it.row.below() {
+		if item.id != "" {
+			ids = append(ids, item.key())
+		}
+	}
+	return ids
 }
 
 func keyOf(space string, record recordID) xxh3.Uint128 {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // differencesShown is how many records that differ from their rows are named.
@@ -26,50 +25,79 @@ type spaceState struct {
 	edits uint64
 	// records is nil until a row's id is found to be taken.
 	records map[string]storedRecord
-	// holders has, for an upsert, the record of each of their items.
-	holders map[recordID]string
+}
+
+// A storedRecord is kept as JSON, which is several times smaller than its maps.
+type storedRecord struct {
+	data []byte
+	seen *model.Cursor
 }
 
 // send imports a window, keeping the order of the rows of each space, and reports on it.
 func (r *run) send(ctx context.Context, window []*item, part float64) error {
-	bySpace := map[string][]*item{}
+	if err := r.inEachSpace(ctx, window, r.lookUp); err != nil {
+		return err
+	}
+	// An item that is new to its space may be one that leaves a record in another.
+	r.mayCross = r.mayCross || r.Upsert && slices.ContainsFunc(window, func(it *item) bool { return it.exists && it.space != r.Space })
+	var now []*item
 	for _, it := range window {
+		if it.err == nil && r.Upsert && len(it.claims)+len(it.dropped) > 0 || r.mayCross && len(it.newcomers) > 0 {
+			r.later = append(r.later, it)
+		} else {
+			now = append(now, it)
+		}
+	}
+	err := r.inEachSpace(ctx, now, func(ctx context.Context, space *spaceState, rows []*item) error {
+		if err := r.submit(ctx, space, rows); err != nil {
+			return err
+		}
+		return r.confirm(ctx, rows)
+	})
+	if err == nil {
+		r.report(now, part)
+	}
+	return err
+}
+
+// inEachSpace works on the rows that are not bad, in several spaces at once.
+func (r *run) inEachSpace(ctx context.Context, rows []*item, work func(context.Context, *spaceState, []*item) error) error {
+	bySpace := map[string][]*item{}
+	for _, it := range rows {
 		if it.err == nil {
 			bySpace[it.space] = append(bySpace[it.space], it)
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(Requests)
-	for space, items := range bySpace {
+	for space, rows := range bySpace {
 		state := cmp.Or(r.spaces[space], &spaceState{name: space})
 		r.spaces[space] = state
 		group.Go(func() error {
-			for some := range slices.Chunk(items, model.MaxIDs) {
-				if err := r.sendTo(ctx, state, some); err != nil {
-					return fmt.Errorf("%s, from line %d: %w", space, some[0].line, err)
-				}
+			if err := work(ctx, state, rows); err != nil {
+				return fmt.Errorf("%s, from line %d: %w", space, rows[0].line, err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, it := range window {
+	return group.Wait()
+}
+
+// report counts what has become of some rows.
+func (r *run) report(rows []*item, part float64) {
+	for _, it := range rows {
 		switch {
-		case it.isPutOff:
-			r.later = append(r.later, it)
 		case it.err != nil:
 			if r.counts.Bad++; r.Bad != nil {
 				r.Bad(it.line, it.err)
 			}
-		case len(it.differs)+len(it.drops)+len(it.claims) > 0 && r.Upsert:
+		case len(it.differs) > 0 && r.Upsert:
 			r.counts.Updated++
 		case len(it.differs) > 0:
 			r.counts.Existing++
 			r.counts.Differing++
 			if r.counts.Differing <= differencesShown {
-				r.notice("the record %.60q is left as it is, although its row has another %s", it.op.ID, strings.Join(it.differs, " and "))
+				r.notice("the record %.60q is left as it is, although its row has another %s", it.row.id, strings.Join(it.differs, " and "))
 			}
 		case it.exists:
 			r.counts.Existing++
@@ -81,15 +109,14 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 	if r.Progress != nil {
 		r.Progress(part, r.counts)
 	}
-	return nil
 }
 
 // taken returns which of the ids of some rows, and of their items, a space has or has had.
 func (r *run) taken(ctx context.Context, space string, items []*item) (map[recordID]bool, error) {
 	asked, taken := map[string][]string{}, map[recordID]bool{}
 	for _, it := range items {
-		asked[r.Collection] = append(append(asked[r.Collection], it.op.ID), it.formerIDs...)
-		for _, record := range it.listed {
+		asked[r.Collection] = append(append(asked[r.Collection], it.row.id), it.formerIDs...)
+		for _, record := range it.listed() {
 			asked[record.collection] = append(asked[record.collection], record.id)
 		}
 	}
@@ -107,43 +134,112 @@ func (r *run) taken(ctx context.Context, space string, items []*item) (map[recor
 	return taken, nil
 }
 
-func (r *run) sendTo(ctx context.Context, space *spaceState, items []*item) error {
-	taken, err := r.taken(ctx, space.name, items)
-	var sent []*item
-	for _, it := range items {
+// lookUp finds what a space has of some rows.
+func (r *run) lookUp(ctx context.Context, space *spaceState, rows []*item) error {
+	taken, err := r.taken(ctx, space.name, rows)
+	for _, it := range rows {
 		if admin.Is(err, model.Forbidden) && space.name != r.Space {
 			it.err = err
-			continue
 		} else if err != nil {
 			return err
-		}
-		it.exists = slices.ContainsFunc(append(it.formerIDs, it.op.ID), func(id string) bool { return taken[recordID{r.Collection, id}] })
-		if clash := slices.IndexFunc(it.listed, func(record recordID) bool { return taken[record] }); !it.exists && clash >= 0 {
-			it.err = errItemTaken(it.listed[clash])
-		} else if !it.exists {
-			it.err = it.unfit
-		} else if it.formerIDs == nil { // a row whose id is made from its values cannot have changed
-			if err := r.compare(ctx, space, it); err != nil {
-				return err
-			}
-		}
-		if it.err == nil && !r.DryRun && !it.isPutOff && (!it.exists || r.Upsert && len(it.differs) > 0) {
-			sent = append(sent, it)
+		} else if err := r.lookUpRow(ctx, space, it, taken); err != nil {
+			return err
 		}
 	}
-	return r.submit(ctx, space, sent)
+	return nil
+}
+
+func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
+	for _, id := range append(slices.Clone(it.formerIDs), it.row.id) {
+		if taken[recordID{r.Collection, id}] {
+			it.row.id, it.exists, it.ops = id, true, nil
+		}
+	}
+	if err := r.readRecord(ctx, space, it); err != nil {
+		return err
+	}
+	has := map[recordID]bool{}
+	for item := range it.record.below() {
+		has[item.key()] = true
+	}
+	for _, id := range it.listed() {
+		if !has[id] && taken[id] {
+			it.claims = append(it.claims, id)
+		} else if !has[id] {
+			it.newcomers = append(it.newcomers, id)
+		}
+	}
+	switch {
+	case !it.exists && len(it.claims) > 0:
+		it.err = errItemTaken(it.claims[0])
+	case !it.exists:
+		it.err = it.unfit
+	case it.record == nil:
+		it.claims = nil
+		return r.judgeAbsence(ctx, it)
+	case it.hasMadeID(): // a row whose id is made from its values cannot have changed
+	case !r.Upsert:
+		return cmp.Or(r.compare(ctx, it), r.judgeDifference(ctx, it))
+	case len(it.claims) == 0:
+		return r.compare(ctx, it)
+	default: // this finds what it drops. It is judged once it has the items that it claims
+		err := r.compare(ctx, it)
+		it.err = nil
+		return err
+	}
+	return nil
+}
+
+// readRecord gives a row its record, if the collection shows one. It reads the space's whole collection, once.
+func (r *run) readRecord(ctx context.Context, space *spaceState, it *item) (err error) {
+	if !it.exists {
+		return nil
+	} else if space.records == nil {
+		if space.records, err = r.load(ctx, space.name); err != nil {
+			return err
+		}
+	}
+	stored, isShown := space.records[it.row.id]
+	var record map[string]any
+	if delete(space.records, it.row.id); !isShown {
+		return nil
+	} else if err := json.Unmarshal(stored.data, &record); err != nil {
+		return err
+	}
+	it.record, err = r.shape.read(it.row.id, record)
+	it.seen = *stored.seen
+	return err
+}
+
+func (r *run) load(ctx context.Context, space string) (map[string]storedRecord, error) {
+	records := map[string]storedRecord{}
+	for after := new(string); after != nil; {
+		page, at, err := r.Client.Records(ctx, space, r.Collection, r.Version, *after)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range page.Records {
+			id, _ := record["id"].(string)
+			data, _ := json.Marshal(record) // it has come from JSON
+			records[id] = storedRecord{data, &at.Cursor}
+		}
+		after = page.Next
+	}
+	return records, nil
+}
+
+// sends reports whether a row has an edit to send, or has had it applied.
+func (r *run) sends(it *item) bool {
+	return it.err == nil && !r.DryRun && len(it.ops) > 0 && (r.Upsert || !it.exists)
 }
 
 // submit sends items in order, in requests that a proxy will pass. Those that create are apart from those that update.
 func (r *run) submit(ctx context.Context, space *spaceState, items []*item) error {
+	items = slices.DeleteFunc(slices.Clone(items), func(it *item) bool { return !r.sends(it) })
 	for len(items) > 0 {
 		request, bytes := model.Edits{Version: r.Version, Fingerprint: r.version.Fingerprint, Writer: r.writer, OnlyNew: !items[0].exists}, 0
 		for i, it := range items {
-			edit := model.Edit{Seq: space.edits + uint64(i) + 1, Seen: it.seen, Ops: it.listOps}
-			if len(edit.Ops) == 0 {
-				edit.Ops = []lens.NamedOp{it.op}
-			}
-			edit.Ops = append(it.moves(), edit.Ops...)
+			edit := model.Edit{Seq: space.edits + uint64(i) + 1, Seen: it.seen, Ops: it.ops}
 			encoded, _ := json.Marshal(edit) // it holds only JSON values
 			if bytes += len(encoded); i > 0 && (bytes > admin.BodyBytes || it.exists != items[0].exists) {
 				break
@@ -159,13 +255,29 @@ func (r *run) submit(ctx context.Context, space *spaceState, items []*item) erro
 		for i, verdict := range verdicts {
 			if verdict.Status != model.Applied {
 				items[i].err = errors.New(verdict.Reason)
-			} else if items[i].op.Base != nil {
-				if err := r.confirm(ctx, items[i]); err != nil {
-					return err
-				}
 			}
 		}
 		space.edits, items = space.edits+uint64(len(verdicts)), items[len(request.Edits):]
+	}
+	return nil
+}
+
+// confirm reads each record whose lists were to change, since that depends on other rows and on colleagues too.
+func (r *run) confirm(ctx context.Context, rows []*item) error {
+	for _, it := range rows {
+		if it.err != nil || r.DryRun || !r.Upsert || !slices.ContainsFunc(it.differs, r.shape.isList) {
+			continue
+		}
+		document, _, err := r.Client.Record(ctx, it.space, r.Collection, it.row.id, r.Version)
+		record, malformed := r.shape.read(it.row.id, document)
+		if err := cmp.Or(err, malformed); err != nil {
+			return err
+		}
+		for _, path := range it.row.differences(record) {
+			if document != nil && r.shape.isList(path) && slices.Contains(it.differs, path) {
+				it.err = fmt.Errorf("the record has been updated, but its list %s still differs", path)
+			}
+		}
 	}
 	return nil
 }

@@ -1,274 +1,219 @@
 package importer
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// A storedRecord is kept as JSON, which is several times smaller than its maps.
-type storedRecord struct {
-	data []byte
-	seen *model.Cursor
+// A plan works out the edit that makes a record equal its row. Each of its ops names one record or item by its id, and has
+// only the fields that differ. So the server never has to guess which item is meant, and never makes a copy of one.
+type plan struct {
+	*run
+	ctx context.Context
+	it  *item
+	// listed has each item that the row names, as it is stored. That is nil for a new one.
+	listed map[recordID]*node
+	ops    []lens.NamedOp
+	// dropped are the items that leave the record's lists.
+	dropped []*node
+	// refusal makes the row bad, and failure ends the import.
+	refusal, failure error
 }
 
-// load reads a space's collection, once.
-func (r *run) load(ctx context.Context, space *spaceState) error {
-	if space.records != nil {
-		return nil
+// compare finds how a record differs from its row, and the ops that change just that. It leaves the dropped items to the caller.
+func (r *run) compare(ctx context.Context, it *item) error {
+	p := &plan{run: r, ctx: ctx, it: it, listed: map[recordID]*node{}}
+	for item := range it.row.below() {
+		p.listed[item.key()] = it.brought[item.key()].node
 	}
-	space.records, space.holders = map[string]storedRecord{}, map[recordID]string{}
-	for after := new(string); after != nil; {
-		page, at, err := r.Client.Records(ctx, space.name, r.Collection, r.Version, *after)
-		if err != nil {
-			return err
+	for item := range it.record.below() {
+		if _, isListed := p.listed[item.key()]; isListed {
+			p.listed[item.key()] = item
 		}
-		for _, record := range page.Records {
-			id, _ := record["id"].(string)
-			data, _ := json.Marshal(record) // it has come from JSON
-			if space.records[id] = (storedRecord{data, &at.Cursor}); r.Upsert {
-				r.noteHolder(space, id, record)
-			}
-		}
-		after = page.Next
 	}
-	return nil
+	it.differs = p.change(it.row, it.record, lens.NamedOp{})
+	if it.ops, it.dropped = p.ops, p.dropped; r.Upsert && len(it.differs) > 0 {
+		it.err = cmp.Or(p.refusal, r.check(p.ops...))
+	}
+	return p.failure
 }
 
-// compare finds how a record differs from its row, and for an upsert gives the item the op that changes just that.
-// A record that has been deleted, moved or erased does not differ.
-func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
-	if it.record != nil {
-		return r.compareWith(ctx, it, it.record)
-	} else if err := r.load(ctx, space); err != nil {
-		return err
-	}
-	stored, live := space.records[it.op.ID]
-	var record map[string]any
-	if delete(space.records, it.op.ID); !live {
-		return r.failIfReverted(ctx, it)
-	} else if err := json.Unmarshal(stored.data, &record); err != nil {
-		return err
-	} else if it.seen = *stored.seen; r.Upsert && r.putOff(space, it, record) {
-		return nil
-	}
-	return r.compareWith(ctx, it, record)
-}
-
-func (r *run) compareWith(ctx context.Context, it *item, record map[string]any) error {
-	changed := r.changes(it, record)
-	for _, id := range it.claims { // their places have yet to be written
-		changed[r.pathOf(id)], _ = valueAt(it.op.Set, r.pathOf(id))
-	}
-	if err := r.leaveToFormulas(ctx, it, changed); err != nil {
-		return err
-	} else if it.differs = slices.Sorted(maps.Keys(changed)); !r.Upsert {
-		return r.judgeDifference(ctx, it)
-	}
-	if it.unfit != nil { // a row that only lacks some required field is good enough
-		r.fillFrom(record, it.op.Set)
-		if it.err = r.check(it); it.err != nil {
-			return nil
+// change adds the ops that make a stored record or item as a row has it, and returns the paths at which they differ.
+// op has the item's new parent and position, if any.
+func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
+	op.Op, op.Collection, op.ID, op.Set = lens.Update.String(), stored.name, stored.id, map[string]any{}
+	first := len(p.ops)
+	for _, path := range row.differences(stored) {
+		before := len(p.ops) + len(p.dropped) + len(op.Set)
+		if list := row.lists[path]; list != nil {
+			p.changeList(list, stored.key(), row.items[path], stored.items[path])
+		} else {
+			p.changeField(path, row, stored, &op)
+		}
+		if len(p.ops)+len(p.dropped)+len(op.Set) > before {
+			differs = append(differs, path)
 		}
 	}
-	if it.op.Set = changed; !slices.ContainsFunc(it.differs, r.isList) {
-		it.op.Op = lens.Update.String()
-		return nil
+	if len(op.Set) > 0 || op.Parent != "" || op.Position != "" {
+		p.ops = slices.Insert(p.ops, first, op)
 	}
-	it.op.Base = record // only a create may hold a whole list, and it writes no field that equals its base
-	op := it.op
-	op.Set, op.Base = maps.Clone(changed), maps.Clone(record)
-	for _, path := range it.differs {
-		if !r.isList(path) {
+	for _, path := range row.followers(differs) { // only an op that sets nothing else surely writes a value that is on show
+		p.ops = append(p.ops, lens.NamedOp{Op: op.Op, Collection: op.Collection, ID: op.ID, Set: map[string]any{path: stored.values[path]}})
+	}
+	return differs
+}
+
+func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
+	f, have, given := row.fields[path], stored.values[path], row.values[path]
+	if given == nil && f.list != nil {
+		p.checkDrop(f.list, stored.key())
+	}
+	switch {
+	case given == nil && p.followsFormula(stored, f):
+		delete(row.values, path) // so it says nothing of the field, as it would for a new record
+	case f.list != nil && !showsFirst(f.list): // an update replaces such a list only if it says what it replaces
+		whole := *op
+		whole.Parent, whole.Position, whole.Set, whole.Base = "", "", map[string]any{path: f.wanted(have, given, nil)}, map[string]any{path: have}
+		p.ops = append(p.ops, whole)
+	default:
+		op.Set[path] = f.wanted(have, given, &p.refusal)
+	}
+}
+
+// changeList adds the ops that give a parent the items that a row lists, in their order.
+func (p *plan) changeList(list *shape, parent recordID, given, stored []*node) {
+	found, places := p.find(list, given, stored), map[*node]int{}
+	for i, item := range stored {
+		places[item] = i
+	}
+	// New items stand last. One that comes from elsewhere has its old position.
+	isInOrder, last := true, 0
+	for _, item := range found {
+		place, stays := places[item]
+		if item == nil {
+			place, stays = len(stored), true
+		}
+		isInOrder, last = isInOrder && stays && place >= last, place
+	}
+	for i, item := range given {
+		var op lens.NamedOp
+		if _, stays := places[found[i]]; !stays {
+			op.Parent = parent.id
+		}
+		if !isInOrder {
+			op.Position = fmt.Sprintf("d%04d", i) // in a fractional index, 'd' announces four digits
+		}
+		if delete(places, found[i]); found[i] == nil {
+			p.create(item, op)
+		} else {
+			p.restore(found[i])
+			p.change(item, found[i], op)
+		}
+		p.refusal = cmp.Or(p.refusal, p.checkShown(item, found[i]))
+	}
+	for _, item := range stored {
+		if _, leaves := places[item]; !leaves {
 			continue
 		}
-		have, _ := valueAt(record, path)
-		it.listOps = slices.Concat(it.listOps, r.takeItemUpdates(op.Set, op.Base, path, have), r.itemOps(path, have, changed[path], len(it.claims) > 0))
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Keys(op.Set)), r.isList) {
-		r.fillFrom(record, op.Set)
-	} else {
-		op.Op, op.Base = lens.Update.String(), nil
-	}
-	if len(op.Set) > 0 {
-		it.listOps = slices.Insert(it.listOps, 0, op)
-	}
-	return nil
-}
-
-// takeItemUpdates takes the stored items out of a set's list and its base, and returns updates of just the fields in which they differ.
-// It leaves those whose own lists differ, and all of a list in which some item has no id.
-func (r *run) takeItemUpdates(set, base map[string]any, path string, have any) (ops []lens.NamedOp) {
-	wanted, stored := idsOf(set[path]), idsOf(have)
-	if len(wanted) == 0 || slices.Contains(wanted, "") {
-		return nil
-	}
-	var rest []any
-	restBefore := []any{} // an item that only the base has would be deleted
-	for i, want := range set[path].([]any) {
-		at := slices.Index(stored, wanted[i])
-		if at < 0 {
-			rest = append(rest, want)
-			continue
-		}
-		old, changed := have.([]any)[at].(map[string]any), maps.Clone(want.(map[string]any))
-		maps.DeleteFunc(changed, func(name string, v any) bool {
-			return r.shape.at(path).item.at(name).agrees(old[name], v)
-		})
-		if slices.ContainsFunc(r.version.Tables, func(t schema.Table) bool {
-			inner, isInner := strings.CutPrefix(t.Name, r.Collection+"."+path+".")
-			_, differs := valueAt(changed, inner)
-			return isInner && differs
-		}) {
-			rest, restBefore = append(rest, want), append(restBefore, old)
-		} else if len(changed) > 0 {
-			ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: r.Collection + "." + path, ID: wanted[i], Set: changed})
-		}
-	}
-	if set[path], base[path] = rest, restBefore; rest == nil {
-		delete(set, path)
-	}
-	return ops
-}
-
-// failIfReverted makes a row bad if a revert has deleted its record, since whoever imports it again expects the record back.
-func (r *run) failIfReverted(ctx context.Context, it *item) error {
-	isReverted := false
-	err := r.eachEvent(ctx, it, func(event *model.Event) {
-		if event.Written.Op == lens.Delete.String() && event.Written.ID == it.op.ID {
-			_, isReverted = model.SelectionOf(event.Author)
-		}
-	})
-	if isReverted {
-		it.err = fmt.Errorf("a revert has deleted the record %.60q: undo that revert and import with --upsert, or give the row a new id", it.op.ID)
-	}
-	return err
-}
-
-func (r *run) isList(path string) bool {
-	table := r.version.Table(r.Collection + "." + path)
-	return table != nil && table.List != nil && table.List.Form != schema.AsFirst
-}
-
-// changes returns, by path, the values of a row that a record lacks.
-func (r *run) changes(it *item, record map[string]any) map[string]any {
-	changed := map[string]any{}
-	for _, field := range r.fields {
-		want, given := valueAt(it.op.Set, field.Path)
-		if !given && !slices.ContainsFunc(it.emptied, func(path string) bool { return strings.HasPrefix(field.Path+".", path+".") }) {
-			continue
-		}
-		have, _ := valueAt(record, field.Path)
-		isList := field.Kind == schema.JSON && r.isList(field.Path)
-		if slot := r.slots[field.Path]; want == nil && slot != nil {
-			want = slot.Default
-		} else if want == nil && isList {
-			want = []any{}
-		}
-		if !r.shape.at(field.Path).agrees(canonical(field.Kind, have), canonical(field.Kind, want)) {
-			changed[field.Path] = want
-		}
-	}
-	return changed
-}
-
-// itemOps removes and orders the items of a list. A create does that itself only if some item has no id.
-func (r *run) itemOps(path string, have, want any, hasNewcomers bool) (ops []lens.NamedOp) {
-	wanted, list := idsOf(want), r.Collection+"."+path
-	if !r.isList(path) || slices.Contains(wanted, "") {
-		return nil
-	}
-	var order []string
-	for _, id := range idsOf(have) {
-		if slices.Contains(wanted, id) {
-			order = append(order, id)
-		} else if id != "" {
-			ops = append(ops, lens.NamedOp{Op: lens.Delete.String(), Collection: list, ID: id})
-		}
-	}
-	for i, id := range wanted {
-		if hasNewcomers || !slices.Equal(order, wanted[:len(order)]) { // in a fractional index, 'd' announces four digits
-			ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: list, ID: id, Position: fmt.Sprintf("d%04d", i)})
-		}
-	}
-	return ops
-}
-
-// idsOf returns the id of each item of a list, or "" for one that has none.
-func idsOf(list any) (ids []string) {
-	items, _ := list.([]any)
-	for _, item := range items {
-		members, _ := item.(map[string]any)
-		id, _ := members["id"].(string)
-		ids = append(ids, id)
-	}
-	return ids
-}
-
-// confirm reads a record whose lists have been written, since a create leaves some items that it does not name.
-func (r *run) confirm(ctx context.Context, it *item) error {
-	record, _, err := r.Client.Record(ctx, it.space, r.Collection, it.op.ID, r.Version)
-	for _, id := range it.drops {
-		r.takeOut(record, id) // it may be waiting for its new record
-	}
-	for path := range r.changes(it, record) {
-		if record != nil && r.isList(path) {
-			it.err = fmt.Errorf("the record has been updated, but its list %s still differs: delete the items that it should not have", path)
-		}
-	}
-	return err
-}
-
-// fillFrom gives a set a record's values for the required fields that it does not mention.
-func (r *run) fillFrom(record, set map[string]any) {
-	for path, slot := range r.slots {
-		if _, given := valueAt(set, path); !given && !slot.Nullable() {
-			set[path], _ = valueAt(record, path)
+		p.checkDrop(list.table, parent)
+		if _, isListed := p.listed[item.key()]; !isListed {
+			p.dropped = append(p.dropped, item)
 		}
 	}
 }
 
-// valueAt returns the value at a path, in an object that may nest, and whose keys may hold dots.
-func valueAt(object map[string]any, path string) (any, bool) {
-	if v, ok := object[path]; ok {
-		return v, true
-	}
-	for key, v := range object {
-		if rest, ok := strings.CutPrefix(path, key+"."); ok {
-			if inner, isObject := v.(map[string]any); v == nil {
-				return nil, true
-			} else if v, ok := valueAt(inner, rest); isObject && ok {
-				return v, true
-			}
+// find returns the stored item that each of a row's is, or nil for a new one. One with no id is found by its values.
+func (p *plan) find(list *shape, given, stored []*node) []*node {
+	found := make([]*node, len(given))
+	var unnamed []int
+	for i, item := range given {
+		if found[i] = p.listed[item.key()]; item.id == "" {
+			unnamed = append(unnamed, i)
 		}
 	}
-	return nil, false
+	free := slices.DeleteFunc(slices.Clone(stored), func(item *node) bool { _, isListed := p.listed[item.key()]; return isListed })
+	if len(unnamed) == 0 || len(free) == 0 {
+		return found
+	} else if showsFirst(list.table) || len(unnamed) == len(given) && slices.EqualFunc(given, free, (*node).agrees) {
+		return free
+	}
+	var o overlay
+	if len(unnamed) == len(given) { // among items with ids, one that has none is likelier to be new
+		o.doubt = &p.refusal
+	}
+	have := expr.MapItems(free, func(item *node) any { return item.likeness(given, false) })
+	want := expr.MapItems(unnamed, func(i int) any { return given[i].likeness(given, true) })
+	for i, at := range o.pair(list.asArray(), have, want) {
+		if at >= 0 {
+			found[unnamed[i]] = free[at]
+		}
+	}
+	return found
 }
 
-// canonical returns one spelling for all the values of a field that mean the same.
-func canonical(kind schema.Kind, v any) any {
-	text, isText := v.(string)
-	if isText && kind == schema.Decimal {
-		return withoutZeros(text)
-	} else if t, err := time.Parse(time.RFC3339, text); kind == schema.Timestamp && err == nil {
-		return t.UTC().Format(time.RFC3339Nano)
+// asArray returns the type that a list would have if it were an array of its items' contents.
+func (s *shape) asArray() schema.Type {
+	item := schema.Type{Kind: schema.Object, Fields: map[string]schema.Type{}}
+	for _, path := range s.paths() {
+		if item.Fields[path] = (schema.Type{Kind: schema.JSON}); !s.isList(path) {
+			item.Fields[path] = s.fields[path].Type
+		}
 	}
-	return v
+	return schema.Type{Kind: schema.Array, Of: &item}
 }
 
-// withoutZeros drops the zeros at the end of a plain number's fraction. It leaves any other text as it is.
-func withoutZeros(text string) string {
-	if strings.Contains(text, ".") && expr.ValidDecimal(text) {
-		return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+// likeness returns the content by which an item is paired. That of a row's item has a key for each path that it speaks of.
+// That of a stored one lacks the fields that have formulas, unless some given item speaks of them.
+func (n *node) likeness(given []*node, isGiven bool) map[string]any {
+	content := n.content(false)
+	for _, path := range n.paths() {
+		speaks := func(item *node) bool { _, isField := item.values[path]; return isField || item.items[path] != nil }
+		if isGiven && speaks(n) && content[path] == nil {
+			content[path] = nil
+		} else if n.fields[path].isComputed() && !slices.ContainsFunc(given, speaks) {
+			delete(content, path)
+		}
 	}
-	return text
+	return content
+}
+
+// create adds the ops for a new item. op has its parent, and perhaps its position.
+func (p *plan) create(item *node, op lens.NamedOp) {
+	op.Op, op.Collection, op.ID, op.Set = lens.Create.String(), item.name, cmp.Or(item.id, rand.Text()), item.filled()
+	p.ops = append(p.ops, op)
+	for _, path := range slices.Sorted(maps.Keys(item.items)) {
+		p.changeList(item.lists[path], recordID{op.Collection, op.ID}, item.items[path], nil)
+	}
+}
+
+// restore brings back an item that the row lists, if it has been deleted.
+func (p *plan) restore(item *node) {
+	if p.it.brought[item.key()].isDeleted {
+		// An edit that names only deleted records is rejected, so this one names the row's too.
+		p.ops = append(p.ops, p.it.record.op(lens.Update), item.op(lens.Restore))
+	}
+}
+
+func (n *node) op(kind lens.OpKind) lens.NamedOp {
+	return lens.NamedOp{Op: kind.String(), Collection: n.name, ID: n.id}
+}
+
+// checkDrop refuses to remove the one item that a version shows of a list if another would take its place.
+// The record would still differ from its row, and each run would remove one more.
+func (p *plan) checkDrop(list *schema.Table, parent recordID) {
+	if !p.Upsert || !showsFirst(list) {
+		return
+	}
+	count, err := p.countItems(p.ctx, p.it.space, parent, list)
+	if p.failure = cmp.Or(p.failure, err); count > 1 {
+		p.refusal = fmt.Errorf("%s is the first of %d items, and the next would take its place: remove it at a version that shows them all", list.List.Path, count)
+	}
 }

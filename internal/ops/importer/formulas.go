@@ -1,0 +1,70 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// followsFormula reports whether a field has a formula, and has never been written.
+func (p *plan) followsFormula(stored *node, f *field) bool {
+	if !f.isComputed() {
+		return false
+	}
+	isWritten, err := p.isWritten(p.ctx, p.it.space, stored.key(), f.slot)
+	p.failure = cmp.Or(p.failure, err)
+	return !isWritten
+}
+
+// isComputed reports whether a field, which may be nil, starts from a formula in some version.
+func (f *field) isComputed() bool {
+	return f != nil && f.slot != nil && slices.ContainsFunc(f.slot.Field(), (*lens.Slot).HasFormula)
+}
+
+// followers returns the fields that are as a row has them, but which a formula may change once some other paths are written.
+func (n *node) followers(written []string) (paths []string) {
+	var changing []schema.Slot
+	for _, path := range written {
+		changing = append(changing, n.slotsAt(path)...)
+	}
+	for _, path := range n.computed {
+		if n.values[path] != nil && !slices.Contains(written, path) && slices.ContainsFunc(changing, func(s schema.Slot) bool { return n.fields[path].reads[s] }) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// slotsAt returns the slots by which a formula of any version can read a field or a list.
+func (s *shape) slotsAt(path string) (slots []schema.Slot) {
+	switch f := s.fields[path]; {
+	case f == nil:
+		return []schema.Slot{s.lists[path].table.Link.Slot}
+	case f.list != nil:
+		return []schema.Slot{f.list.Link.Slot}
+	case f.slot != nil:
+		for _, form := range f.slot.Field() {
+			slots = append(slots, form.ID)
+		}
+	}
+	return slots
+}
+
+// addInputs adds to a set the slots that the formulas of a field read, directly or through other formulas.
+func addInputs(inputs map[schema.Slot]bool, t *lens.Translator, slot *lens.Slot) map[schema.Slot]bool {
+	for _, form := range slot.Field() {
+		for _, formula := range t.Catalog().Version(form.ID.Version()).Formulas {
+			for i := 0; formula.Slot == form.ID && i < len(formula.Inputs); i++ {
+				for _, input := range []schema.Slot{formula.Inputs[i].Slot, formula.Inputs[i].Via, formula.Inputs[i].Key} {
+					if input != 0 && !inputs[input] && t.Slot(input) != nil {
+						inputs[input] = true
+						addInputs(inputs, t, t.Slot(input))
+					}
+				}
+			}
+		}
+	}
+	return inputs
+}
