@@ -110,6 +110,7 @@ type Client struct {
 	takesNothing bool
 	// unsavedEntries are the entries of the catalog that have found no room.
 	unsavedEntries map[string][]byte
+	arrivals       *arrivals
 	reserved       bool      // the storage is known to hold the reserve
 	erasing        bool      // the storage has yet to be rid of old copies of erased values
 	nextScrub      time.Time // before which no commit tries that again
@@ -307,6 +308,9 @@ func locked[T any](c *Client, field *T) T {
 func (c *Client) update(change func() error) error {
 	c.mu.Lock()
 	err := context.Cause(c.closed)
+	if err == nil {
+		err = c.takeArrivals()
+	}
 	if err == nil {
 		err = change()
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -118,29 +116,6 @@ func (d *device) Welcome(welcome *wire.Welcome) error {
 		c.shown.SetEpoch(welcome.Epoch)
 		c.saveIdentity()
 		return nil
-	})
-}
-
-func (d *device) Catalog(text string) error {
-	var entry schema.Entry
-	if err := json.Unmarshal([]byte(text), &entry); err != nil {
-		return fmt.Errorf("%w: a catalog entry: %w", session.ErrProtocol, err)
-	}
-	c := (*Client)(d)
-	return c.update(func() error {
-		if entry.Revision <= c.catalog.Revision() {
-			return nil
-		}
-		catalog, err := c.catalog.Apply(entry)
-		if err == nil {
-			err = c.setCatalog(catalog)
-		}
-		if err == nil {
-			c.unsavedEntries[entryKey(entry.Revision)] = []byte(text)
-			_ = c.commitEntries() // only the feeds have to wait for that
-			c.askAboutHeld(entry.Revision, firstHeldWait)
-		}
-		return err
 	})
 }
 

@@ -21,6 +21,9 @@ func Publish(c *schema.Catalog, f File) (e schema.Entry, changed bool, err error
 		return e, false, err
 	}
 	v, err := Compile(c, f)
+	if err == nil {
+		err = checkChains(c, f, v)
+	}
 	if err != nil {
 		return e, false, err
 	}

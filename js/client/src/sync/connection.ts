@@ -2,7 +2,7 @@
 
 import { isFull, messageOf } from "../base/errors.js";
 import { dropHistory } from "../store/history.js";
-import { device, QUEUE } from "../store/layout.js";
+import { CATALOG, device, QUEUE } from "../store/layout.js";
 import { askAboutHeld } from "../store/queue.js";
 import { makeRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
@@ -33,6 +33,9 @@ const RENEW_FRACTION = 0.7;
 const RENEW_AGAIN_MS = 5000;
 /** How long one transaction spends on frames. Each costs an fsync, so it is longer than other slices of work. */
 const RECORD_MS = 16;
+/** To record an entry of the catalog compiles all of it. So once that has so many, an entry waits this long for the next. */
+const LONG_CATALOG = 32;
+const LULL_MS = 50;
 /** A socket cannot be told to wait, so one that is this far ahead of the disk is dropped. */
 const MAX_INBOX_BYTES = 128 << 20;
 /** How long a connection that is stuck for lack of room stays, before the next tries again. */
@@ -247,6 +250,7 @@ export class Connection {
   private async drain(): Promise<void> {
     try {
       do {
+        if (this.store.rows.all(CATALOG).size >= LONG_CATALOG) await this.gatherEntries();
         if (restoredTo(this.inbox[0])) this.store.hearOfRestore(restoredTo(this.inbox[0]));
         // The reserve is for getting the queue through, and not for a download.
         const way = this.store.rows.all(QUEUE).size > 0 ? "transact" : "grow";
@@ -261,6 +265,15 @@ export class Connection {
       this.fail(error);
     }
     this.draining = undefined;
+  }
+
+  private async gatherEntries(): Promise<void> {
+    const { inbox } = this;
+    for (let had = 0; had < inbox.length && inbox.at(-1)!.kind === "catalog";) {
+      if (this.inboxBytes > MAX_INBOX_BYTES / 4) return;
+      had = inbox.length;
+      await new Promise((resume) => setTimeout(resume, LULL_MS));
+    }
   }
 
   private take(count: number): void {
