@@ -10,7 +10,7 @@
 
 We did not merge the words instead. "Pump A", a rejected "Valve B" and then "Valve C" would give "Pump C", which nobody wrote. Nor is every such write doubted, since most are corrections of the very value that was rejected.
 
-The first form of this fix asked only whether the author had any unread rejection, and took no account of why. It gave a needless conflict once in a fault run, and an independent test got one for each correction of a phone number or a depth that a rule had refused. Now the rejected edit must have written the field. If a rule refused it, only a value that takes nothing of it back is doubted, and none in a field that was empty.
+The first form of this fix asked only whether the author had any unread rejection, and took no account of why. In two of six fault runs it gave a needless conflict to a base that had been read through a wrong lens. An independent test got one for each correction of a phone number or a depth that a rule had refused. Now the rejected edit must have written the field. If a rule refused it, only a value that takes nothing of it back is doubted, and none in a field that was empty.
 
 **Test.** [rejected.yaml](../../spec/vectors/lenses/rejected.yaml), [refused_test.go](../../model/resolve/refused_test.go) and [on_rejected_test.go](../../internal/shard/decide/on_rejected_test.go).
 

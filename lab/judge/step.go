@@ -106,7 +106,7 @@ func (j *Judge) Replaced(t *lens.Translator, key lens.Key, before, after *lens.R
 		}
 		for _, c := range f.writes {
 			if isAmended && len(t.Slot(c.slot.ID).Field()) > 1 { // its author may have been shown a wrong value
-				c.by.isStale, c.by.isDoubtful = true, c.by.isDoubtful || f.figures != nil
+				c.by.isStale, c.by.isDoubtful = true, c.by.isDoubtful || f.figures != nil || s.followsRejectedWrite(c)
 			}
 		}
 	}

@@ -178,9 +178,13 @@ func (s step) keepsRejectedValue(c change, present value.Raw) bool {
 	isKept := func(word string) bool { return slices.Contains(words, word) }
 	keeps := math.Abs(figure(c.value)-figure(c.base)) < math.Abs(figure(c.value)-figure(present)) ||
 		c.slot.Def.Type.Kind == schema.String && slices.ContainsFunc(wordOrMark.FindAllString(c.base.Text(), -1), isKept)
-	return keeps && slices.ContainsFunc(s.rejectedBefore(s.by, s.key), func(o *op) bool {
-		return slices.ContainsFunc(o.Writes, func(w lens.Write) bool {
-			return w.Value == c.base && w.Slot == c.slot.ID || len(c.slot.Field()) > 1 && slices.ContainsFunc(c.slot.Field(), isSlot(w.Slot))
-		})
+	wroteBase := func(o *op) bool { w := o.Find(c.slot.ID); return w != nil && w.Value == c.base }
+	return keeps && (slices.ContainsFunc(s.rejectedBefore(s.by, s.key), wroteBase) || len(c.slot.Field()) > 1 && s.followsRejectedWrite(c))
+}
+
+// followsRejectedWrite reports whether the author of a change had had a write to its field rejected.
+func (s step) followsRejectedWrite(c change) bool {
+	return slices.ContainsFunc(s.rejectedBefore(c.by, s.key), func(o *op) bool {
+		return slices.ContainsFunc(c.slot.Field(), func(form *lens.Slot) bool { return o.Find(form.ID) != nil })
 	})
 }

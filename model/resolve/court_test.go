@@ -20,7 +20,7 @@ type court struct {
 	untold [][2]*deed
 }
 
-func (c *crew) judge() {
+func (c *crew) openCourt() *court {
 	t := c.server.Translator()
 	court := &court{crew: c, judges: map[string]*jobJudge{}, public: lens.NewState(t)}
 	court.verdictBook = verdictBook{
@@ -28,6 +28,17 @@ func (c *crew) judge() {
 		sideOf: court.lostSide, isCalm: c.isCalm,
 	}
 	court.readConflicts()
+	return court
+}
+
+func (c *crew) noteMixedWords() {
+	for id, j := range c.openCourt().judges {
+		c.mixedWords[id] = j.mixesWords
+	}
+}
+
+func (c *crew) judge() {
+	t, court := c.server.Translator(), c.openCourt()
 	for _, d := range c.deeds {
 		d.isApplied = false
 	}
@@ -78,7 +89,7 @@ func (c *court) readConflicts() {
 				return members(doc["notes"])
 			}
 			if c.judges[id] == nil {
-				c.judges[id] = &jobJudge{facts: map[string]string{}, owners: map[string][]claimant{}}
+				c.judges[id] = &jobJudge{facts: map[string]string{}, owners: map[string][]claimant{}, mixesWords: c.mixedWords[id]}
 			}
 			if d := c.deeds[step.Stamp.Op]; d != nil && state.Record(step.Key.Table, id).Exists() {
 				for _, change := range d.changes {

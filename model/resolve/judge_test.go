@@ -259,7 +259,9 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 	mayRecountToo := func(a addition) bool {
 		return a.amount < 0 && !a.isIncrement && a.settle == nil && a.user != d.user && !view.sure[a.key]
 	}
-	if d.isCreate || explained < 4 || !d.isIncrement && number(c.value) < base && slices.ContainsFunc(j.sums, mayRecountToo) {
+	// A form that is older than its user's own addition may repeat that, even if her additions since have come to nothing.
+	isOwnUnshown := func(a addition) bool { return a.user == d.user && !view.any[a.key] }
+	if d.isCreate || explained < 4 || !d.isIncrement && now != base && slices.ContainsFunc(j.sums, isOwnUnshown) || !d.isIncrement && number(c.value) < base && slices.ContainsFunc(j.sums, mayRecountToo) {
 		book.allow(d, d)
 	}
 	since := -1

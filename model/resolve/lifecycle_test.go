@@ -75,6 +75,8 @@ type crew struct {
 	ends []uint64
 	// wrongUntil is the last position before the amendment.
 	wrongUntil uint64
+	// mixedWords has the records whose notes were beyond judging in a lost history. A replay in turn brings that back.
+	mixedWords map[string]bool
 }
 
 type worker struct {
@@ -363,6 +365,7 @@ func (c *crew) amend() {
 func (c *crew) restore() {
 	if len(c.backups) > 0 {
 		c.ends = append(c.ends, c.server.Head().Position)
+		c.noteMixedWords()
 		c.server.Restore(pick(c.dice, c.backups...))
 		c.tell("restore, to %d entries", len(c.server.Log))
 		c.isCalm = false
@@ -407,7 +410,7 @@ func (c *crew) actions() []action {
 }
 
 func playLifecycle(t *trial) {
-	c := &crew{trial: t, deeds: map[lens.OpKey]*deed{}, parents: map[string]string{}, firsts: map[uint64]uint64{}, tokens: 1000}
+	c := &crew{trial: t, deeds: map[lens.OpKey]*deed{}, parents: map[string]string{}, firsts: map[uint64]uint64{}, mixedWords: map[string]bool{}, tokens: 1000}
 	second := secondJobs
 	if c.isWrong = t.chance(0.3); c.isWrong {
 		second = strings.NewReplacer("street, city, post", "post, city, street", "12", "3").Replace(second)

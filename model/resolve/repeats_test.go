@@ -56,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749} {
+	for _, seed := range []int{507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749, 1440, 4248, 43860, 68779} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -78,8 +78,8 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 43860, conflictsAreReal}, {playLifecycle, 68779, conflictsAreReal},
-		{playValues, 702124, valuesAreRight},
+		{playLifecycle, 3872, conflictsAreReal}, {playLifecycle, 4888, conflictsAreReal}, {playLifecycle, 414, lateIsTold},
+		{playLifecycle, 5322, valuesAreRight}, {playValues, 702124, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)

@@ -138,6 +138,7 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 		}
 	default:
 		bag, gone := j.of(c.thing), without(members(change.shown), members(change.value))
+		stood := slices.Clone(bag.owners)
 		bag.owners = slices.DeleteFunc(bag.owners, func(o *owner) bool {
 			if slices.Contains(gone, o.value) {
 				j.lose(c.thing, o, edit, true)
@@ -145,7 +146,8 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 			return slices.Contains(gone, o.value)
 		})
 		for _, member := range gone {
-			if c.kind == "text" && len(without(members(change.value), members(change.shown))) > 0 {
+			wasGone := !slices.ContainsFunc(stood, func(o *owner) bool { return o.value == member })
+			if c.kind == "text" && wasGone && len(without(members(change.value), members(change.shown))) > 0 {
 				j.allowRivals(c.thing, member, edit)
 			}
 			bag.cutters[member] = append(bag.cutters[member], edit.author)
@@ -161,7 +163,7 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 	}
 }
 
-// allowRivals allows an edit that replaces a word to conflict with the unseen words of those who have cut that word too.
+// allowRivals allows an edit that replaces a word which is gone to conflict with the unseen words of those who have cut that word too.
 func (j *valuesJudge) allowRivals(f *fact, word string, edit *meaning) {
 	for _, o := range j.of(f).owners {
 		if slices.Contains(j.of(f).cutters[word], o.author) {
