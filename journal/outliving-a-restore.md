@@ -28,7 +28,6 @@ At first a list under five minutes old counted as complete, so that a planned mo
 
 ## What is left
 
-- A backup of 0.1 keeps its tokens, as it did in that release. No store has its lists, so otherwise every upgrade by restore would sign the whole fleet out. A token that was revoked after such a backup works again, unless `--since` is given.
 - A store cannot know that a later cluster has run on another. The operator must name that one.
 
 ## Setting edits aside

@@ -142,6 +142,10 @@ export class World {
   command = (...args) =>
     this.offline(...args, "--url", this.url, "--token", this.token());
 
+  /** The flags with which a restore keeps tokens, as release 0.1 always did. */
+  tokenFlags = () =>
+    this.offline("restore", "--help").match(/--keep-tokens/) ?? [];
+
   /** Writes a file for a command, and returns its path. */
   text(name, content) {
     fs.mkdirSync(path.dirname(this.at(name)), { recursive: true });

@@ -500,7 +500,7 @@ const runs = {
     } catch {} // a backup may need no such step
     o.world.offline("restore", "--check", o.world.at("backup"));
     await o.world.start(["restored"]);
-    o.world.command("restore", o.world.at("backup"));
+    o.world.command("restore", o.world.at("backup"), ...o.world.tokenFlags());
     await o.serve(["restored"]);
   },
   /** The old directory of a single node, which the release had filled from that backup. */

@@ -184,6 +184,17 @@ test("an upgraded node can be restarted and backed up, and the backup restored",
   assert.equal((await read(w, "late")).bolts, 113);
 });
 
+for (const flags of [[], ["--keep-tokens"]])
+  test(`a restore of an old backup revokes every token unless it is told not to (${flags})`, async (t) => {
+    const w = unpack(t);
+    await w.start(["restored"]);
+    w.command("restore", w.at("backup"), ...flags);
+    const status = async (subject) =>
+      (await w.http("catalog", { token: w.oldToken(subject) })).status;
+    assert.equal(await status("thief"), 401);
+    assert.equal(await status("somebody-else"), flags.length > 0 ? 200 : 401);
+  });
+
 test("a node refuses a directory of release 0.1, and an undone upgrade leaves every file as it was", async (t) => {
   const w = unpack(t),
     dir = w.at("single"),

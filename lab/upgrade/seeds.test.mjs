@@ -357,7 +357,7 @@ for (let seed = FIRST; seed <= LAST; seed++)
 
     await w.stop(Array(3).fill("SIGKILL"));
     await w.start(["restored"], ...PROMPT);
-    w.command("restore", w.at("last"));
+    w.command("restore", w.at("last"), ...w.tokenFlags());
     agree("restored", await settle(w, expected));
     await w.stop(["SIGKILL"]);
     fs.rmSync(w.dir, { recursive: true });

@@ -63,7 +63,7 @@ func Open(dir string) (*Backup, error) {
 }
 
 // Converted returns the backup in dir, which is of an earlier format, once its parts have been converted into another directory.
-// It decodes those, and measures them for the manifest. To restore it is an upgrade, which signs nobody out.
+// It decodes those, and measures them for the manifest.
 func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
 	m.Format = machine.BackupFormat
 	for part := range m.Parts {
@@ -76,7 +76,7 @@ func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
 			return nil, fmt.Errorf("%s: %w", file.Name(), err)
 		}
 	}
-	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, KeepTokens: true, dir: dir, parts: parts}, nil
+	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, dir: dir, parts: parts}, nil
 }
 
 func (b *Backup) decode(data []byte) error {

@@ -99,7 +99,7 @@ undo those edits, give --set-aside.
 Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
 backup or "erase list" beside it, or the old cluster's file store, or whatever --since names. If only
 backups are left, later erasures are undone, so at a terminal the command asks first. It then also
-revokes every token but yours, unless you give --keep-tokens or the backup is of release 0.1.`,
+revokes every token but yours, unless you give --keep-tokens.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			b, discard, err := openBackupAt(cmd, args[0], at)
@@ -116,7 +116,7 @@ revokes every token but yours, unless you give --keep-tokens or the backup is of
 			if err := learnLists(cmd.Context(), cmd.ErrOrStderr(), b, client, since); err != nil {
 				return err
 			}
-			if b.SetAside, b.KeepTokens = setAside, b.KeepTokens || keepTokens; !b.HasAllErased && isTerminal(cmd.ErrOrStderr()) && isTerminal(os.Stdin) {
+			if b.SetAside, b.KeepTokens = setAside, keepTokens; !b.HasAllErased && isTerminal(cmd.ErrOrStderr()) && isTerminal(os.Stdin) {
 				if err := askToUndoErasures(cmd, b); err != nil {
 					return err
 				}
