@@ -350,6 +350,12 @@ func TestWhichPointsAFollowerKeeps(t *testing.T) {
 			}
 		}
 	}
+	for n := 600; n <= 2400; n += 360 { // from now on a round begins every six hours
+		many = append(many, backup.Point{Number: uint64(n), Began: minute(n), Finished: minute(n)})
+	}
+	if got := (backup.Retention{Keep: 12 * time.Hour}).Kept(many, minute(2400)); got[0] != 1680 {
+		t.Errorf("with longer gaps, the points of these minutes are kept: %v", got)
+	}
 	if p := must.Get(backup.PointAt(points, minute(21).Add(-time.Second))); p.Number != 2 {
 		t.Errorf("point %d may hold what came after the time", p.Number)
 	}

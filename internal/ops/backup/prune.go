@@ -24,6 +24,9 @@ type Retention struct {
 // thinTo is both how long every point is kept, and how far apart the older ones are.
 const thinTo = time.Hour
 
+// nearGaps is how many gaps between points are around one, on each side.
+const nearGaps = 3
+
 // Kept returns the numbers of the points to keep, of at least one. Both are in order.
 func (r Retention) Kept(points []Point, now time.Time) (numbers []uint64) {
 	oldest := r.oldest(points, now)
@@ -51,20 +54,22 @@ func (r Retention) oldest(points []Point, now time.Time) int {
 	return 0
 }
 
-// agesOf returns how long before the last point each had finished. A gap that runs backwards, or is far longer than the others, counts
-// as a usual one. It may come from a wrong clock, on whose word nothing is removed.
+// agesOf returns how long before the last point each had finished. A gap that runs backwards, or is far longer than most others and than
+// most of those around it, counts as a usual one. It may come from a wrong clock, on whose word nothing is removed.
 func agesOf(points []Point) []time.Duration {
 	ages := make([]time.Duration, len(points))
-	gaps := ages[:len(points)-1]
+	gaps := make([]time.Duration, len(points)-1)
 	if len(gaps) == 0 {
 		return ages
 	}
 	for i := range gaps {
 		gaps[i] = points[i+1].Finished.Sub(points[i].Finished)
 	}
-	usual := max(0, slices.Sorted(slices.Values(gaps))[(len(gaps)-1)/2])
+	median := func(of []time.Duration) time.Duration { return max(0, slices.Sorted(slices.Values(of))[(len(of)-1)/2]) }
+	usual := median(gaps)
 	for i, gap := range slices.Backward(gaps) {
-		if gap < 0 || gap > 2*max(usual, thinTo) {
+		nearby := median(gaps[max(i-nearGaps, 0):min(i+nearGaps+1, len(gaps))]) // --every may have been changed
+		if gap < 0 || gap > 2*max(usual, nearby, thinTo) {
 			gap = usual
 		}
 		ages[i] = ages[i+1] + gap
