@@ -190,7 +190,8 @@ func Start(config Config) (*Node, error) {
 	keeper.Store(decisions)
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Leader: leader, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Files: n.Files, Eraser: eraser, Revocations: revoked, Lasting: decisions, Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Files: n.Files, Eraser: eraser, Revocations: revoked, Lasting: decisions, FlushSightings: sightings.ServeFlushes(member),
+		Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.polling = polling.New(member, config.Cluster.Logger)
 	n.registerMetrics(registry, shared, sweeper, decider)

@@ -6,7 +6,7 @@
 
 **Cause.** The server took Ana's create for the last word on the photo's parent. Until Bo is back, it cannot tell this story from the one in which he did nothing, and in which the photo must go within the hour.
 
-**Fix.** The erasure is refused as `devices_absent` until the devices that the backup lists for the space have synced, unless it says `now`. Two other designs were weighed, and not built. To keep the child hidden until everybody is back would report an erasure as done while its values stay for weeks. To bring the child back from Bo's copy would need an erased id to be usable again on every device, and could not bring back a file that he had not downloaded. The first form of the fix took an upgrade from release 0.1 for a restore, so erasures failed after one. `lab/released` showed that.
+**Fix.** The erasure is refused as `devices_absent` until the devices that the backup lists for the space have synced, unless it says `now`. Two other designs were weighed, and not built. To keep the child hidden until everybody is back would report an erasure as done while its values stay for weeks. To bring the child back from Bo's copy would need an erased id to be usable again on every device, and could not bring back a file that he had not downloaded. The first form of the fix took an upgrade from release 0.1 for a restore, so erasures failed after one. `lab/released` showed that. It also missed devices that had first synced just before the backup, so a backup now has the nodes store what they have seen.
 
 **One case is still open.** A device that first followed the space after the backup is on no list, so nothing waits for it.
 

@@ -1,32 +1,24 @@
 // Promised (docs/backups.md): the edits that devices made after a backup come back. An erasure must not take what they gave away.
 import assert from "node:assert/strict";
-import { SPACE, story, World } from "./world.js";
+import { story, World } from "./world.js";
 
 const create = (collection, id) => ({ op: "create", collection, id });
 const erase = (w, record, how = {}) => w.http(`records/${record}/erase?version=1`, how);
 
 /** After the backup, Ana adds a photo to the wrong job, and Bo gives it to the right one. */
 async function restored() {
-  const w = await World.start(
+  const w = await World.start([
     [
-      [
-        "{create: jobs, fields: {title: string}}",
-        "{create: notes, fields: {text: string}}",
-        "{create: photos, fields: {caption: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
-      ],
+      "{create: jobs, fields: {title: string}}",
+      "{create: notes, fields: {text: string}}",
+      "{create: photos, fields: {caption: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
     ],
-    { auth: true },
-  );
+  ]);
   await w.post(1, [
     ...["wrong", "right", "old"].map((id) => create("jobs", id)),
     create("notes", "n"),
   ]);
-  const known = async (user) => {
-    const device = await w.device(1, [SPACE], w.token(user, "--write", SPACE));
-    await w.until(() => /last_?synced/i.test(w.cli("devices", "--subject", user, "--json")));
-    return device;
-  };
-  const [ana, bo] = [await known("ana"), await known("bo")];
+  const [ana, bo] = [await w.device(1), await w.device(1)];
   ana.off();
   assert.ok((await erase(w, "jobs/old")).spaces, "nothing has been lost yet");
   w.backup();

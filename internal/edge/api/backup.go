@@ -40,6 +40,7 @@ func (s *Server) backupInfo(c *call) error {
 	if err := s.Shards.Refresh(ctx); err != nil {
 		return err
 	}
+	s.FlushSightings(ctx)
 	revoked, err := s.Revocations.Latest(ctx)
 	if err != nil {
 		return err

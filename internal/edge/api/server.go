@@ -81,7 +81,9 @@ type Config struct {
 	Trail       *trail.Trail
 	Revocations *revocation.List
 	Lasting     *lasting.Keeper
-	Repairs     *repair.Sweeper
+	// FlushSightings has the nodes store what they have lately seen of devices.
+	FlushSightings func(context.Context)
+	Repairs        *repair.Sweeper
 	// Ready returns nil once the node should be sent traffic.
 	Ready   func() error
 	Logger  *slog.Logger

@@ -43,6 +43,8 @@ type Recorder struct {
 
 	unverified *rate.Limiter
 
+	sending [census.MaxHomes]sync.Mutex // held while a batch is on its way
+
 	mu      sync.Mutex
 	waiting [census.MaxHomes]map[device]census.Sighting
 }
@@ -118,6 +120,8 @@ func (r *Recorder) Run(ctx context.Context) {
 
 // flush proposes one batch, and reports whether another should follow at once.
 func (r *Recorder) flush(ctx context.Context, home uint32) (again bool) {
+	r.sending[home].Lock()
+	defer r.sending[home].Unlock()
 	batch := r.take(home)
 	if len(batch) == 0 {
 		return false
