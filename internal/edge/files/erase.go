@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
@@ -31,9 +32,19 @@ func (s *Service) takeSentence(ctx context.Context, shard uint32, q sentence) (n
 	})
 }
 
-// Erase erases the files of a space that only erased values have named, and deletes the bytes in its trash. It returns the spaces
-// from which any of those files came, which then have the same to do. The node must lead the shard.
-func (s *Service) Erase(ctx context.Context, shard uint32, name string) (sources []string, _ error) {
+// TakeSentenced returns the spaces to which one has passed dooms since the last call, which then have the same to do.
+func (s *Service) TakeSentenced(name string) (sources []string) {
+	for key := range s.sentenced.Range {
+		if pair := key.([2]string); pair[0] == name {
+			s.sentenced.Delete(key)
+			sources = append(sources, pair[1])
+		}
+	}
+	return sources
+}
+
+// Erase erases the files of a space that only erased values have named, and deletes the bytes in its trash. The node must lead the shard.
+func (s *Service) Erase(ctx context.Context, shard uint32, name string) error {
 	before, isHeld := map[string]rows.File{}, map[string]bool{}
 	var rewrites uint64
 	dooms, err := listed(s, shard, name, func(v *space.View) (dooms []rows.Doom) {
@@ -46,12 +57,12 @@ func (s *Service) Erase(ctx context.Context, shard uint32, name string) (sources
 		return dooms
 	})
 	if err == nil && len(dooms) > 0 {
-		sources, err = s.carryOut(ctx, shard, name, dooms, before, isHeld, rewrites)
+		err = s.carryOut(ctx, shard, name, dooms, before, isHeld, rewrites)
 	}
 	if err = cmp.Or(err, s.emptyTrash(ctx, shard, name, false)); s.Require(erasureGate) == nil {
 		err = cmp.Or(err, s.emptyTrash(ctx, shard, name, true)) // which needs every shard, so it must not hold up the rest
 	}
-	return sources, err
+	return err
 }
 
 // isClean reports whether a space's records have lost their erased values, which would otherwise keep the files that they name, and
@@ -63,10 +74,10 @@ func isClean(v *space.View, rewrites uint64) bool {
 
 func (s *Service) carryOut(
 	ctx context.Context, shard uint32, name string, dooms []rows.Doom, before map[string]rows.File, isHeld map[string]bool, rewrites uint64,
-) ([]string, error) {
+) error {
 	found, err := s.search(shard, name, "", slices.Collect(maps.Keys(before)), 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	dooms, unasked := s.askBorrowers(ctx, name, dooms, before, found.named)
 	goes := func(d rows.Doom, f rows.File) bool {
@@ -80,7 +91,7 @@ func (s *Service) carryOut(
 	}
 	if len(fates) > 0 {
 		if err := s.Note(ctx, model.Lists{Erased: fates}); err != nil && !is(err, model.StoreFull) { // to erase them makes room
-			return nil, err
+			return err
 		}
 	}
 	// The sources hear first, since an erased row no longer lists them.
@@ -94,8 +105,9 @@ func (s *Service) carryOut(
 	}
 	for source, theirs := range sentences {
 		if _, err := call(ctx, s, source, doomMethod, sentence{source, theirs}); err != nil {
-			return nil, err
+			return err
 		}
+		s.sentenced.Store([2]string{strings.Clone(name), strings.Clone(source)}, nil)
 	}
 	for some := range slices.Chunk(dooms, rowsAtOnce) {
 		err := s.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
@@ -122,10 +134,10 @@ func (s *Service) carryOut(
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return slices.Collect(maps.Keys(sentences)), unasked
+	return unasked
 }
 
 // askBorrowers marks as named the lent files that another space names. It returns the dooms that can be decided now.
@@ -168,7 +180,7 @@ func (s *Service) takeRepeat(ctx context.Context, shard uint32, again model.File
 		return nil
 	})
 	if err == nil && again.Step == model.EraseFile {
-		_, err = s.Erase(ctx, shard, again.Space)
+		err = s.Erase(ctx, shard, again.Space)
 	}
 	return none, err
 }

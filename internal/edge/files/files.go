@@ -95,6 +95,7 @@ type Service struct {
 
 	remembering   sync.Once
 	remembered    []string
+	sentenced     sync.Map // a space, and another to which it has passed dooms -> nothing
 	uploaded      quota.Meter
 	events, bytes *prometheus.CounterVec
 }

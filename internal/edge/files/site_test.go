@@ -38,16 +38,18 @@ const (
 
 type fields = map[string]any
 
-// A watchedStore knows what it holds, and can be made full.
+// A watchedStore knows what it holds, and can be made full or fail.
 type watchedStore struct {
 	filestore.Store
-	full    atomic.Bool
-	folders sync.Map
+	full, down atomic.Bool
+	folders    sync.Map
 }
 
 func (s *watchedStore) Put(ctx context.Context, name string, r io.Reader, size int64, hash string) error {
 	if s.full.Load() {
 		return filestore.ErrFull
+	} else if s.down.Load() {
+		return io.ErrClosedPipe
 	}
 	s.folders.Store(filepath.Dir(name), true)
 	return s.Store.Put(ctx, name, r, size, hash)

@@ -73,7 +73,10 @@ func New(config Config) *Eraser {
 	e := &Eraser{Config: config}
 	orderMethod.Handle(e.Leader, e.takeOrder)
 	markMethod.Handle(e.Leader, e.takeNotice)
-	finishMethod.Handle(e.Leader, e.finish)
+	finishMethod.Handle(e.Leader, func(ctx context.Context, shard uint32, name string) (progress, error) {
+		marked, err := e.finish(ctx, shard, name)
+		return progress{marked, e.Files.TakeSentenced(name)}, err // which has those of the background work too
+	})
 	return e
 }
 
@@ -225,23 +228,22 @@ func (e *Eraser) send(ctx context.Context, order *Order) (answer orderAnswer, er
 	}
 }
 
-// finish does all that is left to do in a space.
-func (e *Eraser) finish(ctx context.Context, shard uint32, name string) (done progress, err error) {
+// finish does all that is left to do in a space, and returns the others that have then marked something.
+func (e *Eraser) finish(ctx context.Context, shard uint32, name string) (marked []string, err error) {
 	for {
 		if _, isBusy := e.turns.LoadOrStore(name, nil); !isBusy {
 			break
 		} else if !pause.For(ctx, rest) {
-			return done, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 	defer e.turns.Delete(name)
 	s := &site{e, ctx, shard, name}
 	// A shard that cannot be told must not keep the values in this one.
 	cleaning := s.clean()
-	done.Marked, err = s.tellOthers()
+	marked, err = s.tellOthers()
 	err = cmp.Or(err, s.askSeats())
-	sources, failure := e.Files.Erase(ctx, shard, name)
-	return progress{done.Marked, sources}, cmp.Or(cleaning, err, failure)
+	return marked, cmp.Or(cleaning, err, e.Files.Erase(ctx, shard, name))
 }
 
 // Run finishes the erasures that have been left in the shards that this node leads, and erases fields there, until ctx ends.

@@ -86,6 +86,17 @@ func (w *work) blankErased(e *edit) *lens.Error {
 	return erased
 }
 
+// unerasedPart returns the bytes of an edit without its ops on erased records.
+func (w *work) unerasedPart(e *edit) string {
+	isErased := func(op lens.Op) bool { return w.isErased(op.Address) }
+	if !slices.ContainsFunc(w.edit.Ops, isErased) {
+		return e.body
+	}
+	part := w.edit
+	part.Ops = slices.DeleteFunc(slices.Clone(part.Ops), isErased)
+	return wire.Freeze(part.Append(nil))
+}
+
 // isRetry reports whether an op that was applied before a restore comes in a new edit, and not in one that its device sends again unasked.
 func (w *work) isRetry(e *edit, op *lens.Op) bool {
 	return op.Again.First == lens.Cursor{} && (op.Again.Key.Writer != w.run.Writer || op.Again.Key.Seq != e.seq)

@@ -138,7 +138,7 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	switch {
 	case isApart && visit == nil:
 		if !anchor.IsHere() && !anchor.Erased && !w.run.Forbidden {
-			files.Lend(w.tx, e.body)
+			files.Lend(w.tx, w.unerasedPart(e))
 		}
 		return nil, w.sendElsewhere(e)
 	case isApart && !visit.Apart:
