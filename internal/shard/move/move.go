@@ -38,9 +38,9 @@ const (
 // entryEffects is the most effects in an entry of the log that freezes, thaws or drops records.
 const entryEffects = 1024
 
-// A device installs each entry by itself, so records arrive in one, or it could show a parent without its children. Only when they are
-// more than arrivalRecords, or a device would be sent more than arrivalBytes, does a further entry begin.
-const arrivalRecords, arrivalBytes = 1 << 15, 16 << 20
+// A device installs each entry by itself, so records arrive in one, or it could show a parent without its children. Only when they
+// would take more than arrivalBytes does a further entry begin, since a frame must fit beside whatever else waits for its subject.
+const arrivalBytes = wire.MaxServerMessageBytes / 2
 
 // A Move describes the seats that are leaving a space.
 type Move struct {
@@ -228,7 +228,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			}
 			notes = append(notes, space.Note{Op: len(effects), Text: tx.Facts().Resolver.Pack(a.Table, record)})
 			effects = append(effects, lens.Effect{Kind: lens.Put, Op: len(effects), Record: a, Whole: &record.Record, Space: parcel.From})
-			s.Moved, size = true, size+record.Weight()
+			s.Moved, size = true, size+t.putBytes()
 		}
 		seat.Put(tx, a.Key, s)
 		seat.PutPast(tx, a, t.past.Leaving(parcel.From, parcel.Number, t.held))
@@ -236,7 +236,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		for _, receipt := range t.Receipts {
 			seat.PutReceipt(tx, a, receipt)
 		}
-		if len(effects) >= arrivalRecords || size >= arrivalBytes || i == len(parcel.Travellers)-1 {
+		if i == len(parcel.Travellers)-1 || size+parcel.Travellers[i+1].putBytes() > arrivalBytes {
 			change := wire.OwnChange(effects...)
 			change.Position, change.Subject = position, parcel.Subject
 			tx.Append(&change, notes...)
@@ -248,6 +248,12 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		notice.Repair(tx, key)
 	}
 	return first
+}
+
+// putBytes returns at least as many bytes as a traveller's record takes in the log.
+func (t *Traveller) putBytes() int {
+	const overhead = wire.MaxSpaceBytes + 32
+	return overhead + len(wire.AppendEffect(&lens.Effect{Kind: lens.Put, Record: t.Address, Whole: &t.Record.Record}, nil))
 }
 
 // settle returns a traveller's record as its new space is to hold it. That space's catalog may have erased a field
