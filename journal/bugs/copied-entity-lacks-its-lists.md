@@ -6,7 +6,7 @@
 
 **Cause.** A parcel had only the entity's own record, and entries are records of their own.
 
-**Fix.** It now has the entries too, at any depth, and the entities to which they refer. If the new space has another record with an entry's id, the move is refused as `id_taken`.
+**Fix.** It now has the entries too, at any depth, and the entities to which they refer. If the new space has another record with an entry's id, the copy gets a new one. We first refused the move, and an independent test showed that a contact who changes customers then stops every later move.
 
 **Test.** `lab/bugs/copied-entities.test.js`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** By reasoning, the cursor of a create does not say which parent was meant.
 
-**Fix.** An op is rejected as `record_missing` if it names a parent, or a destination for an item, that was created after its copy, and that copy is older than the space's floor of histories. The floor now rises before a record expires. Without the second condition, a photo that names a job which the office has yet to create would be rejected too.
+**Fix.** An op is rejected as `record_missing` if it names a parent, or a destination for an item, that was created after its copy, and that copy is older than the space's floor of histories. The floor now rises before a record expires. Without the second condition, a photo that names a job which the office has yet to create would be rejected too. Our first fix also rejected the children of a job that an earlier launch of the same device had created, as an independent test showed.
 
 **Test.** `lab/bugs/expired-parents.test.js`.
 

@@ -54,9 +54,15 @@ story("a moved order finds its customer's lists", async () => {
       );
 });
 
-story("a move is refused if the id of such an entry is taken in the new space", async () => {
+story("an entry is copied under a new id if its own is taken", async () => {
   const { w, ana } = await start();
-  await ana.db.space(OTHER).customers.create({ id: "Acme", contacts: [{ id: "a", name: "Cy" }] });
+  await ana.db.space(OTHER).customers.create({ id: "Acme", contacts: [{ id: "z", name: "Cy" }] });
   await ana.sync();
-  assert.match(JSON.stringify(await move(w, "o")), /id_taken/);
+  await move(w, "o");
+  await ana.sync();
+  const shown = ana.db
+    .space(OTHER)
+    .customers.list()
+    .map((each) => each.contacts.map(({ name, phones }) => name + phones.length));
+  assert.deepEqual(shown, [["Cy0"], ["Mo1", "Al0"]]);
 });

@@ -8,11 +8,11 @@ const JOBS = `{create: jobs, fields: {status: string, notes: {type: string, merg
     visits: {type: list, of: {note: string}}}}`;
 
 /** Backs up one job, and returns three devices that are offline. */
-async function start() {
+async function start(versions = [1, 1, 1]) {
   const w = await World.start([JOBS, "{extract: jobs.visits, into: visits, parent: job_id}"]);
   await w.post(1, { op: "create", collection: "jobs", id: "j", set: { notes: "The seal is new" } });
   w.backup();
-  for (let i = 0; i < 3; i++) (await w.device(1)).off();
+  for (const version of versions) (await w.device(version)).off();
   return [w, ...w.devices];
 }
 
@@ -26,8 +26,13 @@ async function change(user, id, how) {
   await visit(user);
 }
 
-const add = (user, id, at = Infinity) =>
-  change(user, "j", ({ visits }) => void visits.splice(at, 0, { id }));
+/** Adds a visit with no position. */
+async function add(user, id) {
+  await visit(user);
+  await user.s.visits.create({ id, job_id: "j" });
+  await visit(user);
+}
+
 const order = async (w) => (await w.get(1, "jobs", "j")).visits.map(({ id }) => id).join(" ");
 const codes = ({ db }) => db.rejected.map(({ code }) => code);
 
@@ -37,12 +42,12 @@ async function released(w, user) {
 }
 
 story("the entries of a list keep their order, and a new one comes last", async () => {
-  const [w, ana, bo, cy] = await start();
+  const [w, ana, bo, cy] = await start([2, 2, 1]);
   for (let i = 0; i < 9; i++)
     await w.post(1, { op: "create", collection: "jobs", id: `lost-${i}` });
   await add(ana, "a");
   await add(bo, "c");
-  await add(cy, "b", 1);
+  await change(cy, "j", ({ visits }) => void visits.splice(1, 0, { id: "b" }));
   await w.restore();
   await visit(cy, bo, ana);
   await add(ana, "d");
@@ -73,6 +78,31 @@ for (const restores of [1, 2])
     );
     assert.deepEqual(await w.conflicts(1), []);
   });
+
+story(
+  "a held edit does not land on a new job with the lost one's id, unless it is retried",
+  async () => {
+    const [w, , bo] = await start();
+    const create = { op: "create", collection: "jobs", id: "k", set: { status: "open" } };
+    await w.post(1, create);
+    await change(bo, "k", { status: "done" });
+    await change(bo, "k", { visits: [{ id: "v" }] });
+    await w.restore();
+    await bo.sync();
+    await w.post(1, create, { writer: "again" });
+    await w.until(async () =>
+      (await w.http("rejections")).rejections.every(
+        ({ reason, reapplied }) => reapplied || reason.includes("a new record"),
+      ),
+    );
+    const shown = async () =>
+      w.get(1, "jobs", "k").then(({ status, visits }) => [status, visits.length]);
+    assert.deepEqual(await shown(), ["open", 0]);
+    for (const edit of bo.db.rejected) await edit.retry();
+    await bo.sync();
+    assert.deepEqual(await shown(), ["done", 1]);
+  },
+);
 
 for (const isFirst of [true, false])
   story(
@@ -127,6 +157,7 @@ for (const [client, User] of Object.entries({ "the SDK": SdkUser, "the Go client
 story("racing additions to an array keep their order", async () => {
   const w = await World.start([
     "{create: jobs, fields: {checks: {type: array, of: {text: string}}}}",
+    "{extract: jobs.checks, parent: job_id}",
   ]);
   await w.post(1, { op: "create", collection: "jobs", id: "j", set: { checks: [] } });
   w.backup();

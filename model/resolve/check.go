@@ -84,40 +84,10 @@ func (d *decision) check() *lens.Error {
 			return &lens.Error{Code: lens.IDTaken, Reason: reason}
 		}
 	}
-	return cmp.Or(d.checkParents(op.Writes), d.checkExpiredParents())
-}
-
-// meansExpiredRecord reports whether the present op was made on a copy that is older than a record. An expired record frees its id.
-// A retry is exempt, since its user may have created the record again for it.
-func (d *decision) meansExpiredRecord(key lens.Key) bool {
-	op, read, r := d.op, d.op.Seen.Cursor, d.Record(key.Table, key.ID)
-	if r == nil || read.Position == 0 || read.Position >= r.Born/lens.MaxOps || read.Epoch != d.by.Epoch || r.Home != "" && r.Arrived == 0 ||
-		op.Program || op.Provisional || op.Again != nil || op.Settle != nil {
-		return false
+	if err := d.checkParents(op.Writes); err != nil {
+		return err
 	}
-	view, claims := d.by.View(d.lineage, aboutSlot(0)), d.claimsOf(key.Table, d.record(key))
-	return claims.birth != nil && !view.Saw(claims.birth) && !slices.ContainsFunc(claims.creates, view.Saw)
-}
-
-// checkExpiredParents rejects an op that would put its record or its item below the namesake of an expired record. An author may name
-// a parent that she has never seen, so only one whose copy is old enough to have had an expired record is doubted.
-func (d *decision) checkExpiredParents() *lens.Error {
-	if d.op.Seen.Cursor.Position >= d.edit.Expired {
-		return nil
-	}
-	var parents []lens.Key
-	for _, link := range d.t.BoundAbove(d.op.Table) {
-		if id := d.op.Text(link.Slot); id != "" && !d.IsEntity(link.Table) {
-			parents = append(parents, lens.Key{Table: link.Table, ID: id})
-		}
-	}
-	if d.op.Move != nil {
-		parents = append(parents, d.op.Move.To.Key)
-	}
-	if i := slices.IndexFunc(parents, d.meansExpiredRecord); i >= 0 {
-		return &lens.Error{Code: lens.RecordMissing, Reason: d.name(parents[i]) + " is newer than this edit, which may have meant an expired record with that id"}
-	}
-	return nil
+	return cmp.Or(d.checkExpiredParents(), d.checkSuccessors())
 }
 
 // creatorOf returns the op that created a record. One that the history lacks is taken to be from the first epoch.

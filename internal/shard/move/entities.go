@@ -3,11 +3,15 @@ package move
 import (
 	"maps"
 	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Each space has its own entity of any id, so one does not move with a record that refers to it. But the record should not find it
@@ -88,31 +92,38 @@ func referencesToEntities(catalog *schema.Catalog) map[schema.Slot][]schema.Link
 }
 
 // wantedCopies returns the puts of those of a parcel's entities of which a space has never had a record, with those of their entries.
-// clashes says that it has left out an entry, since the space has another record with that id.
-func (p *Parcel) wantedCopies(v *space.View) (puts []lens.Effect, clashes bool) {
+// An entry gets a new id if the space has another record with its own.
+func (p *Parcel) wantedCopies(v *space.View) (puts []lens.Effect) {
 	if len(p.Entities) == 0 {
-		return nil, false
+		return nil
 	}
-	isWanted, lists := map[lens.Key]bool{}, linksOfLists(v.Translator().Catalog())
+	idOfCopy, lists := map[lens.Key]string{}, linksOfLists(v.Translator().Catalog())
+	isTaken := func(key lens.Key) bool { return v.Record(key.Table, key.ID).Exists() || seat.Read(v, key) != nil }
 	for _, put := range p.Entities {
-		link, isEntry := lists[put.Record.Table]
-		if isEntry && !isWanted[lens.Key{Table: link.Table, ID: put.Whole.Text(link.Slot)}] {
-			continue
-		} else if v.Record(put.Record.Table, put.Record.ID).Exists() || seat.Read(v, put.Record.Key) != nil {
-			clashes = clashes || isEntry
+		key := put.Record.Key
+		if link, isEntry := lists[key.Table]; isEntry {
+			parent := idOfCopy[lens.Key{Table: link.Table, ID: put.Whole.Text(link.Slot)}]
+			if parent == "" {
+				continue
+			}
+			put.Whole = put.Whole.Clone()
+			put.Whole.Last(link.Slot).Value, _ = value.Encode(parent)
+			for isTaken(put.Record.Key) {
+				put.Record.ID = strconv.FormatUint(xxh3.HashString(put.Record.ID), 36)
+			}
+		} else if isTaken(key) {
 			continue
 		}
-		puts, isWanted[put.Record.Key] = append(puts, put), true
+		puts, idOfCopy[key] = append(puts, put), put.Record.ID
 	}
-	return puts, clashes
+	return puts
 }
 
 // newEntities returns the wanted copies as a space is to log them.
 // Anybody there could write to them already, so their cells take the position of the arrival: nobody who is behind that has seen them.
 func (p *Parcel) newEntities(v *space.View, position uint64) (puts []lens.Effect) {
 	erased := v.Translator().Catalog().Erased()
-	wanted, _ := p.wantedCopies(v)
-	for _, put := range wanted {
+	for _, put := range p.wantedCopies(v) {
 		redactor := lens.Redactor{Fields: v.Translator().Catalog().ErasedItemFields()}
 		redactor.Cells(&put.Whole.Cells)
 		put.Whole.Cells = slices.DeleteFunc(slices.Clone(put.Whole.Cells), func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })

@@ -180,7 +180,7 @@ func (p *Parcel) obstacleIn(v *space.View) Obstacle {
 			obstacle = IDTaken
 		}
 	}
-	if _, clashes := p.wantedCopies(v); clashes || obstacle == None && p.sharesItemIDs(v) {
+	if obstacle == None && p.sharesItemIDs(v) {
 		return IDTaken
 	}
 	return obstacle

@@ -1,0 +1,70 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// Expiry and a restore both free an id. These checks keep a late op from the record that has taken it.
+
+// meansExpiredRecord reports whether the present op was made on a copy that is older than a record. An expired record frees its id.
+// A retry is exempt, since its user may have created the record again for it.
+func (d *decision) meansExpiredRecord(key lens.Key) bool {
+	op, read, r := d.op, d.op.Seen.Cursor, d.Record(key.Table, key.ID)
+	if r == nil || read.Position == 0 || read.Position >= r.Born/lens.MaxOps || read.Epoch != d.by.Epoch || r.Home != "" && r.Arrived == 0 ||
+		op.Program || op.Provisional || op.Again != nil || op.Settle != nil {
+		return false
+	}
+	view, claims := d.by.View(d.lineage, aboutSlot(0)), d.claimsOf(key.Table, d.record(key))
+	return claims.birth != nil && !view.Saw(claims.birth) && !slices.ContainsFunc(claims.creates, view.Saw)
+}
+
+// checkExpiredParents rejects an op that would put its record or its item below the namesake of an expired record. An author may name
+// a parent that she has never seen, so only one whose copy is old enough to have had an expired record is doubted.
+func (d *decision) checkExpiredParents() *lens.Error {
+	if d.op.Seen.Cursor.Position >= d.edit.Expired {
+		return nil
+	}
+	parents := d.parentsByID()
+	// A device names no pending create of a parent that only another version makes one.
+	isDoubted := func(key lens.Key) bool { return d.meansExpiredRecord(key) && d.creatorOf(d.record(key)).IsColleague(d.by) }
+	if i := slices.IndexFunc(parents, isDoubted); i >= 0 {
+		return &lens.Error{Code: lens.RecordMissing, Reason: d.name(parents[i]) + " is newer than this edit, which may have meant an expired record with that id"}
+	}
+	return nil
+}
+
+// checkSuccessors rejects a held op from before a restore, if a record that it names has been created anew since it was held.
+// Only a create that returns from the lost history is surely of the record that its author meant.
+func (d *decision) checkSuccessors() *lens.Error {
+	if read := d.op.Seen.Cursor.Epoch; d.edit.First == 0 || read == d.by.Epoch || read == 0 && !WasApplied(d.op) {
+		return nil
+	}
+	for _, key := range append(d.parentsByID(), d.op.Key) {
+		r := d.record(key)
+		if r.Public() == nil || r.Born/lens.MaxOps < d.edit.First {
+			continue
+		}
+		birth := d.creatorOf(r)
+		hasReturned := birth.Repeats || birth.Seen.Cursor.Epoch != 0 && birth.Seen.Cursor.Epoch != birth.Epoch && !birth.Program
+		if !hasReturned && birth.Epoch != d.op.Seen.Cursor.Epoch {
+			return &lens.Error{Code: lens.RecordMissing, Reason: d.name(key) + " was lost in a restore, and a new record has its id: retry the edit if it is meant for that one"}
+		}
+	}
+	return nil
+}
+
+// parentsByID returns the parents and the destination that the present op names by their ids alone.
+func (d *decision) parentsByID() (parents []lens.Key) {
+	for _, link := range d.t.BoundAbove(d.op.Table) {
+		isOwn := slices.ContainsFunc(d.op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot && !p.Needs.IsZero() })
+		if id := d.op.Text(link.Slot); id != "" && !isOwn && !d.IsEntity(link.Table) {
+			parents = append(parents, lens.Key{Table: link.Table, ID: id})
+		}
+	}
+	if d.op.Move != nil && d.op.Move.ToNeeds.IsZero() {
+		parents = append(parents, d.op.Move.To.Key)
+	}
+	return parents
+}
