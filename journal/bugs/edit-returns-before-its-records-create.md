@@ -6,7 +6,7 @@
 
 **Cause.** By reasoning, edits are decided in the order in which they return.
 
-**Fix.** Such an edit is held, as one is that rests on a create which a rule holds, and the create releases it. At first any create did. An independent test showed that the edit then lands on another job that has taken the lost one's id, or doubles work that its author has entered again. So a create that has not returned from the lost history now ends the hold with a plain rejection.
+**Fix.** Such an edit is held, as one is that rests on a create which a rule holds, and the create releases it. At first any create did. An independent test showed that the edit then lands on another job that has taken the lost one's id, or doubles work that its author has entered again. So a create that has not returned from the lost history now ends the hold with a plain rejection. It also showed that a drag of an entry whose create was held was skipped. That is now held too.
 
 The edit keeps its code, which stays true if the create never returns. `rule_undecided` would have needed no change to the clients, but would have blamed a rule. An SDK of release 0.2 is expected to list the edit as `reapplied` afterwards.
 

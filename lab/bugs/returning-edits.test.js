@@ -33,7 +33,8 @@ async function add(user, id) {
   await visit(user);
 }
 
-const order = async (w) => (await w.get(1, "jobs", "j")).visits.map(({ id }) => id).join(" ");
+const order = async (w, job = "j") =>
+  (await w.get(1, "jobs", job)).visits.map(({ id }) => id).join(" ");
 const codes = ({ db }) => db.rejected.map(({ code }) => code);
 
 async function released(w, user) {
@@ -103,6 +104,18 @@ story(
     assert.deepEqual(await shown(), ["done", 1]);
   },
 );
+
+story("the drag of an entry waits with the entry's create", async () => {
+  const [w, ana, bo] = await start();
+  await ana.s.jobs.create({ id: "k", visits: [{ id: "a" }, { id: "b" }] });
+  await visit(ana);
+  await change(bo, "k", ({ visits }) => void visits.push({ id: "c" }));
+  await bo.s.jobs.update("k", ({ visits }) => void visits.unshift(visits.pop()));
+  await w.restore();
+  await visit(bo, ana);
+  await released(w, bo);
+  assert.equal(await order(w, "k"), "c a b");
+});
 
 for (const isFirst of [true, false])
   story(

@@ -39,7 +39,10 @@ func (d *decision) isMoot() bool {
 	if WasApplied(d.op) {
 		isIdle = d.op.IsBare() || isIdle && !d.op.Needs.IsZero() // its own device's create would have returned first
 	}
-	return (isIdle || d.op.Withdraws()) && d.Record(d.op.Table, d.op.ID) == nil
+	if !isIdle && !d.op.Withdraws() || d.Record(d.op.Table, d.op.ID) != nil {
+		return false
+	}
+	return !d.OnlyPlaces(d.op) || d.edit.AwaitsReturn == nil || !d.edit.AwaitsReturn(d.op.Key)
 }
 
 // WasApplied reports whether an op says that it was applied in a history which a restore may have lost.

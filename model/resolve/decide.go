@@ -33,6 +33,8 @@ type Edit struct {
 	FirstEpoch uint64
 	// Expired is the position through which the space's deletes may have expired.
 	Expired uint64
+	// AwaitsReturn, unless nil, reports whether the create of a record is held until something returns after a restore.
+	AwaitsReturn func(lens.Key) bool
 	// Judge, unless nil, is called after each op for each record that it has written. before is nil for a new record.
 	// src is the space with the edit's ops so far. An error rejects the edit.
 	Judge func(op int, key lens.Key, before, after *lens.Record, src lens.Source) *lens.Error

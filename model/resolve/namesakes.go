@@ -28,7 +28,9 @@ func (d *decision) checkExpiredParents() *lens.Error {
 	}
 	parents := d.parentsByID()
 	// A device names no pending create of a parent that only another version makes one.
-	isDoubted := func(key lens.Key) bool { return d.meansExpiredRecord(key) && d.creatorOf(d.record(key)).IsColleague(d.by) }
+	isDoubted := func(key lens.Key) bool {
+		return d.meansExpiredRecord(key) && d.creatorOf(d.record(key)).IsColleague(d.by)
+	}
 	if i := slices.IndexFunc(parents, isDoubted); i >= 0 {
 		return &lens.Error{Code: lens.RecordMissing, Reason: d.name(parents[i]) + " is newer than this edit, which may have meant an expired record with that id"}
 	}

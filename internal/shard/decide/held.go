@@ -245,17 +245,27 @@ func (w *work) noteConflicts(effects []lens.Effect) {
 
 // holdIfAwaited turns a rejection for want of a record into a hold, if a held edit would create that record, or if it may yet return.
 func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
-	if problem.Code == lens.RecordMissing && w.holdsAny() {
-		for row := range w.tx.Rows(HeldRows, rowsAbout(creatorRow, e.missing), "") {
-			if lastNumber(row) >= cmp.Or(e.first, w.position()) {
-				continue
-			} else if creator := KeptAt(w.tx.View, lastNumber(row)); creator != nil && creator.Code != lens.RuleUndecided {
-				return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
-			}
-			return rejection(lens.RuleUndecided, "it depends on an earlier edit, which the rules cannot judge yet")
+	if problem.Code == lens.RecordMissing {
+		if code := w.holdOfCreate(e, e.missing); code == lens.RuleUndecided {
+			return rejection(code, "it depends on an earlier edit, which the rules cannot judge yet")
+		} else if code != "" {
+			return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
 		}
 	}
 	return w.awaitsReturn(e, problem)
+}
+
+// holdOfCreate returns the code of a held edit before this one that would create a record, or "".
+func (w *work) holdOfCreate(e *edit, record lens.Key) lens.Code {
+	if !w.holdsAny() {
+		return ""
+	}
+	for row := range w.tx.Rows(HeldRows, rowsAbout(creatorRow, record), "") {
+		if lastNumber(row) < cmp.Or(e.first, w.position()) {
+			return cmp.Or(KeptAt(w.tx.View, lastNumber(row)), &Kept{Code: lens.RuleUndecided}).Code
+		}
+	}
+	return ""
 }
 
 // Held ranges over the positions of the held edits after one, in order, and says of each whether it is due.
