@@ -142,10 +142,16 @@ func (f *field) cleared() any {
 	return f.Bare(f.fallback.Decode())
 }
 
+// isOnShow reports whether an op is compared with a record, which may be nil. A device that creates a deleted record was not showing
+// it. A program may have read it before it was deleted.
+func (b *builder) isOnShow(r *Record) bool {
+	return r.IsLive() || r.Exists() && (!b.op.Create || b.Program)
+}
+
 // read reports whether the author saw the record, and reads it the first time.
 func (b *builder) read() bool {
 	if src := b.seen(); !b.isRead && src != nil {
-		if r := src.Record(b.op.Table, b.op.ID); r.IsLive() || r.Exists() && !b.op.Create {
+		if r := src.Record(b.op.Table, b.op.ID); b.isOnShow(r) {
 			b.shown, b.born = b.Fold(b.op.Table, b.started(b.shape.formulas, subject{b.op.ID, r, src})), r.Born
 			for i := 0; b.Program && len(b.named) > 1 && i < len(b.shape.fields); i++ {
 				b.rereads.Add(b.op.Key, b.shape.fields[i].Slot, r.Cells)
