@@ -6,8 +6,8 @@
 
 **Cause.** Each op reads the whole value, both when a program's op is lowered and when any op is merged. Only the values that an edit logs were bounded, and these ops log little or nothing.
 
-**Fix.** An edit may read 8 MiB again, and is then rejected as `too_large` and kept. Text counts an eighth, since it is quicker to read. The first reading of each field is free, so no edit of one op for each record is affected. The same edits now end in 0.9 to 3.1 s.
+**Fix.** An edit may read 8 MiB again, and is then rejected as `too_large` and kept. A text is quicker to read, so it counts an eighth if it merges, and otherwise 1/128. At first every text counted an eighth, which refused an edit that another test needs. The first reading of each field is free, so no edit of one op for each record is affected. The edits to the array and the set now end in 1.7 to 3.1 s. A retry after `too_large` now sends each op as an edit of its own, in both clients, since the same edit could never be applied.
 
 **Test.** `TestAnEditMayReadALargeValueAgainOnlySoOften` in [long_edits_test.go](../../model/resolve/long_edits_test.go).
 
-**Cost.** Such an edit must be sent as several.
+**Cost.** Such an edit is no longer applied as a whole. The SDK of release 0.2 keeps it, but retries it whole, so it waits for an upgrade of the app.

@@ -154,7 +154,7 @@ func (b *builder) read() bool {
 		if r := src.Record(b.op.Table, b.op.ID); b.isOnShow(r) {
 			b.shown, b.born = b.Fold(b.op.Table, b.started(b.shape.formulas, subject{b.op.ID, r, src})), r.Born
 			for i := 0; b.Program && len(b.named) > 1 && i < len(b.shape.fields); i++ {
-				b.rereads.Add(b.op.Key, b.shape.fields[i].Slot, r.Cells)
+				b.rereads.Add(b.op.Key, b.shape.fields[i].Slot, r.Cells, false)
 			}
 		}
 	}

@@ -328,7 +328,7 @@ func (d *draft) array(sh *shape, id string) (any, error) {
 	r := src.Record(sh.Slot, id).Clone()
 	got := d.FoldField(f.Slot, d.started(sh.formulas, subject{id, r, src}))[f.Index]
 	if d.Program {
-		d.rereads.Add(Key{sh.Slot, id}, f.Slot, r.Cells)
+		d.rereads.Add(Key{sh.Slot, id}, f.Slot, r.Cells, false)
 	}
 	if got.Untranslated && d.IsWritten(f.Slot, r.Cells) {
 		return nil, fmt.Errorf("this version cannot show the %s that %s has", sh.Collection(), quote(id))

@@ -11,8 +11,8 @@ import (
 const (
 	// maxRereadBytes bounds the values that the ops of one edit read again, after an earlier op has.
 	maxRereadBytes = 8 << 20
-	// textDiscount is about how much quicker a text is to read than an array, a map or JSON of its size.
-	textDiscount = 8
+	// These are about how much quicker a text is to read than an array, a map or JSON of its size, by its words and whole.
+	wordsDiscount, textDiscount = 8, 128
 )
 
 var errRereads = &Error{TooLarge, "too many of the edit's ops change the same large values; send them as several edits"}
@@ -28,8 +28,8 @@ type fieldOf struct {
 	first  schema.Slot
 }
 
-// Add notes that an op has read the field of a slot, in a record with some cells.
-func (r *Rereads) Add(record Key, s *Slot, cells []Cell) {
+// Add notes that an op has read the field of a slot, in a record with some cells. byWords says that it merges as text.
+func (r *Rereads) Add(record Key, s *Slot, cells []Cell, byWords bool) {
 	field, largest := s.Field(), 0
 	if key := (fieldOf{record, field[0].ID}); !r.isRead[key] {
 		if r.isRead == nil {
@@ -41,7 +41,9 @@ func (r *Rereads) Add(record Key, s *Slot, cells []Cell) {
 	for i := range cells {
 		for set := range cells[i].All {
 			size := len(set.Value)
-			if set.Value.Tag() == value.TagString {
+			if isText := set.Value.Tag() == value.TagString; isText && byWords {
+				size /= wordsDiscount
+			} else if isText {
 				size /= textDiscount
 			}
 			if size > largest && hasSlot(field, set.Slot) {

@@ -75,7 +75,7 @@ func (e *Edit) Retry() [][]lens.Op {
 			ops[i].Again.Former = earlier.Former
 		}
 	}
-	if e.Verdict != nil && e.Verdict.Code == lens.Parted {
+	if e.Verdict != nil && (e.Verdict.Code == lens.Parted || e.Verdict.Code == lens.TooLarge) {
 		return slices.Collect(slices.Chunk(ops, 1))
 	}
 	return [][]lens.Op{ops}

@@ -128,3 +128,14 @@ func TestOpsFindTheSameHiddenWorkInOneEditAsInSeveral(t *testing.T) {
 		}
 	})
 }
+
+func TestARetryDividesAnEditThatWasTooMuchWork(t *testing.T) {
+	h := newLostHistory()
+	adding := func(i int) lens.NamedOp { return update("jobs", "j", values{"used": 1 + i})[0] }
+	edit := must.Get(h.ana.Edit(1, manyOps(3, adding), false))
+	h.ana.Send(edit, lens.TooLarge)
+	h.ana.Pull()
+	if edits := edit.Retry(); len(edits) != 3 {
+		t.Errorf("its three ops are retried as %d edits", len(edits))
+	}
+}

@@ -119,7 +119,7 @@ func (s *step) write(w *lens.Write) {
 	s.claims.fields = append(s.claims.fields, own)
 	// The edit's result has a bound of its own, which covers a write that logs the whole value.
 	if d := s.decision; d != nil && len(d.edit.Ops) > 1 && f != deletedField && (len(s.effect.Cells) == merged || f.items == nil && len(f.slots) > 1) {
-		d.rereads.Add(s.key, f.slots[0], cells)
+		d.rereads.Add(s.key, f.slots[0], cells, f.MergesWords())
 	}
 }
 

@@ -198,6 +198,11 @@ func (g *Graph) Merges(slot int) bool {
 	return s.rule != "" || isComposite(s.Type) || g.wrappedSet(slot) >= 0
 }
 
+// MergesWords reports whether any slot of the field merges as text.
+func (g *Graph) MergesWords() bool {
+	return slices.ContainsFunc(g.indexes, func(s int) bool { return g.slots[s].rule == schema.MergeText })
+}
+
 func isComposite(t *schema.Type) bool {
 	return t.Of != nil || t.Kind == schema.JSON || t.Kind == schema.Object
 }

@@ -154,7 +154,8 @@ export class Editor {
       const last = this.writerOf(`${rejected.space} retries`);
       if (rejected.code === "record_in_use")
         for (const op of edit.ops) if (kindOf(op) === "delete") op.confirmed = edit.made;
-      const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
+      const isDivided = rejected.code === "parted" || rejected.code === "too_large";
+      const parts = isDivided ? edit.ops.map((op) => [op]) : [edit.ops];
       const queue = (ops: readonly OwnOp[]) =>
         enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq });
       const lost = rejected.code === "record_missing" ? lostEntities(this.options.views, edit) : [];
