@@ -251,6 +251,7 @@ func (e *Eraser) Run(ctx context.Context) {
 	type state struct {
 		loading uint64
 		fields  int
+		period  time.Time // so that new spaces are visited while their logs still show that they are young
 	}
 	for settled := map[uint32]state{}; pause.For(ctx, max(e.Within/pollShare, rest)); {
 		for shard := range uint32(e.Shards.Count()) {
@@ -258,7 +259,7 @@ func (e *Eraser) Run(ctx context.Context) {
 			if facts == nil || facts.Importing || !e.Leader.Leads(shard) {
 				continue
 			}
-			now := state{facts.Loading, len(facts.Translator.Catalog().Erased())}
+			now := state{facts.Loading, len(facts.Translator.Catalog().Erased()), time.Now().Truncate(max(e.Within, time.Hour))}
 			if err := e.visit(ctx, shard, now.fields > 0 && settled[shard] != now); err == nil {
 				settled[shard] = now
 			} else if ctx.Err() == nil {
