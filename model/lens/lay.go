@@ -32,7 +32,7 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
 			c.Set, c.Wide = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
 		} else if s != nil {
-			c.Value = t.besideOthers(s, w, &stamp, r.Cells)
+			c.Value = t.besideOthers(s, op, w, &stamp, r.Cells)
 		}
 		r.Cells = append(r.Cells, c)
 	}

@@ -11,10 +11,10 @@ import (
 
 // besideOthers returns the value that a pending write shows. That has the changes which the slot has had since the write's base,
 // if they are plainly to other parts, words or keys. Wherever the server must decide, it is the value as it was written.
-func (t *Translator) besideOthers(s *Slot, w *Write, stamp *Stamp, cells []Cell) value.Raw {
+func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells []Cell) value.Raw {
 	cut := slices.IndexFunc(s.route, func(h *Hop) bool { return len(h.To) > 1 && len(h.From) == 1 && s.Def.Type.Kind == schema.String })
 	isText, isMap := t.MergeRule(s, stamp.Version) == schema.MergeText, s.Def.Type.Kind == schema.Map
-	if isText && w.Start != "" && w.Value != value.Null {
+	if isText && w.Start != "" && w.Value != value.Null && op.Again == nil { // by the time of a retry, that text is out of date
 		return encoded(withWords(text(w.Base.Apply(w.Value).Decode()), text(w.Value.Decode()), text(w.Start.Decode())))
 	}
 	// Words that arrive later wait for the verdict. The device could only guess their order, and the next write would rest on that.

@@ -49,3 +49,19 @@ func TestNoWordThatHasShownVanishesUnderPendingWrites(t *testing.T) {
 		t.Errorf("he typed %q, and it shows as %q", typed, shown)
 	}
 }
+
+func TestARetryDoesNotBringBackTheWordsThatWereOnShow(t *testing.T) {
+	ana := story.NewSpace(translator(`{create: c, fields: {notes: {type: string, merge: text}}}`)).NewDevice("ana")
+	must.Get(ana.Edit(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: values{"notes": "tap is worn"}}}, false))
+	_, _, form := ana.Get(1, "c", "r")
+	must.Get(ana.Edit(1, update("c", "r", values{"notes": "tap is worn URGENT"}), false))
+	ana.Sync()
+	refused := must.Get(ana.Edit(1, update("c", "r", values{"notes": "old tap is worn"}), false, form))
+	ana.Send(refused, lens.RuleRefused)
+	must.Get(ana.Edit(1, update("c", "r", values{"notes": "tap is worn"}), false))
+	ana.Sync()
+	ana.Retry(refused, 1)
+	if shown, _, _ := ana.Get(1, "c", "r"); shown["notes"] != "old tap is worn" {
+		t.Errorf("it shows %v", shown)
+	}
+}

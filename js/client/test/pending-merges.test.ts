@@ -5,7 +5,7 @@ import { memory } from "../src/storage/memory.js";
 import { launch } from "./support/device.js";
 import { connected, job, logged } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
-import { CREATE, scripted, UPDATE } from "./support/script.js";
+import { CREATE, pass, scripted, UPDATE, verdicts } from "./support/script.js";
 
 const JOBS =
   "{create: jobs, fields: {street: string, city: string, notes: {type: string, merge: text}, stock: {type: map, of: int}}}";
@@ -54,6 +54,20 @@ test("no word that has shown vanishes under pending writes", async () => {
   await jobs.update("a", { notes: typed });
   await line.say(logged(schema, 3, [job(schema, UPDATE, "a", "notes", "The tap is not worn")]));
   expect(jobs.get("a").notes).toBe(typed);
+});
+
+test("a retry does not bring back the words that were on show when it was first saved", async () => {
+  const schema = joined();
+  const { db, jobs, line } = await connected(scripted(), schema, memory());
+  await line.say(logged(schema, 1, [job(schema, CREATE, "a", "notes", "tap is worn")]));
+  const form = jobs.get("a");
+  await line.say(logged(schema, 2, [job(schema, UPDATE, "a", "notes", "tap is worn URGENT")]));
+  await jobs.update(form, { notes: "old tap is worn" });
+  await pass(1000);
+  await line.say(verdicts([{ rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] }]));
+  await line.say(logged(schema, 3, [job(schema, UPDATE, "a", "notes", "tap is worn")]));
+  await db.rejected[0].retry();
+  expect(jobs.get("a").notes).toBe("old tap is worn");
 });
 
 test("a form does not hide what its user changed while it was open", async () => {

@@ -10,7 +10,7 @@ export function besideOthers(
   reader: Translator,
   { slot, route, def, hasIds }: SlotNode,
   base: Value,
-  { value, start }: SlotWrite,
+  { value, start }: Pick<SlotWrite, "value" | "start">,
   stamp: Stamp,
   cells: Cell[],
 ): Value {

@@ -76,7 +76,7 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
       value =
         differs || isCut(node.def.type)
           ? laid(reader, node, write, stamp, cells)
-          : besideOthers(reader, node, baseOf(write), write, stamp, cells);
+          : besideOthers(reader, node, baseOf(write), op.again ? { value } : write, stamp, cells);
     }
     cells.push(makeCell(stamp, write.slot, value, write.fill));
   }
