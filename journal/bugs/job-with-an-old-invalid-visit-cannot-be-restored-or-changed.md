@@ -6,8 +6,8 @@
 
 **Cause.** [The new test of a changed parent's children](parent-leaves-its-child-invalid.md) did not ask whether the edit had made them invalid.
 
-**Fix.** A child refuses the edit only if it passed before. A change to a deleted parent is tested at once, so its restore needs no test.
+**Fix.** A child refuses the edit only if it passed before. A change to a deleted parent, or to its child, is tested at once, so its restore needs no test.
 
 **Test.** [rules-that-read-a-parent.test.js](../../lab/bugs/rules-that-read-a-parent.test.js).
 
-**Cost.** By reasoning, a late edit to a child of a deleted parent reads that parent as null, and can show as invalid once the parent is restored.
+**Cost.** None.

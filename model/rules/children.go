@@ -45,7 +45,7 @@ func (j *Judge) testChildren(r *rule, parentID string) {
 		for _, cell := range slices.Concat(child.Cells, parent.Cells) {
 			j.steps += stepsPerByte * len(cell.Value)
 		}
-		if parent.live = parent.exists; child.parent == parentID && j.shows(r, tb, child) { // a deleted parent may be restored
+		if child.parent == parentID && j.shows(r, tb, child) {
 			verdict, j.verdict = j.verdict, verdict
 			j.test(r, &change{table: tb, before: child, after: child, isOfParent: true}, schema.OnUpdate, parent)
 			verdict, j.verdict = j.verdict, verdict

@@ -168,7 +168,7 @@ func (j *Judge) test(r *rule, c *change, action schema.Action, parent version) {
 			arg = j.value(c.table, c.before, c.table.index(in.Slot))
 		case in.From == schema.FromAfter && action != schema.OnDelete && action != schema.OnMove:
 			arg = j.value(c.table, c.after, c.table.index(in.Slot))
-		case in.From == schema.FromParent && parent.live:
+		case in.From == schema.FromParent && (parent.live || r.Valid && parent.exists): // a deleted one may be restored
 			arg = j.value(c.table.parent, parent, c.table.parent.index(in.Slot))
 		}
 		j.args = append(j.args, arg)

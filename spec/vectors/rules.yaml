@@ -338,5 +338,6 @@
     - [tom, 1, [{op: create, id: k, set: {title: y, photos: [{id: r, url: x}]}}], allowed]
     - [tom, 4, [{op: delete, id: k}], allowed]
     - [tom, 4, [{op: create, id: k, set: {title: x}}], refused named] # it stays deleted, but could be restored
+    - [tom, 4, [{op: update, collection: photos, id: r, set: {url: y}}], refused named]
     - [tom, 4, [{op: restore, id: k}], allowed]
     - [tom, 4, [{op: update, id: k, set: {title: z}}, {op: update, collection: photos, id: r, set: {url: y}}, {op: update, id: k, set: {title: y}}], refused named]

@@ -129,7 +129,7 @@ export class Judge {
         const [child, parent] = [judge.current(table, id), judge.current(link.table, parentId)];
         const change = { table, before: child, after: child, written: [], isOfParent: true };
         if (text(child, link.slot) === parentId && judge.shows(rule, child))
-          judge.test(rule, change, "update", { ...parent, live: parent.exists }); // a deleted one may be restored
+          judge.test(rule, change, "update", parent);
         return judge.objection;
       };
       for (const id of new Set([...this.children(table, link.slot, parentId), ...written])) {
@@ -275,7 +275,7 @@ export class Judge {
     const sides = {
       before: action !== "create" && change.before,
       after: action !== "delete" && change.after,
-      parent: parent?.live && parent,
+      parent: (rule.valid ? parent?.exists : parent?.live) && parent, // a deleted one may be restored
     };
     const inputs = rule.inputs.map(({ from, slot }) => {
       if (from === "auth" || from === "id") return from === "id" ? change.after.id : claims;
