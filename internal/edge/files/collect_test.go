@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
@@ -75,6 +76,19 @@ func TestAnAbsentDeviceKeepsTheFilesOfItsDay(t *testing.T) {
 	}
 	s.pass(2)
 	s.reads(crew, seen, "not_arrived")
+}
+
+// Its edits may wait behind one to a quarantined space.
+func TestADeviceThatConnectsAndCannotSendKeepsTheFilesOfItsDay(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	seen, stuck := s.put(crew, newFile(100)), census.Sighting{Author: "stuck", Spaces: []uint32{census.Tag(crew)}}
+	for i := range uint32(20) {
+		stuck.Work.Pending.Age = i * uint32(10*day/time.Second)
+		stuck.Time, stuck.Work.Time, stuck.Work.Pending.Count = s.now(), s.now(), 1
+		must.Do(t, census.Record(s.ctx, s.nodes[0].Leader, 0, []census.Sighting{stuck}))
+		s.pass(10)
+	}
+	s.reads(crew, seen, "")
 }
 
 func TestAnAbsentDeviceKeepsAFileThatItSawNamedLongBeforeItsUpload(t *testing.T) {

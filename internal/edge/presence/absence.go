@@ -28,7 +28,8 @@ func (a Absences) note(tag uint32, heard time.Time) {
 var absent = query.Read[time.Time, Absences]{Name: "absences", Run: func(r *space.Reader, since time.Time) (Absences, error) {
 	all := Absences{}
 	for s := range census.Sightings(r, census.Sighting{}) {
-		if s.Time.Before(since) || s.Refused != "" {
+		isStuck := s.Work.Pending.Count > 0 && s.Work.Time.Add(-time.Duration(s.Work.Pending.Age)*time.Second).Before(since)
+		if s.Time.Before(since) || s.Refused != "" || isStuck {
 			for _, tag := range s.Spaces {
 				all.note(tag, s.Time)
 			}
@@ -38,7 +39,7 @@ var absent = query.Read[time.Time, Absences]{Name: "absences", Run: func(r *spac
 }}
 
 // AbsentSince finds the devices that may hold edits which they have not been able to send: those that have not been
-// heard since a time, and those that were last turned away.
+// heard since a time, those that were last turned away, and those that report a pending edit from before then.
 func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absences, error) {
 	parts, err := askEachHome(ctx, c, absent, since)
 	if err != nil {
