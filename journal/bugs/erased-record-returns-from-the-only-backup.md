@@ -6,7 +6,7 @@
 
 **Cause.** No copy of the erasure survives.
 
-**Fix.** There is none yet.
+**Fix.** None is possible. A history with the erasure and one without it [leave the same backup](../outliving-a-restore.md#what-no-design-can-do), so a restore does the same in both. The command says up to what time its list is complete, and at a terminal it asks first.
 
 **Test.** It is in [known_test.go](../../internal/ops/backup/known_test.go), and is expected to fail.
 
