@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type Author struct {
 	Seed uint64
 	// Cursor becomes that of each op.
 	Cursor Cursor
+	// Present, unless it is zero, is the cursor of Space. It stands in for that of a program whose base shows all that a delete hides.
+	Present Cursor
 	// Past is nil unless the author is a program with a cursor.
 	Past *Past
 	History
@@ -125,6 +128,7 @@ type draft struct {
 	// These are made once an op needs them.
 	lists         *lists
 	present, past layer
+	awaited       map[Key][]Cell // see [draft.awaitedSlots]
 }
 
 // nextSeed returns another seed each time.
@@ -137,7 +141,7 @@ func isIdle(op *Op) bool { return !op.Create && len(op.Writes) == 0 && op.Move =
 
 // push adds an op, unless it does nothing.
 func (d *draft) push(op Op) {
-	op.Program, op.Seen.Cursor = d.Program, d.Cursor
+	op.Program, op.Seen.Cursor = d.Program, cmp.Or(op.Seen.Cursor, d.Cursor)
 	if !isIdle(&op) {
 		d.date(&op)
 		d.ops = append(d.ops, op)

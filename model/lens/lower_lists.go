@@ -54,7 +54,7 @@ func (b *builder) entries() (ops []entryOp, err error) {
 			return nil, err
 		}
 		w.isRecalled = b.knewOf(b.op.Key) && !b.wasGone()
-		if b.kind == Create && !(b.Space != nil && (b.seen().Record(b.op.Table, b.op.ID).IsLive() || b.knew().Record(b.op.Table, b.op.ID).IsLive())) {
+		if b.kind == Create && !(b.Space != nil && (b.isOnShow(b.seen().Record(b.op.Table, b.op.ID)) || b.knew().Record(b.op.Table, b.op.ID).IsLive())) {
 			ops = append(ops, b.createEntries(&w)...)
 			continue
 		} else if b.Space == nil {

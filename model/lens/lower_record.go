@@ -61,7 +61,7 @@ func (b *builder) build() error {
 		}
 	case b.kind == Delete:
 		b.op.Writes = []Write{{Set: Set{DeletedSlot, True}, Base: value.MakeDiff(False, True)}}
-		b.noteUnseen(sh, b.op.ID, b.name.Base)
+		b.noteUnseen()
 	case b.kind == Restore:
 		b.op.Writes = []Write{{Set: Set{DeletedSlot, False}, Base: value.MakeDiff(True, False)}}
 	}
@@ -326,49 +326,6 @@ func (b *builder) increment(path string, by float64) error {
 		b.op.Writes = append(b.op.Writes, Write{Set: Set{f.ID, raw}, Base: value.MakeDiff(encoded(base), raw), Increment: true})
 	}
 	return nil
-}
-
-// noteUnseen compares all that the author of a delete says it saw of a record, since the delete hides all of it.
-func (b *builder) noteUnseen(sh *shape, id string, base map[string]any) {
-	src := b.now()
-	if base == nil || src == nil || !src.Record(sh.Slot, id).Exists() {
-		return
-	}
-	// An exception says that even the writer's own later work was not seen, which a program's cursor alone does not.
-	record, cursor := Key{sh.Slot, id}, b.Cursor
-	if b.name.byBase {
-		cursor = Cursor{}
-	}
-	if record == b.op.Key {
-		record = Key{}
-	}
-	doc, _ := b.view(sh, subject{id, src.Record(sh.Slot, id), src})
-	for _, f := range sh.fields {
-		shown, _ := lookUp(doc, f.path)
-		if said, isSaid := lookUp(base, f.path); isSaid && !equal(said, shown) {
-			b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: record, Slot: f.ID, Cursor: cursor})
-		}
-	}
-	for _, list := range sh.lists {
-		said, isSaid := lookUp(base, list.List.Path)
-		wanted, err := list.asEntries(said)
-		if !isSaid || err != nil {
-			continue
-		}
-		known := map[string]map[string]any{}
-		for i, was := range b.seenEntries(&wholeList{shape: list, parent: id, base: wanted, isRecalled: b.knewOf(Key{sh.Slot, id})}) {
-			if was.isListed() && i < len(wanted) {
-				known[was.id] = wanted[i]
-			}
-		}
-		for _, e := range b.Translator.entries(list, id, src) {
-			if known[e.id] != nil {
-				b.noteUnseen(list, e.id, known[e.id])
-			} else if list.List.Form != schema.AsFirst || len(wanted) == 0 {
-				b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: Key{list.Slot, e.id}, Cursor: cursor})
-			}
-		}
-	}
 }
 
 // place takes the link and the order. On a delete or a restore they only describe the record.

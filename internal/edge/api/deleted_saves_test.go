@@ -17,7 +17,7 @@ func TestAWholeSaveOfADeletedRecordChangesOnlyWhatItsAuthorDid(t *testing.T) {
 	for _, c := range []struct {
 		name, base string
 		hasCursor  bool
-	}{{"seen", "null", true}, {"both", read, true}} {
+	}{{"seen", "null", true}, {"base", read, false}, {"both", read, true}} {
 		begin := func(s scene) string {
 			s.ana.send(2, create("j", `{"title": "Pump", "status": "escalated", "parts": [{"sku": "valve", "qty": 1, "serial": "S1"}]}`), create("j", `{"tags": ["gas", "wet"]}`))
 			if c.hasCursor {
@@ -37,4 +37,66 @@ func TestAWholeSaveOfADeletedRecordChangesOnlyWhatItsAuthorDid(t *testing.T) {
 			s.endsAs(2, want)
 		})
 	}
+}
+
+func TestARemovalHasSeenWhatItsBaseShowsAndNoMore(t *testing.T) {
+	t.Parallel()
+	node := startWithSteps(t, `{create: inspections, fields: {title: string, visits: {type: list, of: {who: string, note: string}}}},
+		{create: bills, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}`,
+		`{add: inspections.visits.risk, type: string}, {add: inspections.visits.photos, type: list, of: string}`)
+	const (
+		read  = `{"title": "Pump", "visits": [{"id": "v", "who": "Ana", "note": null}]}`
+		noted = `{"title": "Pump", "visits": [{"id": "v", "who": "Ana", "note": "Gas"}]}`
+	)
+	for name, removal := range map[string]func(base string) string{
+		"an item":  func(base string) string { return based("create", "inspections", "j", `{"visits": []}`, base) },
+		"a record": func(base string) string { return based("delete", "inspections", "j", `{}`, base) },
+	} {
+		node.scene(name+" whose base is true", func(s scene) {
+			s.ana.send(2, create("j", read))
+			s.office.send(1, removal(read)).verdicts("applied")
+			s.get("/v1/spaces/" + s.space + "/records/inspections?version=1").omits("Ana")
+			s.conflictsIn(s.space).has(noConflicts)
+		})
+		node.scene(name+" whose base has the writers own work", func(s scene) {
+			s.ana.send(2, create("j", read), op("update", "inspections.visits", "v", `{"risk": "Low"}`))
+			s.office.look().send(1, based("create", "inspections", "j", noted, read), removal(noted))
+			s.conflictsIn(s.space).has(noConflicts)
+		})
+		for work, set := range map[string]string{"note": `{"note": "Gas"}`, "hidden field": `{"risk": "Gas"}`, "hidden list": `{"photos": ["a.jpg"]}`} {
+			node.scene(name+" with a colleagues "+work, func(s scene) {
+				s.desk("dispatch", s.space).send(1, create("j", read))
+				s.ana.look().send(2, `{"op": "create", "collection": "inspections.visits", "id": "v", "parent": "j", "set": `+set+`}`)
+				s.office.send(1, removal(read))
+				s.hasLost(2, "ana")
+			})
+			node.scene(name+" with another forms "+work, func(s scene) {
+				s.ana.send(1, create("j", read))
+				s.office.look().send(2, `{"op": "create", "collection": "inspections.visits", "id": "v", "parent": "j", "set": `+set+`}`)
+				s.office.send(1, removal(read))
+				s.hasLost(2, "office")
+			})
+		}
+	}
+	node.scene("a record with a child that no base shows", func(s scene) {
+		s.office.send(1, create("j", read))
+		s.ana.send(1, op("create", "bills", "b", `{"job": "j"}`))
+		s.office.send(1, based("delete", "inspections", "j", `{}`, read))
+		s.hasLost(1, "ana")
+	})
+	node.scene("a record with a field that the base leaves out", func(s scene) {
+		s.ana.send(1, create("j", `{"title": "Pump"}`))
+		s.office.send(1, based("delete", "inspections", "j", `{}`, `{"visits": []}`))
+		s.hasLost(1, "ana")
+	})
+	node.scene("two forms that an admin applies", func(s scene) {
+		s.ana.send(1, create("j", read))
+		s.office.look()
+		s.ana.send(1, deleteJob)
+		for _, set := range []string{noted, `{"visits": []}`} {
+			s.office.send(1, based("create", "inspections", "j", set, read)).verdicts("record_deleted")
+		}
+		s.applyRejections(`{"restore": true}`)
+		s.hasLost(1, "office")
+	})
 }

@@ -112,7 +112,7 @@ func (s *Server) checkVersions(ctx context.Context, space string, in *submission
 	return check()
 }
 
-// forgetLostCursors makes an edit say that its author had seen nothing, if the cluster has since been put back to an older copy
+// forgetLostCursors makes an edit say that its author had seen nothing for sure, if the cluster has since been put back to an older copy
 // of its disks. The same positions now hold other edits, which it must not overwrite quietly. A cursor of another epoch is
 // left alone, since it covers no edit of this one.
 func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) error {
@@ -142,7 +142,7 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 	}
 	for i := range edits {
 		if isLost[edits[i].Seen.Cursor] {
-			edits[i].Seen.Cursor = model.Cursor{}
+			edits[i].Seen = seen{likely: cmp.Or(edits[i].Seen.likely, edits[i].Seen.Cursor)}
 		}
 	}
 	return nil

@@ -55,6 +55,8 @@ type unreadEdit struct {
 type seen struct {
 	model.Cursor
 	mark *reads.Mark
+	// likely is when its values were read, if it cannot be trusted to have seen all up to there.
+	likely model.Cursor
 }
 
 // UnmarshalJSON takes a cursor of either kind.
@@ -73,7 +75,7 @@ func (s *submission) readMarks(catalog *schema.Catalog, epoch uint64) {
 	outlooks := sync.OnceValue(func() map[uint64]bool { return reads.Outlooks(catalog, epoch) })
 	for i := range s.Edits {
 		if seen := &s.Edits[i].Seen; seen.mark != nil {
-			seen.Cursor = seen.mark.Seen(outlooks(), epoch)
+			seen.Cursor, seen.likely = seen.mark.Seen(outlooks(), epoch), model.Cursor{Epoch: epoch, Position: seen.mark.Read()}
 		}
 	}
 }

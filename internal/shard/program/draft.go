@@ -28,6 +28,9 @@ type Draft struct {
 	Keep *model.Keep
 	// Seen is what the program says it had read. Its epoch is 0 if it gave a bare position.
 	Seen lens.Cursor
+	// Likely, if it is after Seen, is when the program's values were probably read. Its whole lists are compared with those of that
+	// time, but to undo work that came after Seen is still a conflict.
+	Likely lens.Cursor
 	// Refused is nil unless the edit cannot be read.
 	Refused *lens.Error
 	// AfterRejection says that an earlier edit of the request is known to have been rejected.
@@ -44,6 +47,9 @@ type Create struct {
 	Seq uint64
 }
 
+// likelyTag is that of [Draft.Likely], a later field which a leader of release 0.2 ignores.
+const likelyTag = 1
+
 // Encode returns the draft as [decide.Draft.Text].
 func (d *Draft) Encode() string {
 	keep, refused := cmp.Or(d.Keep, new(model.Keep)), cmp.Or(d.Refused, new(lens.Error))
@@ -52,9 +58,13 @@ func (d *Draft) Encode() string {
 		b = wire.AppendString(b, text)
 	}
 	b = wire.AppendList(b, d.Meant, func(hash *string, b []byte) []byte { return wire.AppendString(b, *hash) })
-	return wire.Freeze(wire.AppendList(b, d.Follows, func(c *Create, b []byte) []byte {
+	b = wire.AppendList(b, d.Follows, func(c *Create, b []byte) []byte {
 		return wire.AppendUint(wire.AppendString(wire.AppendString(b, c.Collection), c.ID), c.Seq)
-	}))
+	})
+	if d.Likely.Position > d.Seen.Position {
+		b = wire.AppendString(wire.AppendUint(b, likelyTag), wire.Freeze(wire.AppendCursor(&d.Likely, nil)))
+	}
+	return wire.Freeze(b)
 }
 
 // Decode reads what [Draft.Encode] wrote.
@@ -71,5 +81,10 @@ func Decode(text string) (d Draft, _ error) {
 	d.Follows = wire.ReadList(&r, func(c *Create, r *wire.Reader) {
 		*c = Create{lens.Name{Collection: r.Text(), ID: r.Text()}, r.Uint()}
 	})
+	if later := r; later.More() && later.Uint() == likelyTag {
+		field := wire.NewReader(later.Text())
+		d.Likely = wire.ReadCursor(&field)
+		return d, cmp.Or(field.Done(), later.End())
+	}
 	return d, r.End()
 }

@@ -34,7 +34,7 @@ func (l *lowering) settle(keep *model.Keep) ([]lens.Op, error) {
 		return nil, fmt.Errorf("keep.side must be %q or %q", model.Lost, model.Won)
 	}
 	// Whoever can name a conflict has seen both its sides. Work that came after them is safe whatever a settlement has seen.
-	seen := lens.Sight{Cursor: lens.Cursor{Epoch: l.Stamp.Epoch, Position: l.Stamp.Position - 1}}
+	seen := lens.Sight{Cursor: l.present()}
 	op := lens.Op{Address: lens.Address{Key: record}, Program: true, Seen: seen}
 	if op.Settle = (&lens.Settlement{Conflict: id, Digest: digest, Lost: keep.Side == model.Lost}); id.Kind == lens.Stray && op.Settle.Lost {
 		op.Settle.In.Key, _ = l.t.HolderOf(record, id.Item, l.Records)

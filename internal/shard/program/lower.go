@@ -61,11 +61,11 @@ func (l *lowering) lower() ([]lens.Op, error) {
 		return nil, err
 	}
 	author := lens.Author{
-		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(), Writer: l.Stamp.Op.Writer,
+		Version: l.version.Number, Space: l.Records, Cursor: l.withEpoch(l.draft.Seen), Seed: l.seed(), Writer: l.Stamp.Op.Writer,
 		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew, History: l.History,
 	}
-	if author.Cursor != (lens.Cursor{}) {
-		author.Past = l.Past(author.Cursor)
+	if author.Past = l.past(author.Cursor); l.View.Name() == l.Origin {
+		author.Present = l.present()
 	}
 	ops, from, err := l.t.Lower(&author, named)
 	if l.mayMeanDepartedItem(named, err) { // the ops then only say where the edit must go, and are made again there
@@ -88,15 +88,6 @@ func (l *lowering) mayMeanDepartedItem(named []lens.NamedOp, err error) bool {
 	problem, _ := errors.AsType[*lens.Error](err)
 	return problem != nil && problem.Code == lens.RecordMissing && l.View.Name() == l.Origin && !l.Seats.IsEmpty() &&
 		slices.ContainsFunc(named, func(n lens.NamedOp) bool { return l.hasItems(n.Collection) })
-}
-
-// cursor returns what the writer had seen. A bare position is taken to be from the first epoch.
-func (l *lowering) cursor() lens.Cursor {
-	seen := l.draft.Seen
-	if seen.Position == 0 {
-		return lens.Cursor{}
-	}
-	return lens.Cursor{Epoch: cmp.Or(seen.Epoch, l.View.Epochs()[0]), Position: seen.Position}
 }
 
 // seed makes the ids of new items. After a restore, a number may come again with another edit.

@@ -37,6 +37,8 @@ type FeedQuestion struct {
 	Places           []Place
 	// Uncounted spares [Stirred] counting the records of each space.
 	Uncounted bool `json:",omitempty"`
+	// SaysAhead says that every node can read a cursor with [Mark.Ahead].
+	SaysAhead bool `json:",omitempty"`
 	// Heads asks [Events] only where each log ends.
 	Heads bool `json:",omitempty"`
 }
@@ -118,14 +120,17 @@ var Feed = query.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader
 		} else {
 			f.advance(present, place.Checked, dependencies)
 		}
-		if cursor := f.mark.String(); s.tooLarge() || s.stopped == errLong {
+		if s.tooLarge() || s.stopped == errLong {
 			a.Long = f.first && s.stopped == errLong
 			break // it may fit in a page of its own
 		} else if place.Problem, s.stopped = s.stopped, nil; place.Problem != nil {
 			s.write(&model.FeedLine{Space: place.Space, Problem: place.Problem})
-		} else if place.Checked, place.Retry = true, f.retry; cursor != place.Mark.String() || len(f.changes) > 0 || f.passedOver {
+		} else if place.Checked, place.Retry = true, f.retry; f.mark.String() != place.Mark.String() || len(f.changes) > 0 || f.passedOver {
 			place.Mark, place.Sent = f.mark, f.sent
-			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: cursor, Changes: f.changes, Problem: f.mark.problem()})
+			if q.SaysAhead && s.Head() > f.mark.Position {
+				f.mark.Ahead = s.Head()
+			}
+			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: f.mark.String(), Changes: f.changes, Problem: f.mark.problem()})
 		}
 		place.AtHead = place.Position == s.Head()
 		a.Places = append(a.Places, place)

@@ -22,26 +22,31 @@ type Mark struct {
 	// Whole, while there are scans or gaps, is the last position at which there were none. It is 0 if the copy has
 	// not been whole under this outlook.
 	Whole uint64
+	// Ahead, in the cursor of a line, is the position as of which that line has its records, if that is after Position.
+	Ahead uint64 `json:"-"`
 }
 
 // String returns the mark as a cursor.
 func (m Mark) String() string {
 	text := strconv.FormatUint(m.Position, 10) + "." + strconv.FormatUint(m.Time, 36) + "." + strconv.FormatUint(m.Outlook, 36)
-	if !m.isWhole() {
+	if !m.isWhole() || m.Ahead != 0 {
 		text += fmt.Sprintf(".%s.%x", strings.Join(m.Scans, ","), m.After)
 	}
-	if len(m.Gaps) > 0 || m.Whole != 0 {
+	if len(m.Gaps) > 0 || m.Whole != 0 || m.Ahead != 0 {
 		text += "." + strings.Join(m.Gaps, ",")
 	}
-	if m.Whole != 0 {
+	if m.Whole != 0 || m.Ahead != 0 {
 		text += "." + strconv.FormatUint(m.Whole, 10)
+	}
+	if m.Ahead != 0 {
+		text += "." + strconv.FormatUint(m.Ahead, 10)
 	}
 	return text
 }
 
 // ParseMark reads what [Mark.String] wrote.
 func ParseMark(text string) (m Mark, ok bool) {
-	parts := append(strings.Split(text, "."), "", "", "", "", "", "")
+	parts := append(strings.Split(text, "."), "", "", "", "", "", "", "")
 	m.Position, _ = strconv.ParseUint(parts[0], 10, 64)
 	m.Time, _ = strconv.ParseUint(parts[1], 36, 64)
 	m.Outlook, _ = strconv.ParseUint(parts[2], 36, 64)
@@ -53,6 +58,7 @@ func ParseMark(text string) (m Mark, ok bool) {
 		m.Gaps = strings.Split(parts[5], ",")
 	}
 	m.Whole, _ = strconv.ParseUint(parts[6], 10, 64)
+	m.Ahead, _ = strconv.ParseUint(parts[7], 10, 64)
 	return m, m.String() == text
 }
 
@@ -66,6 +72,9 @@ func (m Mark) Seen(outlooks map[uint64]bool, epoch uint64) model.Cursor {
 	}
 	return model.Cursor{Position: m.Whole, Epoch: epoch}
 }
+
+// Read returns the position as of which the line with this mark had its records.
+func (m Mark) Read() uint64 { return max(m.Position, m.Ahead) }
 
 func (m Mark) isWhole() bool { return len(m.Scans)+len(m.Gaps) == 0 }
 

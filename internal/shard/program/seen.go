@@ -1,0 +1,38 @@
+package program
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// withEpoch takes a bare position to be from the first epoch.
+func (l *lowering) withEpoch(given lens.Cursor) lens.Cursor {
+	if given.Position == 0 {
+		return lens.Cursor{}
+	}
+	return lens.Cursor{Epoch: cmp.Or(given.Epoch, l.View.Epochs()[0]), Position: given.Position}
+}
+
+// present returns the cursor of all that comes before the edit.
+func (l *lowering) present() lens.Cursor {
+	return lens.Cursor{Epoch: l.Stamp.Epoch, Position: l.Stamp.Position - 1}
+}
+
+// past returns the space as a writer knew it who had surely seen so much, or nil if nothing tells that.
+func (l *lowering) past(seen lens.Cursor) *lens.Past {
+	likely := l.withEpoch(l.draft.Likely)
+	switch {
+	case likely.Position > seen.Position:
+		past := l.Past(likely)
+		mayBeMissed := func(c lens.Cell) bool { return c.Position > seen.Position && c.Op.Writer != l.Stamp.Op.Writer }
+		return &lens.Past{Space: past.Space, IsExact: func(key lens.Key) bool {
+			r := past.Record(key.Table, key.ID)
+			return past.IsExact(key) && (r == nil || !slices.ContainsFunc(r.Cells, mayBeMissed))
+		}}
+	case seen.Position > 0:
+		return l.Past(seen)
+	}
+	return nil
+}
