@@ -83,3 +83,24 @@ func TestAnOpFromBeforeTheCreateOfItsRecordShowsWithThat(t *testing.T) {
 	job, _, _ := b.Get(1, "jobs", "j")
 	w.shows(job["visits"], `[{"id": "w", "who": "Cy"}]`)
 }
+
+// The form has the visit from a read of its job, so no view is remembered under the visit's own name.
+func TestAnEntryKeepsItsHomeInAFormThatIsSavedAfterItHasLeft(t *testing.T) {
+	w := newWorld(t)
+	keys := []lens.Key{w.key("j"), {Table: w.t.Catalog().Version(1).Table("jobs.visits").Slot, ID: "v"}}
+	for _, key := range keys {
+		r := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
+		r.Home, r.Arrived = "office", 10
+		w.a.Copy().Records.Put(key, r)
+	}
+	w.a.Advance(at(10), keys...)
+	w.a.List(1, "jobs")
+	for _, key := range keys {
+		w.a.Copy().Records.Put(key, nil)
+	}
+	w.a.Advance(at(11), keys...)
+	e := w.save(`{"op": "update", "collection": "jobs.visits", "id": "v", "base": {"who": "Bo"}, "set": {"who": "Cy"}}`)
+	w.expect(e.Ops[0].Home, "office")
+	e = w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
+	w.expect(e.Ops[0].Parents[0].Home, "office")
+}

@@ -108,6 +108,9 @@ func (w saving) sightOf(v *View, key lens.Key) sight {
 // address returns a record's address as an op of this space spells it, and its pending create.
 func (w saving) address(v *View, key lens.Key) (lens.Address, lens.OpKey) {
 	look := w.sightOf(v, key)
+	if !look.hasCopy && look.needs.IsZero() && look.home == w.name {
+		look.home = w.homeOfDeparted(key)
+	}
 	return relative(lens.Address{Key: key, Home: look.home}, w.name), look.needs
 }
 
@@ -121,7 +124,7 @@ func (w saving) complete(q queued, v *View) {
 	}
 	op.Seen.Cursor = look.cursor
 	if op.Address, op.Needs = w.address(v, op.Key); op.Create {
-		op.Needs = lens.OpKey{}
+		op.Address, op.Needs = relative(lens.Address{Key: op.Key, Home: look.home}, w.name), lens.OpKey{}
 	}
 	isNew := op.Create && !look.hasCopy && look.needs.IsZero()
 	if isNew {
