@@ -6,8 +6,10 @@
 
 **Cause.** An addition goes as late as its author's order allows, so of two that race, the one that arrives last stands last.
 
-**Fix.** A late op that adds an item replays its additions and those of all later ops in their turns, and takes the places that this gives its own. We first kept the whole replayed order. The laws of arrays objected, since that moved other people's items.
+**Fix.** A late op that adds or reorders an item replays its placements and those of all later ops in their turns, and takes the places that this gives its own. We first kept the whole replayed order. The laws of arrays objected, since that moved other people's items.
 
-**Test.** `lab/bugs/returning-edits.test.js`.
+**One case is still open.** If two racing additions both return before the item that stood between them, they can stay in the wrong order, since only the late op's own items move. To move the others to their side of it mended that, but broke the same law on seed 300282.
+
+**Test.** `lab/bugs/returning-edits.test.js`. The open case is expected to fail in `lab/bugs/late-and-returning-still-open.test.js`.
 
 **Cost.** One pass over the array for each of those ops. It is left out if that would be over 262,144 steps.

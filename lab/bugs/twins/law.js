@@ -61,12 +61,14 @@ function onlyIn(end, other) {
 
 /** Reports whether a conflict is about a delete that hid work on an item which has been removed. A delete that comes last finds no such work. */
 function isAboutRemovedItem({ deeds }, conflict) {
-  const removals = deeds.filter(({ job, action }) => job === conflict.id && action === "remove");
-  return (
-    conflict.kind === "delete" &&
-    conflict.fields.length === 0 &&
-    removals.some(({ item }) => show(conflict).includes(show(item)))
-  );
+  const { id, kind, fields, lost } = conflict;
+  const inJob = deeds.filter(({ job }) => job === id);
+  const isRemoved = ({ item }) =>
+    inJob.some((deed) => deed.action === "remove" && deed.item === item);
+  const work = inJob.filter(({ subject, item }) => subject === lost.subject && item);
+  const named = work.filter(({ item }) => show(conflict).includes(show(item)));
+  const isGone = named.some(isRemoved) || (work.length > 0 && work.every(isRemoved));
+  return kind === "delete" && fields.every((field) => field === "items") && isGone;
 }
 
 /** Yields the differences between two states that no new conflict tells of. */

@@ -139,34 +139,34 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 	return mended, a.compare(&wish{a.by, wanted, shown}, placed, order, mended)
 }
 
-// inTurn puts the additions of a late op where they would be if all had come in their turns. Of two racing additions to one gap,
-// the later stands last, however they have arrived.
+// inTurn puts the items that a late op has placed where they would be if all ops had come in their turns. Of two racing
+// placements in one gap, the later thus stands last, however they have arrived.
 func (a arrangement) inTurn(order []string, own *wish) []string {
 	if !a.by.IsLate() || !a.merges() {
 		return order
 	}
 	var wishes []*wish
-	added := map[*wish][]string{}
-	earlier := slices.DeleteFunc(slices.Clone(order), func(id string) bool {
+	placed := map[*wish][]string{}
+	replayed := slices.DeleteFunc(slices.Clone(order), func(id string) bool {
 		p := a.placementOf(id)
-		if !p.isBirth || p.by.Turn().Before(a.by.Turn()) {
+		if p.wish == nil || p.by.Turn().Before(a.by.Turn()) {
 			return false
-		} else if added[p.wish] = append(added[p.wish], id); len(added[p.wish]) == 1 {
+		} else if placed[p.wish] = append(placed[p.wish], id); len(placed[p.wish]) == 1 {
 			wishes = append(wishes, p.wish)
 		}
-		return true
+		return p.isBirth
 	})
-	if added[own] == nil || len(wishes) == 1 || len(wishes)*len(order) > maxPassings {
+	if placed[own] == nil || len(wishes) == 1 || len(wishes)*len(order) > maxPassings {
 		return order
 	}
 	slices.SortStableFunc(wishes, func(x, y *wish) int { return x.by.Turn().Compare(y.by.Turn()) })
 	for _, w := range wishes {
-		earlier = items.Place(earlier, added[w], w.wanted)
+		replayed = items.Place(replayed, placed[w], w.wanted)
 	}
-	if len(earlier) != len(order) { // an item has another id than its wish gave it
+	if len(replayed) != len(order) { // an item has another id than its wish gave it
 		return order
 	}
-	return items.Place(order, added[own], earlier)
+	return items.Place(order, placed[own], replayed)
 }
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.
