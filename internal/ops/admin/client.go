@@ -40,7 +40,7 @@ type Client struct {
 	// URLs are base URLs of nodes. The client stays with one until that fails.
 	URLs  []string
 	Token string
-	// Patience is for how long a request may be started again. With none, it is tried once.
+	// Patience is for how long a request may be started again, once each node has been tried. With none, it is tried once.
 	Patience time.Duration
 	// AllowLoss publishes, or amends with, a lens that the check takes for a mistake.
 	AllowLoss bool
@@ -83,7 +83,7 @@ func (c *Client) persistWith(
 	ctx context.Context, method, path, contentType string, data []byte, read func(*http.Response) error,
 ) (*http.Response, error) {
 	deadline := time.Now().Add(c.Patience)
-	for delay := firstPause; ; delay = min(2*delay, longestPause) {
+	for tries, delay := 1, firstPause; ; tries, delay = tries+1, min(2*delay, longestPause) {
 		node := c.node.Load()
 		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, contentType, bytes.NewReader(data))
 		if err == nil {
@@ -93,7 +93,8 @@ func (c *Client) persistWith(
 			return response, err
 		}
 		c.node.CompareAndSwap(node, node+1)
-		if !time.Now().Before(deadline) || !pause.For(ctx, delay) {
+		hasUntried := c.Patience > 0 && tries < len(c.URLs) // one node that says nothing can use up all the patience
+		if !hasUntried && !time.Now().Before(deadline) || !pause.For(ctx, delay) {
 			return response, err
 		}
 	}

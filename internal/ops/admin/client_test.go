@@ -43,6 +43,15 @@ func TestOnlyDelaysAreTriedAgain(t *testing.T) {
 	}
 }
 
+func TestANodeThatOutlastsAllPatienceIsPassedOver(t *testing.T) {
+	frozen := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer frozen.Close()
+	client := &admin.Client{URLs: []string{frozen.URL, answering(t, new(atomic.Int64))}, Patience: time.Millisecond, HTTP: &http.Client{Timeout: 3 * time.Second}}
+	if catalog, err := client.Catalog(t.Context()); catalog.Head != 5 {
+		t.Fatalf("got %+v, %v", catalog, err)
+	}
+}
+
 func TestAStreamThatBreaksIsAnError(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(model.Exported{Space: "a:b"})

@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -56,6 +58,25 @@ func (c *Client) DeletedRecord(ctx context.Context, space, collection, id string
 		err = nil
 	}
 	return record, err
+}
+
+// LiveAndDeleted ranges over the live records of a collection, and then over those that are deleted or hidden with a parent.
+func (c *Client) LiveAndDeleted(ctx context.Context, space, collection string, version uint32) iter.Seq2[model.Document, error] {
+	return func(yield func(model.Document, error) bool) {
+		for _, deleted := range []bool{false, true} {
+			for after := new(string); after != nil; {
+				path := fmt.Sprintf("%s?version=%d&deleted=%t&after=%s", spacePath(space, "records", collection), version, deleted, url.QueryEscape(*after))
+				page, err := Get[model.Records](ctx, c, path)
+				if err != nil {
+					yield(nil, err)
+					return
+				} else if slices.ContainsFunc(page.Records, func(record model.Document) bool { return !yield(record, nil) }) {
+					return
+				}
+				after = page.Next
+			}
+		}
+	}
 }
 
 // Records reads a page of a collection. after is "" or the Next of the page before.

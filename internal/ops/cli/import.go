@@ -65,6 +65,8 @@ func newImportCommand() *cobra.Command {
 				return errors.New("--decimal is point or comma")
 			case !slices.Contains([]string{"", "dmy", "mdy"}, im.DateOrder):
 				return errors.New("--date-order is dmy or mdy")
+			case !slices.Contains([]string{"", importer.SameRecord, importer.NewRecord}, im.Twins):
+				return errors.New("--twins is same or new")
 			case im.Collection == "":
 				return errors.New("give --collection")
 			case propose:
@@ -94,8 +96,9 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&im.DateOrder, "date-order", "", "dmy or mdy, for a date such as 01/02/2027 (default by each column's values)")
 	flags.StringVar(&zone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/London")
 	flags.StringArrayVar(&im.Nulls, "null", nil, "a `cell` that stands for no value even in a column of text; '' if there is none")
-	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import a last row that looks like the totals of the others")
+	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import rows that look like totals, or like a footer")
 	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")
+	flags.StringVar(&im.Twins, "twins", "", "same or new: the record that a row with no id is, if only ignored columns tell it from an earlier import's")
 	flags.BoolVar(&keep, "keep-existing", false, "succeed even if changed rows are left out because their records exist")
 	flags.StringVar(&in.from, "from", "", "the `URL` of a PostgreSQL database, instead of a file")
 	flags.StringVar(&in.query, "query", "", "the `SELECT` to run there")

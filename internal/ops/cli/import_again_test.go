@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -168,8 +169,35 @@ func TestANullInAnItemLeavesItsFieldToItsDefault(t *testing.T) {
 func TestRowsThatDifferInAnIgnoredColumnAreTwoRecords(t *testing.T) {
 	atDesk(t, func(d importDesk) {
 		d.succeed("a.csv", "ticket,title\n1001,Filter\n", "1 record imported", "--ignore=ticket")
-		d.succeed("a.csv", "ticket,title\n1002,Filter\n", "1 record imported", "--ignore=ticket")
+		d.succeed("a.csv", "ticket,title\n1002,Filter\n1001,Filter\n", "1 record imported, 1 already there", "--ignore=ticket")
+		d.refuse("a.csv", "ticket,title\n1003,Filter\n", "--twins new", "--ignore=ticket")
+		d.succeed("a.csv", "ticket,title\n1003,Filter\n", "1 record imported", "--ignore=ticket", "--twins=new")
+		d.succeed("a.csv", "ticket,title\n1003,Filter\n", "1 already there", "--ignore=ticket")
 	})
+}
+
+func TestAChangeInAnIgnoredColumnDoublesNoRecord(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		file := func(day string) string {
+			return strings.ReplaceAll("title,exported\nValve,*\nPump,*\nMeter,*\nTap,*\n", "*", day)
+		}
+		// Release 0.2 began no id with what twins share.
+		old := fmt.Sprintf("%x", xxh3.Hash128Seed([]byte(`["exported","monday"]["title","Tap"]`), 1).Bytes())
+		d.edit(lens.NamedOp{Op: "create", ID: old, Set: map[string]any{"title": "Tap"}})
+		d.succeed("a.csv", file("Monday"), "3 records imported, 1 already there", "--ignore=exported")
+		d.edit(lens.NamedOp{Op: "update", ID: d.idOf("Pump"), Set: map[string]any{"title": "Mended"}})
+		d.edit(lens.NamedOp{Op: "delete", ID: d.idOf("Meter")})
+		d.refuse("a.csv", file("Tuesday"), "0 already there, 4 bad", "--ignore=exported")
+		d.succeed("a.csv", file("Tuesday")+"Valve,Tuesday\n", "1 record imported, 4 already there", "--ignore=exported", "--twins=same")
+		d.succeed("a.csv", file("Friday")+"Valve,Friday\n", "5 already there", "--ignore=exported", "--twins=same")
+		d.holds("{title:Mended} {title:Tap} {title:Valve} {title:Valve}")
+	})
+}
+
+// idOf returns the id of the record with a title.
+func (d importDesk) idOf(title string) string {
+	all := must.Get(d.client.AllRecords(d.Context(), d.space, d.collection, 1))
+	return all[slices.IndexFunc(all, func(record model.Document) bool { return record["title"] == title })]["id"].(string)
 }
 
 func TestATimeMeansTheSameHoweverItIsSpelled(t *testing.T) {

@@ -7,13 +7,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
-// The row may be the same record or another, so the import should stop and say so.
-func TestAChangeInAnIgnoredColumnDoublesNoRecordUntold(t *testing.T) {
+// A space lists no id of a record that has moved away or been erased, so the import does not see that the row has a twin.
+func TestAChangeInAnIgnoredColumnBringsBackNoMovedRecord(t *testing.T) {
 	atDesk(t, func(d importDesk) {
 		d.succeed("a.csv", "title,exported\nValve,Monday\n", "1 record imported", "--ignore=exported")
-		if said, err := d.run("a.csv", "title,exported\nValve,Tuesday\n", "--ignore=exported"); err == nil && strings.Count(d.records(), "Valve") == 2 {
-			must.KnownBug(t, "the record is there twice: %s", said)
+		d.moved(d.idOf("Valve"))
+		if said, err := d.run("a.csv", "title,exported\nValve,Tuesday\n", "--ignore=exported"); err == nil && strings.Contains(d.records(), "Valve") {
+			must.KnownBug(t, "the record is in both spaces: %s", said)
 		}
-		d.holds("{title:Valve}")
+		d.holds("")
 	})
 }

@@ -133,6 +133,8 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 			{"id,status\n1,a\u0300 voir\n2,À\u00a0voir\n", "", "{status:à voir} {status:à voir}"},
 			{"id,title\n--,-----\n1,--\n", "", "{title:--}"},
 			{"id,title\n1,NULL\n", "--null=", "{title:NULL}"},
+			{"id,title,hours\n1,Pump,1.5\nID,Title,Hours\n2,Valve,2\n", "", two},
+			{"id,title\n1,Total\n\n2,title\n\n3,\n", "", "{title:Total} {title:title} {}"},
 			{"title,hours\nTotal,2\n", "--keep-totals", "{hours:2,title:Total}"},
 		} {
 			d.space = fmt.Sprint("read:", i)
@@ -160,6 +162,12 @@ func TestAnAmbiguousFileStopsTheImportBeforeItWrites(t *testing.T) {
 			{"a.csv", "id,title,Title\n1,Pump,\n", "", "both fill title"},
 			{"a.csv", "1,Pump\nid,title\n2,Valve\n", "", "--header-line"},
 			{"a.csv", "title,hours\nPump,2\nTotal,2\n", "", "--keep-totals"},
+			{"a.csv", "id,title,hours\n1,Pump,2\nTotal,,2\nPrinted today,,\n", "", "line 3 looks like a row of totals"},
+			{"a.csv", "title,hours\nPump,2\nSubtotal,2\nValve,3\n", "", "line 3 looks like a row of totals"},
+			{"a.csv", "id,title\n1,Pump\n,\nPrinted today,\n", "", "line 4 looks like a footer"},
+			{"a.csv", "id,title,notes\n1,Pump,old\nid,notes,title\n2,new,Valve\n", "", "line 3 looks like a header"},
+			{"a.csv", "id,title\n1,Pump\nid,notes\n2,new\n", "", "line 3 looks like a header"},
+			{"a.ndjson", `{"id": 3.0}`, "", "--id-column"},
 			{"a.csv", "id,title\n1.0,Pump\n2.0,Valve\n", "", "--id-column"},
 			{"a.csv", "title\nPump\n", "--upsert", "--id-column"},
 			{"a.json", "[\n{\"title\": \"Pump\"},\n{\"title\": \"Valve\"}\n]", "", "one whole JSON object on each line"},
@@ -168,6 +176,31 @@ func TestAnAmbiguousFileStopsTheImportBeforeItWrites(t *testing.T) {
 				d.Fatalf("%q: want %q, got %v and the records %q: %s", c.file, c.want, err, d.records(), said)
 			}
 		}
+	})
+}
+
+func TestNoPartOfABadRowBecomesARecord(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		for file, want := range map[string]string{
+			"title,notes\nValve,\"the 6\" pipe at\nHigh St, Leeds\nleaks\"\n":       "goes on to line 4",
+			"title,notes\nValve,\"at\nHigh St, Leeds\nthe 6\" pipe\"\n":             "goes on to line 4",
+			"title,notes\n\"6\" valve\",\"at\nHigh St, Leeds\nsays \"\"leaks\"\"\"": "goes on to line 4",
+			"id,title\n#N/A,Valve\n#REF!,Pump\n1.23e+15,Tap\n1E+15,Meter\n":         "4 bad",
+		} {
+			d.refuse("a.csv", file, want)
+		}
+		if said, _ := d.run("a.csv", "title,notes\nValve,\"never closed\nPump,fine\nTap,\"fine\"\n"); !strings.Contains(said, "2 records imported, 0 already there, 1 bad") {
+			d.Errorf("the rows after an open quote gave %s", said)
+		}
+	})
+}
+
+func TestAColumnOfJSONTakesNoNullOrCutValueForText(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.extra, type: json}, {add: parts.tags, type: list, of: string}")
+		d.refuse("a.csv", "id,extra\n1,NULL\n", "--null", "--version=2")
+		d.refuse("a.csv", "id,extra\n1,\"[1, 2\"\n", "it is not JSON", "--version=2")
+		d.succeed("a.csv", "id,extra,tags\n1,null,NULL\n2,plain,\\N\n", "2 records imported", "--version=2")
 	})
 }
 

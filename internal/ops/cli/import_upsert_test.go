@@ -124,7 +124,7 @@ func TestAnItemDoesNotMoveToAnotherSpace(t *testing.T) {
 func TestARowWithNoIDIsBadIfARevertHasDeletedItsRecord(t *testing.T) {
 	atDesk(t, func(d importDesk) {
 		d.succeed("a.csv", "title\nValve\n", "1 record imported")
-		d.revert(must.Get(d.client.AllRecords(d.Context(), d.space, "parts", 1))[0]["id"].(string))
+		d.revert(d.idOf("Valve"))
 		d.refuse("a.csv", "title\nValve\n", "a revert has deleted")
 	})
 }

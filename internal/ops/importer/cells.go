@@ -24,6 +24,8 @@ type tableRow struct {
 	line  int
 	cells []string
 	err   error
+	// isApart says that an empty row comes before it.
+	isApart bool
 }
 
 // width leaves out the empty cells at the end.
@@ -43,10 +45,13 @@ var errQuote = errors.New(`extraneous or missing " in quoted-field`)
 
 // nextRow passes over rows whose cells are all empty.
 func (r *cellReader) nextRow() (tableRow, bool) {
+	isApart := false
 	for line, ok := r.next(); ok; line, ok = r.next() {
 		if row := r.split(line); row.err != nil || row.width() > 0 {
+			row.isApart = isApart
 			return row, true
 		}
+		isApart = true
 	}
 	return tableRow{}, false
 }
@@ -56,10 +61,11 @@ func (r *cellReader) split(line fileLine) tableRow {
 	for more := true; more; {
 		var text string
 		if inside, quoted := strings.CutPrefix(r.unpad(rest), `"`); quoted && !r.bare {
-			var closed bool
-			var stray string
-			text, rest, closed = r.readQuoted(inside, &taken)
-			if stray, rest, more = strings.Cut(rest, r.separator); !closed || strings.TrimSpace(stray) != "" {
+			var closed, hasStray bool
+			text, rest, closed, hasStray = r.readQuoted(inside, &taken)
+			if _, rest, more = strings.Cut(rest, r.separator); closed && hasStray {
+				row.err = errQuote
+			} else if !closed {
 				r.again = append(taken[1:], r.again...) // or a quote that is never closed would take the next rows with it
 				return tableRow{line: line.number, err: errQuote}
 			}
@@ -71,6 +77,9 @@ func (r *cellReader) split(line fileLine) tableRow {
 		}
 		row.cells = append(row.cells, text)
 	}
+	if last := taken[len(taken)-1].number; row.err != nil && last > row.line {
+		row.err = fmt.Errorf("%w, which goes on to line %d", row.err, last)
+	}
 	return row
 }
 
@@ -81,17 +90,26 @@ func (r *cellReader) unpad(text string) string {
 	return strings.TrimLeft(text, " ")
 }
 
-// readQuoted reads on from after an opening quote, and adds any more lines that it needs to taken.
-func (r *cellReader) readQuoted(rest string, taken *[]fileLine) (text, after string, closed bool) {
+// readQuoted reads on from after an opening quote, and adds any more lines that it needs to taken. A quote that is not doubled
+// and does not end the cell is a stray. If one begins a cell of a later line, this cell was never closed.
+func (r *cellReader) readQuoted(rest string, taken *[]fileLine) (text, after string, closed, hasStray bool) {
 	var cell strings.Builder
-	for cell.Len() <= windowBytes {
+	for first := len(*taken); cell.Len() <= windowBytes; {
 		before, after, found := strings.Cut(rest, `"`)
 		cell.WriteString(before)
-		if found && !strings.HasPrefix(after, `"`) {
-			return cell.String(), after, true
-		} else if found {
+		if found {
+			var isDoubled bool
+			rest, isDoubled = strings.CutPrefix(after, `"`)
+			switch before = strings.TrimRight(before, " "); {
+			case isDoubled:
+			case r.endsCell(after):
+				return cell.String(), after, true, hasStray
+			case len(*taken) > first && (before == "" || strings.HasSuffix(before, r.separator)):
+				return "", "", false, true
+			default:
+				hasStray = true
+			}
 			cell.WriteByte('"')
-			rest = after[1:]
 			continue
 		}
 		line, ok := r.next()
@@ -101,5 +119,11 @@ func (r *cellReader) readQuoted(rest string, taken *[]fileLine) (text, after str
 		cell.WriteString((*taken)[len(*taken)-1].ending)
 		*taken, rest = append(*taken, line), line.text
 	}
-	return "", "", false
+	return "", "", false, hasStray
+}
+
+// endsCell reports whether only spaces come before the next separator.
+func (r *cellReader) endsCell(rest string) bool {
+	between, _, _ := strings.Cut(rest, r.separator)
+	return strings.TrimSpace(between) == ""
 }

@@ -67,13 +67,14 @@ type columns struct {
 	*Import
 	fields         []schema.Column
 	slots          map[string]*schema.SlotDef // by path
+	lists          map[string]bool            // likewise
 	seen, unheaded map[string]bool
 	targets        map[string]*target
 }
 
 func (im *Import) newColumns(fields []schema.Column) *columns {
 	return &columns{
-		Import: im, fields: fields, slots: map[string]*schema.SlotDef{},
+		Import: im, fields: fields, slots: map[string]*schema.SlotDef{}, lists: map[string]bool{},
 		seen: map[string]bool{}, unheaded: map[string]bool{}, targets: map[string]*target{},
 	}
 }
@@ -182,7 +183,7 @@ func (c *columns) targetOf(column string) (*target, error) {
 	renamed := c.renamed(column)
 	t := &target{isID: c.isID(column), ignored: renamed == Ignore}
 	if field, ok := fieldFor(c.fields, cmp.Or(renamed, column)); ok && !t.ignored {
-		t.Column, t.slot = field, c.slots[field.Path]
+		t.Column, t.slot, t.isList = field, c.slots[field.Path], field.Kind == schema.JSON && c.lists[field.Path]
 		t.way = map[*convention]string{decimalMarks: c.Decimal, dateOrders: c.DateOrder}[conventionOf(t.Kind)]
 	} else if needed := !t.ignored && !c.isKey(column); needed && renamed == "" && c.unheaded[column] {
 		return nil, errUnheaded(column)

@@ -36,13 +36,19 @@ var (
 	midnight      = regexp.MustCompile(`T00:00:00(\.0+)?(Z|[-+]00:00)?$`)
 	// rounded matches a long number that a spreadsheet has cut to a few digits.
 	rounded = regexp.MustCompile(`^\d[.,]\d{1,5}E\+[1-9]\d$`)
+	// roundedID matches any long number in that notation, which nobody chooses for an id.
+	roundedID = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+[1-9]\d$`)
+	// failedFormula matches what a spreadsheet shows in a cell that it cannot work out.
+	failedFormula = regexp.MustCompile(`^#(N/A|NAME\?|(REF|VALUE|NUM|NULL|DIV/0)!)$`)
+	// startOfJSON matches the start of an object, an array or a string.
+	startOfJSON = regexp.MustCompile(`^[{["]`)
 )
 
 // A target is what a column fills, and how its values are spelled.
 type target struct {
 	// Column has no path if nothing is filled.
 	schema.Column
-	isID, ignored bool
+	isID, ignored, isList bool
 	// slot is nil for a list, or an object.
 	slot *schema.SlotDef
 	// way is that of the field's convention, if it is known.
@@ -51,7 +57,7 @@ type target struct {
 
 // holdsText reports whether any text could be a value of the field.
 func (t *target) holdsText() bool {
-	return t.Path == "" || slices.Contains([]schema.Kind{schema.String, schema.Bytes, schema.JSON}, t.Kind)
+	return t.Path == "" || slices.Contains([]schema.Kind{schema.String, schema.Bytes, schema.JSON}, t.Kind) && !t.isList
 }
 
 // choice returns the value of an enum that a text names, in any case.
@@ -91,7 +97,7 @@ func (im *Import) convert(t *target, v any) (any, error) {
 	_, isCell := v.(cell)
 	switch trimmed := strings.TrimSpace(text); {
 	case slices.Contains([]schema.Kind{schema.JSON, schema.Array, schema.Map, schema.Object}, t.Kind) || !isText:
-		if isCell && t.Kind == schema.JSON && !json.Valid([]byte(text)) {
+		if isCell && t.Kind == schema.JSON && !json.Valid([]byte(text)) && !startOfJSON.MatchString(trimmed) {
 			return text, nil
 		} else if isCell {
 			var err error

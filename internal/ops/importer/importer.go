@@ -52,6 +52,8 @@ type Import struct {
 	DryRun bool
 	// Upsert changes each record that differs from its row.
 	Upsert bool
+	// Twins says what a row with no id is if only ignored columns tell it from an earlier import's. By default it is bad.
+	Twins string
 
 	// Decimal is "point" or "comma", and DateOrder "dmy" or "mdy". By default, each column's values must show which.
 	Decimal, DateOrder string
@@ -59,7 +61,7 @@ type Import struct {
 	Nulls []string
 	// Zone is that of times that name none. Without it, such a time is ambiguous.
 	Zone *time.Location
-	// KeepTotals imports a last row that looks like the sums of the others.
+	// KeepTotals imports rows that look like the sums of the others, or like a footer.
 	KeepTotals bool
 
 	// These, if set, are told of each bad row, in order, and of how much of the source is done.
@@ -100,6 +102,8 @@ type run struct {
 	hasUnwritten atomic.Bool
 
 	shape *shape // of a record
+	// firstID is the first line of a file that has an id.
+	firstID int
 	// firstUnread is the first line that is too bad for its items to be known.
 	firstUnread int
 	// mayCross says that an upsert to several spaces has met a record that exists.
@@ -134,6 +138,8 @@ type item struct {
 	// dropped are the items that leave its record, and takers the rows that claim some of those.
 	dropped []*node
 	takers  []*item
+	// hasTwins says that only ignored columns tell it from a row of an earlier import.
+	hasTwins bool
 	// hasGone says that its turn to be sent has come, after it was put off.
 	hasGone bool
 }
@@ -222,9 +228,9 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 		return nil, err
 	}
 	r.shape = shapeOf(r.t, r.version, im.Collection)
-	for path, f := range r.shape.fields {
-		if f.slot != nil {
-			r.slots[path] = f.slot.Def
+	for _, path := range r.shape.paths() {
+		if r.lists[path] = r.shape.isList(path); !r.lists[path] && r.shape.fields[path].slot != nil {
+			r.slots[path] = r.shape.fields[path].slot.Def
 		}
 	}
 	return r, nil

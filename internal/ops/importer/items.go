@@ -19,28 +19,6 @@ type broughtItem struct {
 	isDeleted bool
 }
 
-// sendPutOff sends the rows that were put off. Each is compared with its record as it was first read.
-func (r *run) sendPutOff(ctx context.Context) error {
-	r.refuseCrossings()
-	err := r.inEachSpace(ctx, r.later, func(ctx context.Context, space *spaceState, rows []*item) error {
-		if err := r.settleItems(ctx, rows); err != nil {
-			return err
-		}
-		for waiting := rows; len(waiting) > 0; {
-			var wave []*item
-			wave, waiting = nextWave(waiting)
-			if err := r.submit(ctx, space, wave); err != nil {
-				return err
-			}
-		}
-		return r.confirm(ctx, rows)
-	})
-	if err == nil {
-		r.report(r.later, 1)
-	}
-	return err
-}
-
 // leaving returns the items that a row drops, with those below them.
 func (it *item) leaving() (all []*node) {
 	for _, item := range it.dropped {

@@ -67,13 +67,17 @@ func (d *desk) write(version uint32, op lens.NamedOp) model.Verdict {
 	return must.Get(d.Client.Submit(d.Context(), d.Space, model.Edits{Version: version, Writer: "technician", Edits: []model.Edit{edit}}))[0]
 }
 
-// checkRepeat checks that rows which have just been imported succeed again, and write nothing.
+// checkRepeat checks that rows which have just been imported succeed again, write nothing, and have left no conflict.
 func (d *desk) checkRepeat(rows []object) {
 	before := d.cursor().Position
 	for _, upsert := range []bool{false, true} {
 		if counts, bad := d.run(rows, upsert); counts != (importer.Counts{Existing: uint64(len(rows))}) || d.cursor().Position != before {
 			d.Fatalf("the same file gave %+v %v: %s", counts, bad, show(rows))
 		}
+	}
+	path := fmt.Sprintf("/v1/spaces/%s/conflicts?version=%d", d.Space, d.Version)
+	if open := must.Get(admin.Get[struct{ Conflicts []any }](d.Context(), d.Client, path)); len(open.Conflicts) > 0 {
+		d.Fatalf("nobody raced, but there are conflicts: %s", show(open))
 	}
 }
 
@@ -279,5 +283,34 @@ func TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse(t *testing.
 				o.night(night)
 			}
 		})
+	}
+}
+
+func TestRowsGiveAnArrayItsOrderHoweverTheyAreSorted(t *testing.T) {
+	t.Parallel()
+	client := startNode(t, jobsMigration, "version: 2\nsteps: [{extract: jobs.parts, parent: job, position: rank}]")
+	for seed := range *seeds {
+		im := importer.Import{Client: client, Version: 2, Collection: "parts", Space: fmt.Sprint("ranks:", seed)}
+		d := &desk{T: t, Import: im, Rand: rand.New(rand.NewPCG(seed, 0))}
+		for _, job := range []string{"a", "b"} {
+			d.write(1, lens.NamedOp{Op: "create", Collection: "jobs", ID: job, Set: object{"name": job}})
+		}
+		jobs := map[int]string{} // by part
+		for parts := 4; parts < 9; parts++ {
+			var rows []object
+			counts := map[string]int{}
+			for _, part := range d.Perm(parts) {
+				if jobs[part] == "" || d.IntN(4) > 0 { // the file lacks some
+					jobs[part] = pick(d.Rand, "a", "b")
+					rows = append(rows, object{"id": fmt.Sprint(part), "job": jobs[part], "rank": counts[jobs[part]]})
+				}
+				counts[jobs[part]]++
+			}
+			d.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+			if _, bad := d.run(append(rows, object{"id": "far", "job": "a", "rank": parts + 1}), parts > 4); len(bad) != 1 || bad[len(rows)] == nil {
+				t.Fatalf("seed %d: only the row with a gap should be bad: %v", seed, bad)
+			}
+			d.checkRepeat(rows)
+		}
 	}
 }

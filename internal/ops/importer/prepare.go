@@ -36,8 +36,10 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 			return err
 		}
 		v := row.Values[column]
-		if text, _ := textOf(v); t.isID && rounded.MatchString(text) {
+		if text, _ := textOf(v); t.isID && roundedID.MatchString(text) {
 			return fmt.Errorf("%s: %w", column, errRounded(text))
+		} else if t.isID && failedFormula.MatchString(text) {
+			return fmt.Errorf("%s: %s is a spreadsheet's error, and no id", column, text)
 		} else if hasID = hasID || t.isID; t.isID && !r.isNull(t, v) && strings.TrimSpace(text) != "" {
 			it.row.id = text
 		}
@@ -62,10 +64,16 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	} else if it.row.id == "" {
 		return errors.New("it has no id")
 	}
+	if s := r.shape.source; s != nil && it.row.values[s.Position] == nil {
+		delete(it.row.values, s.Position) // an index cannot be emptied
+	}
 	create := it.row.op(lens.Create)
 	create.Set = it.row.whole()
 	if it.ops, it.unfit = []lens.NamedOp{create}, r.check(create); it.unfit != nil && !r.Upsert {
 		return it.unfit
+	}
+	if !hasID && r.firstID != 0 {
+		it.unfit = fmt.Errorf("it has no id, although line %d has one", r.firstID)
 	}
 	for item := range it.row.below() {
 		it.unfit = cmp.Or(it.unfit, r.checkShown(item, nil))
@@ -94,30 +102,36 @@ func (r *run) spaceOf(row Row) (space string, err error) {
 // makeIDs gives an id to a row that has none, and works out those under which earlier releases stored it. Release 0.1 took the
 // cells as they were written, and release 0.2 did so with the values inside them.
 func (r *run) makeIDs(it *item, row Row, set map[string]any, encoded []byte) {
-	meaning := r.meaning(row, func(t *target) any {
+	meaning, hasIgnored := r.meaning(row, r.Twins != SameRecord, func(t *target) any {
 		if f := r.shape.fields[t.Path]; f != nil {
 			return respell(f.Type, set[t.Path])
 		}
 		part, _ := r.shape.read("", map[string]any{t.Path: set[t.Path]}) // the whole row has been read
 		return part.content(true)
 	})
-	it.row.id, it.formerIDs = r.madeID(it.space, meaning), []string{r.madeID(it.space, encoded)}
-	if former := r.meaning(row, func(t *target) any { return canonical(t.Kind, set[t.Path]) }); !slices.Equal(former, meaning) {
+	id := r.madeID(it.space, meaning)
+	it.row.id, it.formerIDs = id, []string{r.madeID(it.space, encoded)}
+	if hasIgnored {
+		it.row.id = it.row.mark() + it.row.id[markDigits:]
+	}
+	if former, _ := r.meaning(row, true, func(t *target) any { return canonical(t.Kind, set[t.Path]) }); !slices.Equal(former, meaning) {
 		it.formerIDs = append(it.formerIDs, r.madeID(it.space, former))
+	} else if hasIgnored {
+		it.formerIDs = append(it.formerIDs, id)
 	}
 }
 
 func (it *item) hasMadeID() bool { return it.formerIDs != nil }
 
-// meaning is the same for a row however a spreadsheet has spelled its headings and values. It has the columns that fill nothing,
+// meaning is the same for a row however a spreadsheet has spelled its headings and values. It can have the ignored columns,
 // since they may be all that tells two rows apart, but not those with no heading, which number the rows.
-func (r *run) meaning(row Row, valueOf func(*target) any) []byte {
+func (r *run) meaning(row Row, withIgnored bool, valueOf func(*target) any) (_ []byte, hasIgnored bool) {
 	var parts []string
 	for column, v := range row.Values {
 		t := r.targets[column]
-		if r.isNull(t, v) || t.Path == "" && r.unheaded[column] {
+		if r.isNull(t, v) || t.Path == "" && r.unheaded[column] || t.ignored && !withIgnored {
 			continue
-		} else if t.Path != "" {
+		} else if hasIgnored = hasIgnored || t.ignored; t.Path != "" {
 			v = valueOf(t)
 		} else if text, isText := textOf(v); isText {
 			v = strings.ToLower(withoutZeros(cmp.Or(readNumber(text, "point"), strings.TrimSpace(text))))
@@ -126,7 +140,7 @@ func (r *run) meaning(row Row, valueOf func(*target) any) []byte {
 		parts = append(parts, string(part))
 	}
 	slices.Sort(parts)
-	return []byte(strings.Join(parts, ""))
+	return []byte(strings.Join(parts, "")), hasIgnored
 }
 
 // madeID returns an id for a row that has none. Equal rows are told apart by their turn.

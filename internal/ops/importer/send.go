@@ -25,6 +25,7 @@ type spaceState struct {
 	edits uint64
 	// records is nil until a row's id is found to be taken.
 	records map[string]storedRecord
+	twins
 }
 
 // A storedRecord is kept as JSON, which is several times smaller than its maps.
@@ -42,7 +43,7 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 	r.mayCross = r.mayCross || r.Upsert && slices.ContainsFunc(window, func(it *item) bool { return it.exists && it.space != r.Space })
 	var now []*item
 	for _, it := range window {
-		if it.err == nil && r.Upsert && len(it.claims)+len(it.dropped) > 0 || r.mayCross && len(it.newcomers) > 0 {
+		if it.err == nil && r.dependsOnOthers(it) || r.mayCross && len(it.newcomers) > 0 { // even a bad row keeps an item from being deleted
 			r.later = append(r.later, it)
 		} else {
 			now = append(now, it)
@@ -56,6 +57,35 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 	})
 	if err == nil {
 		r.report(now, part)
+	}
+	return err
+}
+
+// dependsOnOthers reports whether what becomes of a row may depend on any other row of the source.
+func (r *run) dependsOnOthers(it *item) bool {
+	_, isRanked := r.rankOf(it)
+	return isRanked || it.hasTwins || r.Upsert && len(it.claims)+len(it.dropped) > 0
+}
+
+// sendPutOff sends the rows that were put off. Each is compared with its record as it was first read.
+func (r *run) sendPutOff(ctx context.Context) error {
+	r.refuseCrossings()
+	err := r.inEachSpace(ctx, r.later, func(ctx context.Context, space *spaceState, rows []*item) error {
+		r.settleTwins(space, rows)
+		if err := cmp.Or(r.settleItems(ctx, rows), r.settleRanks(ctx, space.name, rows)); err != nil {
+			return err
+		}
+		for waiting := rows; len(waiting) > 0; {
+			var wave []*item
+			wave, waiting = nextWave(waiting)
+			if err := r.submit(ctx, space, wave); err != nil {
+				return err
+			}
+		}
+		return r.confirm(ctx, rows)
+	})
+	if err == nil {
+		r.report(r.later, 1)
 	}
 	return err
 }
@@ -155,7 +185,7 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 			it.row.id, it.exists, it.ops = id, true, nil
 		}
 	}
-	if err := r.readRecord(ctx, space, it); err != nil {
+	if err := cmp.Or(r.readRecord(ctx, space, it), r.noteTwins(ctx, space, it)); err != nil {
 		return err
 	}
 	has := map[recordID]bool{}

@@ -38,6 +38,8 @@ type Row struct {
 	// Progress is how much of the source has been read, from 0 to 1.
 	Progress float64
 
+	// isApart says that an empty row comes before it.
+	isApart bool
 	// titles is how many rows are above the header.
 	titles int
 	// commaIsCommon says that the file's separator is one that goes with decimal commas.

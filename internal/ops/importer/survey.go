@@ -35,8 +35,10 @@ type survey struct {
 	maybeNull map[string]example
 	nulls     map[string]bool
 	// otherIDs says that not every id is a floatID.
-	firstID  example
+	anID     example
 	otherIDs bool
+	// summary is the first row that may be no record.
+	summary error
 }
 
 // survey reads a whole source before anything is written. It settles how each column is spelled, or says why it cannot.
@@ -44,16 +46,20 @@ func (r *run) survey(source Source) error {
 	s := &survey{run: r, evidence: map[string]*evidence{}, maybeNull: map[string]example{}, nulls: map[string]bool{}}
 	var failure error
 	var last Row
+	isSpaced := false // so the row before the last is apart too
 	err := source.read(r.isColumn, func(row Row) bool {
-		if failure, last = r.begin(row), row; failure == nil && row.Err == nil {
+		if failure, isSpaced, last = r.begin(row), last.isApart || last.Line == 0, row; failure == nil && row.Err == nil {
 			failure = s.add(row)
 		}
 		return failure == nil
 	})
-	return cmp.Or(failure, err, r.checkFlags(), s.settleSpellings(), s.settleNulls(), s.checkIDs(), s.checkLast(last))
+	return cmp.Or(failure, err, r.checkFlags(), s.settleSpellings(), s.settleNulls(), s.checkIDs(), s.checkLast(last, isSpaced))
 }
 
 func (s *survey) add(row Row) error {
+	if s.summary == nil {
+		s.summary = s.checkTotals(row, false)
+	}
 	for column, v := range row.Values {
 		t, err := s.targetOf(column)
 		if err != nil && row.Columns != nil {
@@ -61,13 +67,20 @@ func (s *survey) add(row Row) error {
 		}
 		text, isText := textOf(v)
 		_, isCell := v.(cell)
-		if _, isNumber := v.(json.Number); err != nil || !isText || isNumber || t.ignored && !t.isID {
+		_, isNumber := v.(json.Number)
+		if err != nil || !isText || t.ignored && !t.isID {
 			continue
 		}
 		found := example{row.Line, column, strings.TrimSpace(text)}
-		if t.isID && isCell && s.IDColumn == "" && !s.isNull(t, v) {
+		if t.isID {
+			s.firstID = cmp.Or(s.firstID, row.Line)
+		}
+		if t.isID && (isCell || isNumber) && s.IDColumn == "" && !s.isNull(t, v) {
 			s.otherIDs = s.otherIDs || !floatID.MatchString(text)
-			s.firstID = cmp.Or(s.firstID, found)
+			s.anID = cmp.Or(s.anID, found)
+		}
+		if isNumber {
+			continue
 		}
 		if err := s.checkZone(t, found); err != nil && !s.isNull(t, v) {
 			return fmt.Errorf("%v: %w", found, err)
@@ -76,7 +89,7 @@ func (s *survey) add(row Row) error {
 			s.nulls[found.text] = true
 		} else if c := conventionOf(t.Kind); c != nil && t.way == "" {
 			s.weigh(t, found, row.commaIsCommon)
-		} else if isCell && t.holdsText() && t.Kind != schema.JSON && found.text != "" && isUsualNull(text) {
+		} else if isCell && t.holdsText() && (t.Kind != schema.JSON || !json.Valid([]byte(text))) && found.text != "" && isUsualNull(text) {
 			s.maybeNull[found.text] = cmp.Or(s.maybeNull[found.text], found)
 		}
 	}
@@ -145,28 +158,40 @@ func (s *survey) settleNulls() error {
 var floatID = regexp.MustCompile(`^\d+[.,]0$`)
 
 func (s *survey) checkIDs() error {
-	if s.firstID.line > 0 && !s.otherIDs {
+	if s.anID.line > 0 && !s.otherIDs {
 		return fmt.Errorf("%v: every id ends as %s does, and may be a whole number that a program has rewritten: correct them, or give --id-column '%s' to keep them",
-			s.firstID, s.firstID.text, s.firstID.column)
+			s.anID, s.anID.text, s.anID.column)
 	}
 	return nil
 }
 
-var totalLabel = regexp.MustCompile(`(?i)^\s*((grand )?totals?|sum):?\s*$`)
+var totalLabel = regexp.MustCompile(`(?i)^\s*((grand |sub-?)?totals?|sum):?\s*$`)
 
-// checkLast refuses a file that ends with the sums of its columns, which would become a record.
-func (s *survey) checkLast(row Row) error {
+// checkLast refuses a file with the sums of its columns or with a footer, which would become records.
+func (s *survey) checkLast(row Row, isSpaced bool) error {
+	if s.KeepTotals {
+		return nil
+	} else if err := cmp.Or(s.summary, s.checkTotals(row, true)); err != nil {
+		return err
+	} else if row.isApart && !isSpaced && len(row.Values) == 1 && len(row.Columns) > 1 {
+		return fmt.Errorf("line %d looks like a footer: delete it, or give --keep-totals if it is a record", row.Line)
+	}
+	return nil
+}
+
+// checkTotals refuses a row of a label and numbers. One with an id of its own is a record, unless it is the last.
+func (s *survey) checkTotals(row Row, isLast bool) error {
 	labels := 0
-	for _, v := range row.Values {
+	for column, v := range row.Values {
 		if text, isCell := v.(cell); !isCell {
 			return nil
-		} else if both := decimalMarks.readings(strings.TrimSpace(string(text))); totalLabel.MatchString(string(text)) {
+		} else if totalLabel.MatchString(string(text)) {
 			labels++
-		} else if both == [2]string{} {
+		} else if decimalMarks.readings(strings.TrimSpace(string(text))) == [2]string{} || !isLast && s.isID(column) {
 			return nil
 		}
 	}
-	if labels == 1 && len(row.Values) > 1 && !s.KeepTotals {
+	if labels == 1 && len(row.Values) > 1 {
 		return fmt.Errorf("line %d looks like a row of totals: delete it, or give --keep-totals if it is a record", row.Line)
 	}
 	return nil

@@ -145,11 +145,17 @@ func (t Table) Rows(file *File) Source {
 		}
 		in, columns := t.reader(file, l.separator), l.columns()
 		in.padded = slices.ContainsFunc(l.header.cells, func(text string) bool { return text != strings.Trim(text, " ") })
-		isHeading := func(text, heading string) bool { return strings.TrimSpace(text) == strings.TrimSpace(heading) }
+		isHeading := func(text, heading string) bool { return fold(text) == fold(heading) }
+		headings := map[string]bool{}
+		for _, text := range l.header.cells {
+			headings[fold(text)] = fold(text) != ""
+		}
 		for found, ok := in.nextRow(); ok; found, ok = in.nextRow() {
 			// Files that were joined repeat their header.
 			if found.line <= l.header.line || len(columns) > 1 && slices.EqualFunc(found.cells, l.header.cells, isHeading) {
 				continue
+			} else if found.isHeader(headings, isColumn) {
+				return fmt.Errorf("line %d looks like a header with other columns than line %d, or in another order: import each part by itself", found.line, l.header.line)
 			}
 			if len(l.below) > 0 && found.line == l.below[0].line && underline.MatchString(strings.Join(found.cells, ",")) {
 				continue
@@ -163,8 +169,22 @@ func (t Table) Rows(file *File) Source {
 	}}
 }
 
+// isHeader reports whether a row repeats one of a file's folded headings, and most of its cells name different columns.
+func (r tableRow) isHeader(headings map[string]bool, isColumn func(string) bool) bool {
+	if !slices.ContainsFunc(r.cells, func(text string) bool { return headings[fold(text)] }) {
+		return false
+	}
+	named := map[string]bool{}
+	for _, text := range r.cells {
+		if headings[fold(text)] || isColumn != nil && isColumn(strings.TrimSpace(text)) {
+			named[fold(text)] = true
+		}
+	}
+	return len(named) > 1 && 2*len(named) > len(r.cells)
+}
+
 func rowOf(columns []Column, found tableRow) Row {
-	row := Row{Line: found.line, Columns: columns, Values: map[string]any{}, Err: found.err}
+	row := Row{Line: found.line, Columns: columns, Values: map[string]any{}, Err: found.err, isApart: found.isApart}
 	headed := len(columns)
 	for headed > 0 && columns[headed-1].unheaded {
 		headed--

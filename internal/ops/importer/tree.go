@@ -20,7 +20,9 @@ import (
 type shape struct {
 	name string
 	// table is nil if the collection is made from others.
-	table  *schema.Table
+	table *schema.Table
+	// source is set if it is made from the items of arrays.
+	source *schema.Source
 	fields map[string]*field // by path
 	lists  map[string]*shape // those of objects, by path
 	inner  []*shape          // all its lists
@@ -64,6 +66,7 @@ func (s *shape) add(t *lens.Translator, version *schema.Version, table *schema.T
 	if table.Source == nil {
 		s.table = table
 	} else if table.Source.Kind == schema.Items {
+		s.source = table.Source
 		for name, kind := range t.Slot(table.Fields[0].Slot).Def.Type.Of.Fields {
 			s.fields[name] = &field{Type: kind}
 		}

@@ -114,7 +114,7 @@ func (p *plan) changeList(list *shape, parent recordID, given, stored []*node) {
 		if delete(places, found[i]); found[i] == nil {
 			p.create(item, op)
 		} else {
-			p.restore(found[i])
+			p.restore(found[i], &op)
 			p.change(item, found[i], op)
 		}
 		p.refusal = cmp.Or(p.refusal, p.checkShown(item, found[i]))
@@ -194,11 +194,13 @@ func (p *plan) create(item *node, op lens.NamedOp) {
 	}
 }
 
-// restore brings back an item that the row lists, if it has been deleted.
-func (p *plan) restore(item *node) {
-	if p.it.brought[item.key()].isDeleted {
+// restore brings back an item that the row lists, if it has been deleted. It takes the new parent from op, and writes that first,
+// since to restore an item under a deleted parent is a conflict.
+func (p *plan) restore(item *node, op *lens.NamedOp) {
+	if move := item.op(lens.Update); p.it.brought[item.key()].isDeleted {
+		move.Parent, op.Parent = op.Parent, ""
 		// An edit that names only deleted records is rejected, so this one names the row's too.
-		p.ops = append(p.ops, p.it.record.op(lens.Update), item.op(lens.Restore))
+		p.ops = append(p.ops, p.it.record.op(lens.Update), move, item.op(lens.Restore))
 	}
 }
 

@@ -1,0 +1,104 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+)
+
+// Two rows with no ids that differ only in ignored columns are twins. Within one source they are two records. A row whose twin
+// came from an earlier source may be another record, as when a ticket's number is ignored, or the same, as when the day of the
+// export is. Only the user can say which.
+
+// The values of [Import.Twins].
+const (
+	SameRecord = "same"
+	NewRecord  = "new"
+)
+
+var isMadeID = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
+// markDigits is the length of a mark.
+const markDigits = 16
+
+// mark is what twins share. It begins their made ids, so it outlasts any edit.
+func (n *node) mark() string {
+	return fmt.Sprintf("%0*x", markDigits, xxh3.HashString(expr.ToJSON(n.likeness(nil, false))))
+}
+
+// twins are the records with made ids that a space had before this run, deleted ones included.
+type twins struct {
+	byMark map[string][]string
+	// hasRow has those that a row of this source stands for.
+	hasRow map[string]bool
+}
+
+// mayHaveTwins reports whether a row has no id, and its source has an ignored column with a heading.
+func (r *run) mayHaveTwins(it *item) bool {
+	for column, t := range r.targets {
+		if t.ignored && !r.unheaded[column] {
+			return it.hasMadeID() && r.Twins != NewRecord
+		}
+	}
+	return false
+}
+
+// noteTwins notes whether a new row has an earlier twin, or else that the row has found its own.
+func (r *run) noteTwins(ctx context.Context, space *spaceState, it *item) error {
+	if !r.mayHaveTwins(it) {
+		return nil
+	} else if space.byMark == nil {
+		space.twins = twins{map[string][]string{}, map[string]bool{}}
+		if err := r.loadTwins(ctx, space); err != nil {
+			return err
+		}
+	}
+	if it.exists {
+		space.hasRow[it.row.id] = true
+	} else {
+		it.hasTwins = space.byMark[it.row.mark()] != nil
+	}
+	return nil
+}
+
+func (r *run) loadTwins(ctx context.Context, space *spaceState) error {
+	for record, err := range r.Client.LiveAndDeleted(ctx, space.name, r.Collection, r.Version) {
+		id, _ := record["id"].(string)
+		if err != nil {
+			return err
+		} else if stored, _ := r.shape.read(id, record); isMadeID.MatchString(id) {
+			// An id lacks the mark if an earlier release made it, or its row had no ignored value.
+			for _, mark := range slices.Compact([]string{id[:markDigits], stored.mark()}) {
+				space.byMark[mark] = append(space.byMark[mark], id)
+			}
+		}
+	}
+	return nil
+}
+
+// settleTwins decides on each new row that has an earlier twin for which the whole source has no row.
+func (r *run) settleTwins(space *spaceState, rows []*item) {
+	for _, it := range rows {
+		if !it.hasTwins {
+			continue
+		}
+		mark := it.row.mark()
+		free := slices.IndexFunc(space.byMark[mark], func(id string) bool { return !space.hasRow[id] })
+		if free < 0 {
+			delete(space.byMark, mark)
+			continue
+		}
+		space.byMark[mark] = space.byMark[mark][free:]
+		if id := space.byMark[mark][0]; r.Twins == SameRecord {
+			it.exists, it.ops, space.hasRow[id] = true, nil, true
+		} else {
+			it.err = fmt.Errorf("only an ignored column tells it from the row that made the record %q: give --twins %s if they are one record, or --twins %s",
+				id, SameRecord, NewRecord)
+		}
+	}
+}
