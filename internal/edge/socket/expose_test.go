@@ -6,6 +6,6 @@ func (c *Conn) Hurry() { c.gap = 0 }
 // ShortenListening is for a test whose messages each take fifty times as long to answer as a ping.
 func ShortenListening() (restore func()) {
 	slice := listening.Slice
-	listening.Slice /= 10
+	listening.Slice /= 50
 	return func() { listening.Slice = slice }
 }

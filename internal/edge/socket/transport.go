@@ -164,7 +164,8 @@ func (t *transport) closeLocked() error {
 
 // listening paces the connections that have something new to read. In an overload every device waits for a verdict, and pings twice a
 // second. If they were all served as they woke, the heartbeats of other nodes would wait behind thousands of them.
-var listening = pause.Turnstile{Slice: 40 * time.Millisecond, PerCore: 16}
+// The slice is long, since a device whose ping goes unanswered connects again, which costs far more.
+var listening = pause.Turnstile{Slice: 200 * time.Millisecond, PerCore: 16}
 
 // A reader reads a socket through [read], and waits for it in Go's poller.
 type reader struct {
