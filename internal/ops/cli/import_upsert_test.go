@@ -128,3 +128,24 @@ func TestARowWithNoIDIsBadIfARevertHasDeletedItsRecord(t *testing.T) {
 		d.refuse("a.csv", "title\nValve\n", "a revert has deleted")
 	})
 }
+
+func TestAnUpsertDoesNotGuessAtAnItemThatSomebodyHasWorkedOn(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.uses, type: list, of: {name: string, unit: string, count: int, note: string}}")
+		d.publish(3, "{add: parts.uses.secret, type: string}, {add: parts.uses.photos, type: list, of: {url: string}}")
+		row := func(item string) string {
+			return `{"id":"p","uses":[{"name":"Seal","unit":"each"},{"name":"Bolt","unit":"each"},{` + item + `}]}`
+		}
+		for i, work := range []string{`"note":"leaks"`, `"secret":"leaks"`, `"photos":[{"url":"a.jpg"}]`} {
+			d.space = fmt.Sprint("work:", i)
+			d.succeed("a.ndjson", row(`"name":"Pipe","unit":"m","count":1`), "1 record imported", "--version=2")
+			d.succeed("a.ndjson", row(`"name":"Hose","unit":"m","count":1`), "1 updated", "--version=2", "--upsert")
+			d.succeed("a.ndjson", row(`"name":"Hose",`+work), "1 updated", "--version=3", "--upsert")
+			for _, item := range []string{`"name":"Hoses","unit":"m","count":1`, `"name":"Cable","unit":"ft","count":2`} {
+				d.refuse("a.ndjson", row(item), "may replace", "--version=2", "--upsert")
+			}
+			d.succeed("a.ndjson", row(`"name":"Hose","unit":"ft","count":2`), "1 updated", "--version=2", "--upsert")
+			d.succeed("a.ndjson", row(`"name":"Hose",`+work), "1 already there", "--version=3", "--upsert")
+		}
+	})
+}

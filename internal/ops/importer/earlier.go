@@ -74,6 +74,32 @@ func (r *run) isWritten(ctx context.Context, space string, key recordID, slot *l
 	return isWritten, err
 }
 
+// hasMore reports whether anybody has given a stored item a value, at any version, of which a row's item does not speak.
+func (r *run) hasMore(ctx context.Context, space string, stored recordID, item *node) (hasMore bool, err error) {
+	spoken := []schema.Slot{item.table.Link.Slot, item.table.List.Order}
+	for _, path := range item.paths() {
+		if item.speaksOf(path) {
+			spoken = append(spoken, item.slotsAt(path)...)
+		}
+	}
+	weigh := func(event *model.Event) {
+		if table := r.tableOf(event); table != nil && table.Slot == item.table.Slot {
+			hasMore = hasMore || slices.ContainsFunc(table.Fields, func(f schema.Field) bool {
+				v, def := valueAt(event.Written.Set, f.Path), r.t.Slot(f.Slot).Def
+				return v != nil && !same(def.Type, v, def.Default) && !slices.Contains(spoken, f.Slot)
+			})
+		} else if table != nil && table.Link != nil && table.Link.Table == item.table.Slot {
+			hasMore = hasMore || !slices.Contains(spoken, table.Link.Slot)
+		}
+	}
+	err = r.eachEvent(ctx, space, stored, weigh)
+	// A history lacks the items of lists that its version does not have.
+	if head := r.t.Catalog().Version(r.t.Catalog().Head()); head != r.version && head.TableBySlot(item.table.Slot) != nil {
+		err = cmp.Or(err, r.eachEventAt(ctx, head.Number, space, recordID{head.TableBySlot(item.table.Slot).Name, stored.id}, weigh))
+	}
+	return hasMore, err
+}
+
 // countItems returns how many items a parent has in a list, of which the version may show only one.
 func (r *run) countItems(ctx context.Context, space string, parent recordID, list *schema.Table) (count int, err error) {
 	ids := map[string]bool{}
@@ -103,9 +129,13 @@ func (r *run) tableOf(event *model.Event) *schema.Table {
 // eachEvent visits the history of a record or an item, oldest first. That begins with the writes that it has from another
 // space, or from before what is left of the log.
 func (r *run) eachEvent(ctx context.Context, space string, key recordID, visit func(*model.Event)) error {
+	return r.eachEventAt(ctx, r.Version, space, key, visit)
+}
+
+func (r *run) eachEventAt(ctx context.Context, version uint32, space string, key recordID, visit func(*model.Event)) error {
 	for after := new(model.Cursor); after != nil; {
-		page, err := r.Client.History(ctx, space, key.collection, key.id, r.Version, after.Position)
-		if admin.Is(err, model.NoRecord) {
+		page, err := r.Client.History(ctx, space, key.collection, key.id, version, after.Position)
+		if admin.Is(err, model.NoRecord) || admin.Is(err, model.NoCollection) {
 			return nil
 		} else if err != nil {
 			return err

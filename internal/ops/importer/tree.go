@@ -224,6 +224,11 @@ func (n *node) visit(yield func(*node) bool) bool {
 	return true
 }
 
+func (n *node) speaksOf(path string) bool {
+	_, isField := n.values[path]
+	return isField || n.items[path] != nil
+}
+
 // filled returns the values that are not null. A create leaves the others to their defaults and formulas.
 func (n *node) filled() map[string]any {
 	set := maps.Clone(n.values)

@@ -28,7 +28,11 @@ const markDigits = 16
 
 // mark is what twins share. It begins their made ids, so it outlasts any edit.
 func (n *node) mark() string {
-	return fmt.Sprintf("%0*x", markDigits, xxh3.HashString(expr.ToJSON(n.likeness(nil, false))))
+	content := n.content(false)
+	for _, path := range n.computed { // a record shows these even if its row had none
+		delete(content, path)
+	}
+	return fmt.Sprintf("%0*x", markDigits, xxh3.HashString(expr.ToJSON(content)))
 }
 
 // twins are the records with made ids that a space had before this run, deleted ones included.

@@ -145,18 +145,25 @@ func (p *plan) find(list *shape, given, stored []*node) []*node {
 	} else if showsFirst(list.table) || len(unnamed) == len(given) && slices.EqualFunc(given, free, (*node).agrees) {
 		return free
 	}
-	var o overlay
-	if len(unnamed) == len(given) { // among items with ids, one that has none is likelier to be new
-		o.doubt = &p.refusal
-	}
-	have := expr.MapItems(free, func(item *node) any { return item.likeness(given, false) })
-	want := expr.MapItems(unnamed, func(i int) any { return given[i].likeness(given, true) })
-	for i, at := range o.pair(list.asArray(), have, want) {
+	have := expr.MapItems(free, (*node).likeness)
+	want := expr.MapItems(unnamed, func(i int) any { return given[i].likeness() })
+	pairs, replaced := overlay{}.pair(list.asArray(), have, want)
+	for i, at := range pairs {
 		if at >= 0 {
 			found[unnamed[i]] = free[at]
+		} else if at, replaces := replaced[i]; replaces && p.Upsert {
+			p.checkReplacement(given[unnamed[i]], free[at])
 		}
 	}
 	return found
+}
+
+// checkReplacement refuses to delete an item for a new one that may as well be the same, if somebody's work would go with it.
+func (p *plan) checkReplacement(item, stored *node) {
+	hasMore, err := p.hasMore(p.ctx, p.it.space, stored.key(), item)
+	if p.failure = cmp.Or(p.failure, err); hasMore {
+		p.refusal = errMayReplace(item.content(true), stored.content(true))
+	}
 }
 
 // asArray returns the type that a list would have if it were an array of its items' contents.
@@ -170,16 +177,12 @@ func (s *shape) asArray() schema.Type {
 	return schema.Type{Kind: schema.Array, Of: &item}
 }
 
-// likeness returns the content by which an item is paired. That of a row's item has a key for each path that it speaks of.
-// That of a stored one lacks the fields that have formulas, unless some given item speaks of them.
-func (n *node) likeness(given []*node, isGiven bool) map[string]any {
+// likeness returns the content by which an item is paired, with a key for each path that it speaks of.
+func (n *node) likeness() any {
 	content := n.content(false)
 	for _, path := range n.paths() {
-		speaks := func(item *node) bool { _, isField := item.values[path]; return isField || item.items[path] != nil }
-		if isGiven && speaks(n) && content[path] == nil {
+		if n.speaksOf(path) && content[path] == nil {
 			content[path] = nil
-		} else if n.fields[path].isComputed() && !slices.ContainsFunc(given, speaks) {
-			delete(content, path)
 		}
 	}
 	return content

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -43,7 +44,8 @@ func (o overlay) value(t schema.Type, have, given any) any {
 	case isArray && t.Kind == schema.Array:
 		old, _ := have.([]any)
 		merged := slices.Clone(array)
-		for i, at := range o.pair(t, old, array) {
+		pairs, _ := o.pair(t, old, array)
+		for i, at := range pairs {
 			if at >= 0 {
 				merged[i] = o.value(*t.Of, old[at], array[i])
 			}
@@ -54,38 +56,50 @@ func (o overlay) value(t schema.Type, have, given any) any {
 }
 
 // pair returns which stored item each of a row's is, or a negative number for a new one. t is the type of both arrays.
-func (o overlay) pair(t schema.Type, stored, given []any) []int {
-	pairs, sure := slices.Repeat([]int{items.Unpaired}, len(given)), overlay{keys: o.keys, route: o.route}
+// replaced has, by the index of a new item, that of a stored one which it may as well be, with a change.
+func (o overlay) pair(t schema.Type, stored, given []any) (pairs []int, replaced map[int]int) {
+	pairs, replaced = slices.Repeat([]int{items.Unpaired}, len(given)), map[int]int{}
+	sure := overlay{keys: o.keys, route: o.route}
 	if slices.EqualFunc(stored, given, func(have, want any) bool { return same(*t.Of, have, sure.value(*t.Of, have, want)) }) {
 		for i := range pairs {
 			pairs[i] = i
 		}
-		return pairs
+		return pairs, nil
 	} else if t.Of.Kind != schema.Object {
-		return pairs
+		return pairs, nil
 	}
 	spoken, key := spokenOf(*t.Of, given...), o.keys.At(t, o.route) // what no item gives cannot tell them apart
 	if _, hasIDs := spoken.Fields["id"]; t.Keyed && hasIDs {
 		key = "id"
 	}
-	plain := func(array []any) []any { return respell(t, array).([]any) }
-	have, want := plain(stored), plain(given)
-	pairs, _ = items.Match(spoken, have, want, nil, key)
-	for i, at := range pairs {
-		if at < 0 || isSurely(spokenOf(*t.Of, given[i]), key, want[i], at, have) {
+	have, want := respell(t, stored).([]any), respell(t, given).([]any)
+	likest, _ := items.Match(spoken, have, want, nil, key)
+	isTaken, at := lens.SetOf(likest), -1
+	for i := range likest {
+		if likest[i] >= 0 {
+			at = likest[i]
+		} else if at+1 < len(have) && !isTaken[at+1] && membersOf(want[i])[key] == nil { // it stands where that one did
+			at++
+		} else {
 			continue
 		}
-		pairs[i] = items.Unpaired
-		unspoken := slices.DeleteFunc(slices.Sorted(maps.Keys(membersOf(have[at]))), func(name string) bool {
-			_, isSpoken := membersOf(given[i])[name]
-			return isSpoken || name == "id"
-		})
-		if len(unspoken) > 0 && o.doubt != nil {
-			*o.doubt = fmt.Errorf("the item %.100s may be a new one, or %.100s with a change: give it an id, or its %s",
-				expr.ToJSON(given[i]), expr.ToJSON(have[at]), strings.Join(unspoken, " and "))
+		if likest[i] >= 0 && isSurely(spoken, key, want[i], at, have) {
+			pairs[i] = at
+			continue
+		}
+		replaced[i] = at
+		for name := range membersOf(have[at]) {
+			if _, isSpoken := membersOf(given[i])[name]; !isSpoken && name != "id" && o.doubt != nil {
+				*o.doubt = errMayReplace(given[i], have[at])
+			}
 		}
 	}
-	return pairs
+	return pairs, replaced
+}
+
+func errMayReplace(given, stored any) error {
+	return fmt.Errorf("the item %.100s may replace %.150s, which has values that the row lacks, or be that item with a change: "+
+		"give it an id or all its fields, or leave it out of one import", expr.ToJSON(given), expr.ToJSON(stored))
 }
 
 // spokenOf returns a type of objects with only the fields that some items give.
@@ -97,22 +111,30 @@ func spokenOf(t schema.Type, given ...any) schema.Type {
 	return t
 }
 
-// isSurely reports whether a row's item, whose fields are those of t, is the stored one that is most like it. It is if they have
-// one key, or a text that no other has, or differ in no text.
+// isSurely reports whether a row's item is the stored one that is most like it. It is if they have one key, or differ in no text,
+// or alone have some text in a field that tells as many of the stored items apart as any other does.
 func isSurely(t schema.Type, key string, item any, at int, stored []any) bool {
-	isRenamed := false
+	var shared, changed []string
 	for name, kind := range t.Fields {
-		want, have := membersOf(item)[name], membersOf(stored[at])[name]
-		isShared := func(other any) bool { return reflect.DeepEqual(membersOf(other)[name], want) }
-		switch {
+		switch want, have := membersOf(item)[name], membersOf(stored[at])[name]; {
 		case name != key && kind.Kind != schema.String && kind.Kind != schema.File || want == nil || have == nil:
-		case !isShared(stored[at]):
-			isRenamed = true
-		case name == key || !slices.ContainsFunc(stored[:at], isShared) && !slices.ContainsFunc(stored[at+1:], isShared):
-			return true
+		case reflect.DeepEqual(want, have):
+			shared = append(shared, name)
+		default:
+			changed = append(changed, name)
 		}
 	}
-	return !isRenamed
+	texts := func(name string) map[string]int {
+		counts := map[string]int{}
+		for _, other := range stored {
+			counts[expr.ToJSON(membersOf(other)[name])]++
+		}
+		return counts
+	}
+	return changed == nil || slices.Contains(shared, key) || slices.ContainsFunc(shared, func(name string) bool {
+		counts := texts(name)
+		return counts[expr.ToJSON(membersOf(item)[name])] == 1 && !slices.ContainsFunc(changed, func(other string) bool { return len(texts(other)) > len(counts) })
+	})
 }
 
 func membersOf(v any) map[string]any {
