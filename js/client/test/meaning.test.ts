@@ -30,6 +30,16 @@ function property(name: string, story: (site: Site, id: string) => Promise<void>
 
 const troubles = ({ db }: User) => [...db.conflicts, ...db.rejected];
 
+/** Two entries that are added to a list at once may stand in either order. */
+const unordered = (job: Job) =>
+  Object.values(job).map((value) => (typeof value?.[0] === "object" ? new Set(value) : value));
+
+/** Returns the words of `Site.word` that only the second of two jobs has. */
+function newWords(before: Job, after: Job): string[] {
+  const words = JSON.stringify(after).match(/\b[a-z]{5}\d+w\b/g) ?? [];
+  return words.filter((word) => !JSON.stringify(before).includes(word));
+}
+
 property("a lone user reads what she saved, and the rest stays as it was", async (site, id) => {
   const { random, readers } = site;
   const ana = await site.user();
@@ -88,7 +98,9 @@ property("a sync behind a form never makes a conflict silent", async (site, id) 
     if (form === "saved") await user.edit((jobs) => jobs.update(job, shown.get(each)!));
   }
   await site.settle(ana, twin, bo);
+  const hisBefore = bo.get(id);
   for (const each of both.keys()) await bo.edit((jobs) => jobs.update(each, theirs));
+  const [his, cut] = [newWords(hisBefore, bo.get(id)), newWords(bo.get(id), hisBefore)];
   await site.settle(bo, ana);
   if (form === "restored") await ana.launch();
   ana.get(id);
@@ -98,8 +110,18 @@ property("a sync behind a form never makes a conflict silent", async (site, id) 
       .catch((error) => expect([shown.delete(each), error.code]).toEqual([true, "record_deleted"]));
   await site.settle(ana, twin, bo);
   if (shown.size < both.size) return; // her call has failed, so she knows
+  const hers = newWords(shown.get(id)!, changed(shown.get(id)!, second));
+  if (form === "restored" && topic.startsWith("items") && cut.length > 0) {
+    // Her device no longer knows the item that he removed. So his removal stands, where her twin may have undone it.
+    const words = newWords({}, ana.get(id));
+    if (!bo.isTold(id)) expect(cut.filter((word) => words.includes(word))).toEqual([]);
+    if (!ana.isTold(id)) expect(words).toEqual(expect.arrayContaining(hers));
+    return;
+  }
   if (bo.isTold(`${id} twin`)) expect(bo.isTold(id), `Bo is told of the ${form}`).toBe(true);
-  if (!ana.isTold(id)) expect(site.views(id), form).toEqual(site.views(`${id} twin`));
+  const read = (each: string) =>
+    site.views(each).map((job) => (his[0] && hers[0] ? unordered(job) : job));
+  if (!ana.isTold(id)) expect(read(id), form).toEqual(read(`${id} twin`));
 });
 
 /** Gives each item a value that only the last version shows. */
@@ -198,10 +220,6 @@ property("a rejected edit leaves no trace in the next, or its author is told", a
   if (!ana.isTold(id) && (await verdict).status === "applied")
     expect(site.views(id)).toEqual(site.views(`${id} twin`));
 });
-
-/** Two entries that are added to a list at once may stand in either order. */
-const unordered = (job: Job) =>
-  Object.values(job).map((value) => (typeof value?.[0] === "object" ? new Set(value) : value));
 
 property(
   "a withdrawn version has no say in how edits merge",
