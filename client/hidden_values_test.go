@@ -172,7 +172,7 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 	for name, saves := range map[string][]fields{
 		"put back":             {{"due": checks()}, {"due": checks("Seal")}},
 		"dragged and reworded": {{"due": checks(), "done": checks("Seal, checked")}},
-		"renamed and reworded": {{"valves": fields{"inlet": fields{"text": "Shut"}}}},
+		"renamed and reworded": {{"valves": fields{"inlet": fields{"text": "Seal, shut"}}}},
 	} {
 		for _, photo := range []any{nil, "a.jpg"} {
 			for _, syncs := range []bool{false, true} {
@@ -190,6 +190,14 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 			}
 		}
 	}
+	run("put back on top of a rejected removal", func(c *crew) {
+		c.boMakes(photoOfSeal)
+		must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"due": checks()}}, lens.NamedOp{Op: "delete", Collection: jobs, ID: "missing"}))
+		must.Get(c.hers.Update(jobs, "j", fields{"due": checks("Seal")}))
+		if c.sync(c.ana); len(c.job()["due"].([]any)) != 2 {
+			c.Errorf("the job has %v", c.job()["due"])
+		}
+	})
 	run("removed beside another addition", func(c *crew) {
 		c.boMakes(photoOfSeal)
 		must.Get(c.hers.Update(jobs, "j", fields{"due": checks(), "done": checks("Vent")}))
@@ -223,6 +231,7 @@ func TestNoPartOfASaveDoesNothingInSilence(t *testing.T) {
 			must.Get(c.hers.Update(jobs, "j", fields{"notes": "Leak"})):     lens.RecordMissing,
 			must.Get(c.hers.Update(jobs, "j", fields{"status": "working"})): "",
 		}
+		must.Get(c.hers.Update(jobs, "j", fields{"status": "done"}))
 		c.sync(c.ana)
 		for e, want := range verdicts {
 			if got := must.Get(e.Wait(c.ctx)); got.Code != want {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -33,12 +34,24 @@ func (s *Space) repeatsOf(ops []lens.Op, named []lens.NamedOp) (repeats []repeat
 			name, _, _ := strings.Cut(path, ".")
 			r.shown[name] = doc[name]
 		}
-		for _, e := range view.Undecided() {
-			r.under = append(r.under, s.client.edits[stamp{e.Space, e.Writer, e.Seq}])
+		for e, op := range view.Undecided {
+			if e.Version != s.client.version.Number || r.mayRestOn(s.client.translator.Describe(e.Version, op)) {
+				r.under = append(r.under, s.client.edits[stamp{e.Space, e.Writer, e.Seq}])
+			}
 		}
 		repeats = append(repeats, r)
 	}
 	return repeats
+}
+
+func (r *repeat) mayRestOn(n lens.NamedOp) bool {
+	for _, path := range slices.Concat(slices.Collect(maps.Keys(n.Set)), slices.Collect(maps.Keys(n.Increment))) {
+		name, _, _ := strings.Cut(path, ".")
+		if _, isAsked := r.shown[name]; isAsked {
+			return true
+		}
+	}
+	return n.ID != r.ID || n.Collection != r.Collection || n.Op != lens.Update.String()
 }
 
 // verdictOnRepeats returns the first rejection that has taken away something that an applied edit asked for.

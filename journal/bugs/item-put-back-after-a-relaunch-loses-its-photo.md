@@ -6,8 +6,8 @@
 
 **Cause.** Only a whole earlier array was recognised, and only from memory.
 
-**Fix.** A write that adds an item looks for a removal with the same texts among the device's pending and lately applied edits. It repeats that removal as a guess, which is a conflict if the item had hidden values, and a keep brings it back. To revive the item was rejected by reasoning: next month's new check of the same name would get the old photo.
+**Fix.** A write that adds an item looks for a removal with the same texts among the device's pending and lately applied edits. It lists that item as a guess, which is a conflict if the item had hidden values, and a keep brings it back. To revive the item was rejected by reasoning: next month's new check of the same name would get the old photo.
 
 **Test.** [hidden-values.test.js](../../lab/bugs/hidden-values.test.js), the Go client's [hidden_values_test.go](../../client/hidden_values_test.go) and [meaning.test.ts](../../js/client/test/meaning.test.ts).
 
-**Cost.** An addition to an array that has a lens reads the end of the device's history. That goes back a week, 64 ops on the record, and eight rows in the SDK or 1,024 edits in Go. After that, the item counts as new.
+**Cost.** An addition to an array that has a lens reads the end of the device's history. That goes back a week, 64 ops on the record, and eight rows in the SDK or 1,024 edits in Go. After that, the item counts as new. A leader of release 0.2 ignores the guess.

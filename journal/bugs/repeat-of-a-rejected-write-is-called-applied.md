@@ -6,7 +6,7 @@
 
 **Cause.** A write that changes nothing on show makes no change, and was applied by definition.
 
-**Fix.** Its verdict waits for the pending edits to its record. It is the first rejection among those, if the values that it asked for are then no longer on show. In Go that holds for the `Edit` that the call returned, and is not stored.
+**Fix.** Its verdict waits for the pending edits to its fields. It is the first rejection among those, if the values that it asked for are then no longer on show. In Go that holds for the `Edit` that the call returned, and is not stored.
 
 **Test.** [repeated-save.test.ts](../../js/client/test/repeated-save.test.ts) and the Go client's [hidden_values_test.go](../../client/hidden_values_test.go).
 

@@ -38,7 +38,7 @@ const DRAGS = {
   ],
   "another key, with a new text": [
     (item) => ({ valves: { inlt: item } }),
-    (job) => (job.valves = { inlet: { text: "Shut" } }),
+    (job) => (job.valves = { inlet: { text: "Seal, shut" } }),
   ],
   "another field, as a longer copy": [
     (item) => ({ steps: [item] }),
@@ -127,6 +127,23 @@ for (const [name, jobWith] of Object.entries(HOLDERS))
         assert.equal(show(bo.s.jobs.get("j")).includes("seal.jpg"), item === shot);
       },
     );
+
+story("an addition does not repeat a removal that is rejected", async () => {
+  const { w, ana, bo } = await crew({ steps: [shot] });
+  await ana.off().doomed(({ jobs }) => jobs.update("j", { steps: [] }));
+  await ana.s.jobs.update("j", (job) => void job.steps.push({ text: "Seal" }));
+  await w.settle();
+  assert.deepEqual([bo.s.jobs.get("j").steps.length, bo.db.conflicts], [2, []]);
+});
+
+story("a removal beside an unrelated addition is no conflict", async () => {
+  const tank = { ...shot, text: "Drain tank" };
+  const { w, ana, bo } = await crew({ steps: [tank], valves: { inlet: tank } });
+  const other = { text: "Paint tank" };
+  await ana.s.jobs.update("j", { steps: [], done: [other], valves: { bypass: other } });
+  await w.settle();
+  assert.deepEqual(bo.db.conflicts, []);
+});
 
 story("a row that is created anew with fewer values has none of its old ones", async () => {
   const { bo } = await crew({});

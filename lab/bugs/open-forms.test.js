@@ -136,6 +136,22 @@ story("a second save that may take a value back keeps that part as a rejected ed
   assert.deepEqual([bo.s.jobs.get("j").notes, ana.db.conflicts], ["Open", []]);
 });
 
+story("the retry of that part takes back only the form's own change", async () => {
+  const urls = (...all) => all.map((url) => ({ url }));
+  const { w, ana, bo } = await crew([PHOTOS], { photos: urls("a", "b", "c") });
+  const shown = ana.s.jobs.get("j");
+  const [a, b] = shown.photos;
+  await ana.s.jobs.update(shown, { photos: [{ ...a, url: "A" }, b, ...urls("ana")] });
+  await w.settle();
+  await bo.s.jobs.update("j", ({ photos }) => void photos.splice(0, 1, ...urls("bo")));
+  await w.settle();
+  await ana.s.jobs.update(shown, { ...shown, notes: "Gate" });
+  await ana.db.rejected[0].retry();
+  await w.settle();
+  const { notes, photos } = bo.s.jobs.get("j");
+  assert.deepEqual([notes, photos.map(({ url }) => url)], ["Gate", ["bo", "b", "c"]]);
+});
+
 story("a second save does not bring back a member in silence", async () => {
   const { w, ana, bo } = await crew(
     [`{create: jobs, fields: {remark: string, crew: {type: array, of: string, merge: set}}}`],

@@ -65,12 +65,12 @@ func (a additions) add(record string, item worded) {
 	}
 }
 
-// mayHave reports whether a new item has the texts of a removed one, or half of their words in another place of the same record.
+// mayHave reports whether a new item has the texts of a removed one, or most of their words in another place of the same record.
 func (a additions) mayHave(record string, item worded) bool {
 	elsewhere := slices.DeleteFunc(item.words(), func(word string) bool {
 		return !slices.ContainsFunc(a.holders[[2]string{record, word}], func(holder string) bool { return holder != item.holder })
 	})
-	return item.texts != "" && (a.texts[item.texts] || 2*len(elsewhere) >= max(1, len(item.words())))
+	return item.texts != "" && (a.texts[item.texts] || 2*len(elsewhere) > len(item.words()))
 }
 
 // doubtRemovals marks each removal of an item that the edit may have added again.
@@ -195,23 +195,32 @@ func (d *draft) losesHiddenEntry(key Key, s *Slot, w *Write) bool {
 	all := d.FoldField(s, d.Space.Record(key.Table, key.ID).withOwnCells().Cells)
 	implied := d.FoldField(s, []Cell{{Set: Set{s.ID, encoded(all[s.Index].Value)}}})
 	saved, _ := s.Bare(w.Value.Decode()).(map[string]any)
-	gone, adds := maps.Clone(entries(all, s)), false
+	gone, fresh, added := maps.Clone(entries(all, s)), map[any]bool{}, additions{map[string]bool{}, map[[2]string][]string{}}
 	if w.Base != "" {
-		gone, _ = w.Base.Apply(w.Value).Decode().(map[string]any)
+		gone, _ = s.Bare(w.Base.Apply(w.Value).Decode()).(map[string]any)
 	}
-	for name := range saved {
+	for name, entry := range saved {
 		if _, stays := gone[name]; !stays {
-			adds = true
+			fresh[encoded(entry)] = true
+			added.add("", wordedMember(name, entry))
 		}
 		delete(gone, name)
 	}
-	for name := range gone {
+	for name, entry := range gone {
 		isHidden := func(form *Slot) bool {
 			return entries(implied, form) != nil && destroyed(entries(all, form)[name], entries(implied, form)[name], nil, "") != nil
 		}
-		if adds && slices.ContainsFunc(s.Field(), isHidden) {
+		if (fresh[encoded(entry)] || added.mayHave("", wordedMember(name, entry))) && slices.ContainsFunc(s.Field(), isHidden) {
 			return true
 		}
 	}
 	return false
+}
+
+func wordedMember(name string, entry any) worded {
+	var texts []string
+	for _, v := range members(entry) {
+		texts = withText(texts, schema.Type{Kind: schema.String}, v)
+	}
+	return worded{strings.Join(texts, "\n"), name}
 }

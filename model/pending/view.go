@@ -50,16 +50,15 @@ func (v *View) Draft() map[string]any {
 	return doc
 }
 
-// Undecided returns the edits that now lie on the view's records, and have no verdict.
-func (v *View) Undecided() (edits []*Edit) {
+// Undecided ranges over the ops that now lie on the view's records and have no verdict, with their edits.
+func (v *View) Undecided(yield func(*Edit, *lens.Op) bool) {
 	for _, key := range slices.SortedFunc(maps.Keys(v.records), lens.Key.Compare) {
 		for _, q := range v.space.device.ops[key] {
-			if q.Verdict == nil {
-				edits = append(edits, q.Edit)
+			if q.Verdict == nil && !yield(q.Edit, q.op()) {
+				return
 			}
 		}
 	}
-	return edits
 }
 
 // Record implements [lens.Source].

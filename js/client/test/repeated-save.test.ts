@@ -43,14 +43,19 @@ test("a repeat is rejected only if its value goes with a rejected edit", async (
       doom(space.inspections);
     }),
     inspections.update("a", { notes: "Leaks" }),
+    inspections.update("a", (draft) => void (draft.notes = "Leaks")),
     inspections.update("a", { title: "Valve" }),
+    inspections.update("a", (draft) => void (draft.title = "Valve")),
   ]);
+  await inspections.update("a", { title: "Pump" });
   db.connect();
   expect(await Promise.all(repeats.map(({ verdict }) => verdict))).toMatchObject([
     { status: "rejected", code: "record_missing" },
+    { status: "rejected", code: "record_missing" },
+    { status: "applied" },
     { status: "applied" },
   ]);
   db.disconnect();
-  const { verdict } = await inspections.update("a", { title: "Valve" });
+  const { verdict } = await inspections.update("a", { title: "Pump" });
   expect(await verdict).toEqual({ status: "applied" });
 });

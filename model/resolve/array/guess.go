@@ -1,6 +1,7 @@
 package array
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -22,25 +23,61 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 			}
 		}
 	}
-	if names := r.hiddenFields(st, p); len(names) > 0 {
-		owner := r.by
-		for _, c := range n.claims {
-			if c.kind == wrote && slices.Contains(names, c.field) {
+	r.doubtHidden(st, p, isRemoval)
+	n.add(claim{by: r.by, kind: guessed})
+}
+
+// doubtHidden tells the author of an item's hidden values, if it has any.
+func (r *resolution) doubtHidden(st *site, p path, isRemoval bool) {
+	n, names := r.node(r.form, p), r.hiddenFields(st, p)
+	if len(names) == 0 {
+		return
+	}
+	owner := r.by
+	for _, c := range n.claims {
+		if c.kind == wrote && slices.Contains(names, c.field) {
+			owner = c.by
+		}
+	}
+	for _, inner := range r.within(p) { // the values may be in a nested item
+		for _, c := range inner.claims {
+			if inner != n && c.kind == wrote && !owner.IsColleague(r.by) && r.pathsOf(inner) != nil && !r.shows(st, p.top(), r.pathsOf(inner), &c, true) {
 				owner = c.by
 			}
 		}
-		for _, inner := range r.within(p) { // the values may be in a nested item
-			for _, c := range inner.claims {
-				if inner != n && c.kind == wrote && !owner.IsColleague(r.by) && r.pathsOf(inner) != nil && !r.shows(st, p.top(), r.pathsOf(inner), &c, true) {
-					owner = c.by
-				}
-			}
-		}
-		if r.doubt(owner, p); isRemoval {
-			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
+	}
+	if r.doubt(owner, p); isRemoval {
+		r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
+	}
+}
+
+// maxFormerSelves is how many removed items one write can doubt.
+const maxFormerSelves = 64
+
+// doubtFormerSelves takes a guess at an item that the base lacks to say that a new item may be meant as that one.
+// That matters if the array has it as a removed item, with hidden values. It changes nothing.
+func (l *listing) doubtFormerSelves() {
+	if l.formerSelves == nil {
+		absent := maps.Clone(l.guessed)
+		dropIDs(absent, l.base)
+		l.formerSelves = append([]string{}, slices.Sorted(maps.Keys(absent))[:min(len(absent), maxFormerSelves)]...)
+	}
+	for _, id := range l.formerSelves {
+		if p := l.path(id); l.guessed[id] && l.hasGhost(p) && !slices.Contains(l.wanted, id) {
+			l.doubtHidden(&site{before: l.load(l.node(l.form, p).ghost), ghost: p}, p, true)
 		}
 	}
-	n.add(claim{by: r.by, kind: guessed})
+}
+
+// dropIDs takes the hidden ids in a value out of a set.
+func dropIDs(set map[string]bool, v any) {
+	delete(set, items.ID(v))
+	for _, item := range list(v) {
+		dropIDs(set, item)
+	}
+	for _, member := range object(v) {
+		dropIDs(set, member)
+	}
 }
 
 // checkPresumed doubts a change that rests on a guess which the record lacks. Ana replaces Seal with Vent in a copy, her device takes

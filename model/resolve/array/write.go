@@ -102,7 +102,9 @@ type resolution struct {
 	base   any
 
 	guessed, presumed, returned map[string]bool
-	sight                       sight
+	// formerSelves are the guessed items that the base lacks, once those have been sought.
+	formerSelves []string
+	sight        sight
 	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
 	isDecided, isUndo bool
 	// winner is zero unless the changes take back that op's side of a conflict.

@@ -62,8 +62,8 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
     view.refresh();
     return new Writer(view, shape, write);
   };
-  const ask = (id: string, change: unknown) =>
-    (write.asked ??= []).push(() => repeatOf(view, shape, id, change));
+  const ask = (id: string, values: unknown) =>
+    (write.asked ??= []).push(() => repeatOf(view, shape, id, values as Plain));
   return {
     ...reads(place),
     create(fields) {
@@ -74,13 +74,14 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
     },
     update(target: string | object, change: Change<Untyped[string]>) {
       const id = idOf(target);
+      let values: unknown = change;
       if (typeof target !== "string") {
         if (typeof change === "function") throw invalid("with a record, pass the form's values");
         writer().save(id, target as Plain, change);
       } else if (typeof change === "function")
-        writer().edit(id, change as (draft: unknown) => unknown);
+        writer().edit(id, (draft) => change((values = draft as Plain)));
       else writer().update(id, change);
-      ask(id, change);
+      ask(id, values);
     },
     increment: (id, field, by) => writer().increment(id, field, by),
     delete: (id) => writer().delete(id),

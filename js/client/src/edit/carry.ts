@@ -9,18 +9,16 @@ import { at, CHOSEN, idOf, listOf, typeAt, type Item } from "../lens/items/index
 import { baseOf } from "../replica/lay.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
-import { hiddenSlots } from "./hidden.js";
+import { hiddenSlots, wordsOf } from "./hidden.js";
 
 /** An item's texts, and the array or the list that has it. */
-interface Worded {
+export interface Worded {
   texts: string;
   holder: string;
 }
 
-const wordsOf = (texts: string) => texts.match(/[^\s,.;:!?()]+/g) ?? [];
-
 /**
- * Marks, in place, each removal of an item that the same edit may have added again. The new one has the same texts, or has half of
+ * Marks, in place, each removal of an item that the same edit may have added again. The new one has the same texts, or has most of
  * their words in another place of the same record, or is one of some objects that a draft has `carried`.
  */
 export function doubtRemovals(
@@ -69,8 +67,7 @@ export function doubtRemovals(
       return holders && (holders.size > 1 || !holders.has(holder));
     });
     const isCarried = texts.split("\n").every((each) => values.has(each));
-    if (texts && (added.has(texts) || isCarried || elsewhere.length * 2 >= (words.length || 1)))
-      doubt();
+    if (texts && (added.has(texts) || isCarried || elsewhere.length * 2 > words.length)) doubt();
   }
 }
 

@@ -83,6 +83,15 @@ export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
   return false;
 }
 
+/** Reports whether the app has assigned a member of an object, or anything inside that. */
+export function hasAssigned(object: Plain, key: string): boolean {
+  const isTouched = (part: unknown): boolean =>
+    (arrays.has(part as object) || assignments.has(part as object)) &&
+    (!!assignments.get(part as object)?.size ||
+      Object.values(asLeft(part as object)).some(isTouched));
+  return wasAssigned(object, [key]) || isTouched(object[key]);
+}
+
 /** Reports whether the app assigned the very field at a path of a draft, or gave no other field. */
 export function isSingledOut(object: unknown, keys: readonly string[]): boolean {
   let alone = true;

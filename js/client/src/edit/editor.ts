@@ -35,8 +35,8 @@ import { SAVED_BEFORE, type Write } from "./writer.js";
 interface Built {
   layer: Layer;
   write: Write;
-  /** The ops that are to be listed as rejected. */
-  withheld: OwnOp[];
+  /** The edits that are to be listed as rejected. */
+  withheld: Layer[];
   saved?: Promise<Edit>;
 }
 
@@ -243,11 +243,26 @@ export class Editor {
         throw error;
       }
     };
-    const withheld: OwnOp[] = [];
-    write.withhold = (intents) =>
-      withheld.push(
-        ...intents.map((intent) => complete(view, { ...shown.layer, writer: 0 }, intent)),
-      );
+    const withheld: Layer[] = [];
+    write.withhold = (intents) => {
+      // Each op may rest on those before it, so they are on show while they are made.
+      const trial = replica.begin({
+        space,
+        version: lenses.version,
+        writer: randomNumber(),
+        seq: 1,
+      });
+      try {
+        for (const intent of intents) {
+          replica.add(trial.layer, complete(view, trial.layer, intent));
+          view.refresh();
+        }
+        if (intents.length > 0) withheld.push(trial.layer);
+      } finally {
+        replica.discard(trial);
+        view.refresh();
+      }
+    };
     const built = Object.assign(shown, { write, withheld });
     try {
       build(write);
@@ -271,9 +286,9 @@ export class Editor {
     const { views, verdict, onChange } = this.options;
     let batch: Unsaved[] = [];
     const take = (tx: Transaction) =>
-      (batch = [...this.unsaved]).map(({ edit, shown: { withheld: ops } }) => {
-        if (ops.length > 0)
-          withhold(tx, { ...edit, ops, writer: randomNumber(), seq: 1 }, SAVED_BEFORE);
+      (batch = [...this.unsaved]).map(({ edit, shown }) => {
+        for (const { ops, writer, seq } of shown.withheld)
+          withhold(tx, { ...edit, ops, writer, seq }, SAVED_BEFORE);
         const isDisowned = heldUpTo(tx, edit.space).epoch === UNKNOWN_EPOCH;
         return enqueue(tx, {
           ...tied(tx, isDisowned ? disowned(edit, edit.made.epoch) : edit),

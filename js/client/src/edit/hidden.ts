@@ -30,14 +30,23 @@ export function losesHiddenEntry(view: SpaceView, shape: Shape, id: string, writ
   const node = view.lenses.reader.nodes.get(write.slot);
   if (node?.def.type.kind !== "map" || node.route.length === 0 || !write.base) return false;
   const [base, value] = [baseOf(write) ?? {}, write.value ?? {}];
-  const kept = Object.fromEntries(Object.entries(base).filter(([key]) => at(value, key) !== null));
-  const removal = { slot: write.slot, value: kept, base: makeDiff(base, kept) };
-  return (
-    Object.keys(value).some((key) => at(base, key) === null) &&
-    !equal(base, kept) &&
-    destroyedBy(view, shape, id, removal).size > 0
+  const fresh = Object.entries(value).flatMap(([key, each]) =>
+    at(base, key) === null ? [each] : [],
   );
+  const freshWords = new Set(fresh.flatMap(wordsIn));
+  const mayBeRenamed = ([key, each]: [string, Value]) =>
+    at(value, key) === null &&
+    (fresh.some((other) => equal(each, other)) ||
+      wordsIn(each).filter((word) => freshWords.has(word)).length * 2 > wordsIn(each).length);
+  const kept = Object.fromEntries(Object.entries(base).filter((each) => !mayBeRenamed(each)));
+  const removal = { slot: write.slot, value: kept, base: makeDiff(base, kept) };
+  return !equal(base, kept) && destroyedBy(view, shape, id, removal).size > 0;
 }
+
+export const wordsOf = (text: string): string[] => text.match(/[^\s,.;:!?()]+/g) ?? [];
+
+const wordsIn = (object: Value) =>
+  Object.values(object ?? {}).flatMap((each) => (typeof each === "string" ? wordsOf(each) : []));
 
 /** Returns the hidden ids of the items in which a write destroys a value that is not on show, and "" for one outside any item. */
 export function destroyedBy(

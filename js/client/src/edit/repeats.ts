@@ -1,10 +1,11 @@
 // A call that asks only for what is on show makes no edit. But that may be on show because of a pending edit, and is then no more
 // applied than that is.
 
-import { equal, isPlain } from "../base/data.js";
-import type { Shape } from "../lens/index.js";
-import type { Layer } from "../replica/pending.js";
+import { equal, type Plain } from "../base/data.js";
+import { kindOf, type Shape } from "../lens/index.js";
+import type { Layer, PendingOp } from "../replica/pending.js";
 import type { SpaceView } from "../view/space-view.js";
+import { hasAssigned } from "./draft.js";
 import type { Verdict } from "./types.js";
 import { descendants } from "./unseen.js";
 
@@ -14,20 +15,31 @@ export interface Repeat {
   isStillShown(): boolean;
 }
 
-/** `change` is the values that the call was given, or its function. */
-export function repeatOf(view: SpaceView, shape: Shape, id: string, change: unknown): Repeat {
+/** `values` are those that the call was given, or its draft. */
+export function repeatOf(view: SpaceView, shape: Shape, id: string, values: Plain): Repeat {
+  const names = Object.keys(values).filter((name) => hasAssigned(values, name));
   const read = () => {
     view.refresh();
     const fields = view.read(view.shape(shape.name)!, id)?.fields;
-    return isPlain(change) ? Object.keys(change).map((name) => fields?.[name]) : fields;
+    return names.map((name) => fields?.[name]);
   };
   const shown = read();
   const row = shape.sources && view.composed(shape).get(id);
-  const root = { table: (row?.source ?? shape).slot, id: row?.record ?? id };
-  const lists = view.lenses.shapes.filter(({ list }) => list);
-  const layers = descendants(view, root, lists)
+  const stored = row?.source ?? shape;
+  const isAsked = ({ keys }: { keys: string[] }) => !!row?.item || names.includes(keys[0]);
+  const slots = stored.fields.filter(isAsked).map(({ slot }) => slot);
+  const lists = (each: Shape): Shape[] => [each, ...each.lists.flatMap(lists)];
+  const root = { table: stored.slot, id: row?.record ?? id };
+  const matters = ({ op }: PendingOp) =>
+    op.table !== root.table ||
+    kindOf(op) !== "update" ||
+    op.writes.length === 0 ||
+    op.writes.some((write) => slots.some((slot) => view.lenses.reader.marks(write.slot, slot)));
+  const layers = descendants(view, root, stored.lists.filter(isAsked).flatMap(lists))
     .flatMap((key) => [...(view.replica.pending.in(key.table).get(key.id) ?? [])])
-    .flatMap(({ layer }) => (layer.applied ? [] : layer));
+    .flatMap((part) =>
+      names.length > 0 && !part.layer.applied && matters(part) ? part.layer : [],
+    );
   return { layers, isStillShown: () => equal(read(), shown) };
 }
 

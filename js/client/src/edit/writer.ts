@@ -2,7 +2,7 @@
 
 import { equal, isPlain, put, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
-import { isDeleted, type Fields, type Shape, type Value } from "../lens/index.js";
+import { isDeleted, visible, type Fields, type Shape, type Value } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
 import { withOp, type Basis } from "../replica/sight.js";
 import { UNDATED, type Opening } from "../view/opening.js";
@@ -38,11 +38,14 @@ export interface Flags {
   wholeCopy?: boolean;
 }
 
+/** A path that a save has changed, and the record as that save left it. */
+type SavedPath = [keys: readonly string[], saved: Document];
+
 /**
  * By the record that a form has passed and what that showed, the paths that saves from it have changed. Another save from it may
  * be that of a second form, so a value that it has as it was is not taken back, but withheld.
  */
-const savedPaths = new Memo<readonly string[]>();
+const savedPaths = new Memo<SavedPath>();
 const withheld = new Memo<unknown>();
 
 export const SAVED_BEFORE =
@@ -87,7 +90,7 @@ export class RecordWriter {
     const { view, shape } = this;
     const present = this.present(id);
     const { shown, opening, last } = findForm(view, shape, present, passed);
-    const earlier = savedPaths.of(passed, shown.fields);
+    const earlier = new Map(savedPaths.of(passed, shown.fields));
     const manner = { ...this.originsOf(id), passed: { view: shown, fields: passed } };
     const differsFrom =
       ({ fields }: Shown) =>
@@ -97,45 +100,56 @@ export class RecordWriter {
     const changed = pathsOf(shape).filter(differsFrom(shown));
     const isTakenBack = (keys: readonly string[]) =>
       !changed.includes(keys as string[]) && differsFrom(present)(keys);
-    const takenBack = earlier.filter(isTakenBack);
+    const takenBack = [...earlier].filter(([keys]) => isTakenBack(keys));
     if (takenBack.length > 0 && changed.length === 0) throw invalid(SAVED_BEFORE);
-    this.withhold(passed, present, takenBack, values);
+    for (const path of takenBack) this.withhold(path, values);
     // To add the same words or members again would bring back any that a colleague has removed since.
     const { reader, version } = view.lenses;
     const wholeCopy = shape.fields.some(
       ({ keys, slot, node }) =>
-        earlier.includes(keys) &&
+        earlier.has(keys) &&
         changed.includes(keys) &&
         !node.hasIds &&
         /set|text/.test(reader.rules.of(slot, version) ?? ""),
     );
-    this.saveFrom(shown, values, manner, { opening, last, wholeCopy });
-    for (const keys of changed)
-      savedPaths.add(passed, shown.fields, keys, () => !this.write.hasFailed);
+    const saved = this.saveFrom(shown, values, manner, { opening, last, wholeCopy });
+    for (const keys of saved ? changed : [])
+      savedPaths.add(passed, shown.fields, [keys, saved!], () => !this.write.hasFailed);
   }
 
-  /** Withholds some paths of a form's values, each once for a value that it would replace. */
-  private withhold(
-    passed: object,
-    present: Document,
-    paths: (readonly string[])[],
-    values: unknown,
-  ): void {
+  /** Withholds, once, what a form would write at a path if it had gone on from an earlier save. */
+  private withhold([keys, saved]: SavedPath, values: unknown): void {
+    const { view, write } = this;
+    if (withheld.of(saved, keys).length > 0) return;
+    withheld.add(saved, keys, true, () => !write.hasFailed);
     const doubted: Fields = {};
-    for (const keys of paths) {
-      const saved = valueAt(present.fields, keys);
-      if (withheld.of(passed, keys).some((each) => equal(each, saved))) continue;
-      withheld.add(passed, keys, saved, () => !this.write.hasFailed);
-      put(doubted, keys, valueAt(values, keys) as Value);
-    }
-    if (Object.keys(doubted).length === 0) return;
-    const builder = new OpBuilder(this.view);
-    builder.update(this.shape, present, doubted);
-    this.write.withhold(builder.finish());
+    put(doubted, keys, valueAt(values, keys) as Value);
+    const builder = new OpBuilder(view, {
+      ...this.originsOf(saved.id),
+      form: true,
+      stands: () => false,
+    });
+    builder.update(this.shape, saved, doubted);
+    const form = { cursor: saved.cursor, age: ageOf(view, saved, saved.opening!) };
+    // There is nothing to take back in an entry that a colleague has removed.
+    const isLive = (intent: Intent) =>
+      !intent.shown ||
+      visible(intent.shape, intent.id, view.record(intent.shape.slot, intent.id), view);
+    write.withhold(
+      builder
+        .finish()
+        .filter(isLive)
+        .map((intent) => ({ ...intent, ...form })),
+    );
   }
 
   /** Compares some values with the document that was on show. With no opening, that is the present one. */
-  saveFrom(shown: Document & Shown, values: unknown, manner: Manner, flags: Flags): void {
+  saveFrom(
+    shown: Document & Shown,
+    values: unknown,
+    manner: Manner,
+    flags: Flags,
+  ): Document | undefined {
     const { view, shape } = this;
     const { opening, last, wholeCopy } = flags;
     const { cursor } = opening ? shown : view;
@@ -149,7 +163,7 @@ export class RecordWriter {
       },
       { cursor, wholeCopy, age: opening && ageOf(view, shown, opening) },
     );
-    if (parts.length === 0) return;
+    if (parts.length === 0) return undefined;
     // The app may pass the saved values as the record on show next time.
     noteOps(shape, saved, parts);
     for (const [key, entry] of takenOut) {
@@ -158,14 +172,16 @@ export class RecordWriter {
     }
     const given =
       manner.passed && (detach({ ...manner.passed.fields, ...(values as object) }) as Fields);
-    view.recall.keep({
+    const document = {
       ...withLists(shape, saved),
       save: { given, takenOut, unnamed },
       collection: shape.name,
       serial: shown.serial,
       cursor,
       opening,
-    } as Document);
+    } as Document;
+    view.recall.keep(document);
+    return document;
   }
 
   increment(id: string, field: unknown, by: unknown): void {
