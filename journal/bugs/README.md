@@ -1170,6 +1170,74 @@ A file says so if its bug is still open.
 - [A queued edit of release 0.1 lands on an item that was added after the upgrade](upgraded-edit-lands-on-a-newer-item.md)
 - [An open form removes an item with a list that its version lacks, and nobody is told](form-removes-an-unseen-list-of-photos.md)
 - [A form's second save removes a photo that it cannot show, and nobody is told](second-save-of-a-form-removes-an-unseen-photo.md)
+- [A recovery undid an erasure that was made while the file store was full](abandon-undoes-an-erasure-made-while-the-store-was-full.md)
+- [A recovery before the file store was mounted undid erasures and revocations](abandon-without-the-mount-undoes-erasures-and-revocations.md)
+- [Applying a rejected save doubled a list and skipped its removal](applied-rejection-doubles-a-list-and-skips-its-removal.md)
+- [Applying a rejected save wiped an array's hidden fields](applied-rejection-wipes-an-arrays-hidden-fields.md)
+- [Two rejected forms, once applied, lost an edit with no conflict](applied-rejections-of-two-forms-lose-an-edit-untold.md)
+- [Backlogs that wait for a moved record hold up every other backlog of their shard](backlogs-to-moved-jobs-hold-up-other-groups.md)
+- [The console's check of every record let a failing lens through](console-check-of-every-record-lets-a-failing-lens-through.md)
+- [The console's check of every record did not count the records that a version hides](console-check-of-every-record-misses-hidden-records.md)
+- [The copy of an entity that a move makes lacks the entries of its lists](copied-entity-lacks-its-lists.md)
+- [Neither `cluster destroyed` nor `cluster abandon` restarts a cluster that was moving a replica](destroyed-and-abandon-cannot-restart-a-cluster-that-was-moving-a-replica.md)
+- [An item that was dragged and reworded at once lost its photo in silence](dragged-and-reworded-item-loses-its-photo.md)
+- [Each op of an edit walked all the records above or below its own](each-op-walks-a-long-chain-of-records.md)
+- [Tokens went on working after their only key was removed](emptied-key-file-keeps-its-tokens-working.md)
+- [`erase again` took another cluster's list](erase-again-takes-another-clusters-list.md)
+- [The erasure of a field of items stopped at the next change to the catalog](erased-item-field-is-forgotten.md)
+- [An erased record stayed in the damaged copy of a device's file](erased-record-stays-in-a-damaged-copy.md)
+- [An erasure after a restore took the photo of another job](erasure-after-a-restore-takes-another-jobs-photo.md)
+- [One flipped bit in the file store erased another record](flipped-bit-in-a-note-erases-another-record.md)
+- [One flipped bit on one disk locked a user out of the whole cluster](flipped-bit-on-one-disk-locks-users-out-of-every-node.md)
+- [A folder's marker in the bucket closed a recovered cluster](folder-marker-in-the-bucket-closes-a-recovered-cluster.md)
+- [A fresh copy that was saved by id had a conflict for removing a colleague's entry](fresh-whole-copy-has-a-needless-conflict.md)
+- [A Go form of a list's entry is rejected if its job has just moved](go-form-of-an-item-whose-job-just-moved-is-rejected.md)
+- [A Go device's `Sync` never ends on brief connections, once an edit has followed its record](go-sync-never-ends-after-a-late-edit-on-brief-connections.md)
+- [A long backlog of late edits never gets its verdicts if a rule holds them](held-backlog-to-a-moved-job-never-gets-verdicts.md)
+- [An item that was removed and put back after a relaunch lost its photo in silence](item-put-back-after-a-relaunch-loses-its-photo.md)
+- [A job with an old invalid visit could not be changed or restored](job-with-an-old-invalid-visit-cannot-be-restored-or-changed.md)
+- [The judge calls a sum wrong that moves just before it is repaired](judge-takes-an-arrival-for-a-repair.md)
+- [Large moves, or reads of a much-edited record, slow other groups beyond P17](large-moves-and-long-tails-slow-the-neighbours.md)
+- [A restore or a hold changes the order of racing additions to an array](late-additions-change-an-arrays-order.md)
+- [A late HTTP edit to an item is rejected if its record has moved and given the item away](late-http-edit-to-a-given-item-is-parted.md)
+- [Restore points outlived `--keep` after `--every` was lengthened](longer-interval-overruns-keep.md)
+- [Many failing spaces starved a healthy space's webhook](many-failing-spaces-starve-a-healthy-ones-webhook.md)
+- [A node with another cluster's file store confirmed what it had not noted](node-with-a-foreign-store-confirms-what-it-has-not-noted.md)
+- [A continuous backup lost all its restore points, long after an erasure](old-erasure-wipes-the-restore-points.md)
+- [A space's pages, exports and syncs wait while the destination of a move has no quorum](old-space-waits-for-a-silent-destination.md)
+- [One edit of many small writes to a large value held up its space](one-edit-reads-a-large-value-thousands-of-times.md)
+- [One id stopped the sink in a database that is not in UTF-8](one-id-stops-the-sink-in-a-windows-1252-database.md)
+- [A text or a number kept what a rejected edit had put in it, with no conflict](one-value-keeps-a-rejected-edit.md)
+- [A change to a parent left its child invalid](parent-leaves-its-child-invalid.md)
+- [A photo was served just after its erasure had returned](photo-is-served-just-after-its-erasure-returns.md)
+- [A node said that it was ready while it served nobody](ready-node-serves-nobody-while-the-directory-is-down.md)
+- [A refused `cluster remove` still removes some of its nodes](refused-remove-still-removes-nodes.md)
+- [A removal was ignored once a single node's log had been trimmed](removal-is-ignored-once-a-single-nodes-log-is-trimmed.md)
+- [A program's removal of an entry that had moved did nothing, and nobody was told](removal-of-a-moved-entry-does-nothing.md)
+- [A removal with a true base was a conflict, although nothing had raced](removal-with-a-true-base-conflicts-with-no-race.md)
+- [A write that repeated a pending one was called applied, although that was rejected](repeat-of-a-rejected-write-is-called-applied.md)
+- [An edit that was sent again let an erased photo back in](repeated-edit-lets-an-erased-photo-back-in.md)
+- [A restore behind nginx failed once the catalog was large](restore-behind-nginx-fails-once-the-catalog-is-large.md)
+- [A restore loses the edits that their device has forgotten, and nobody is told](restore-loses-forgotten-edits-untold.md)
+- [After a restore, entries of a list stand in the order in which they came back](restore-reorders-a-list.md)
+- [A restore repeated the erasures of a rehearsal](restore-repeats-the-erasures-of-a-rehearsal.md)
+- [A restore trusted a file store that had been left behind](restore-trusts-the-file-store-that-was-left-behind.md)
+- [A form that was restored after a relaunch removed a photo in silence](restored-form-removes-an-unseen-photo.md)
+- [A retry showed a word that a colleague had removed](retried-text-shows-a-word-that-was-removed.md)
+- [The rules are said to hold edits that wait for what a restore has lost](rules-are-blamed-for-edits-that-await-a-return.md)
+- [A save that included a deleted job wiped its hidden values](save-that-includes-a-deleted-job-wipes-its-hidden-values.md)
+- [A save with a feed line's cursor doubled an item](save-with-a-feed-lines-cursor-doubles-items.md)
+- [A form's second save took nothing back, and said nothing](second-save-takes-nothing-back-untold.md)
+- [`restore --since` sent the admin's token to a bucket](since-a-bucket-sends-it-the-admin-token.md)
+- [The sink silently skipped a pattern that began with a space](sink-silently-skips-a-pattern-with-a-space.md)
+- [A stale form silently removed its own writer's work at a newer version](stale-form-of-one-writer-removes-a-newer-versions-work.md)
+- [A stale save of a long array stopped its space](stale-save-of-a-long-array.md)
+- [A file was collected while a connected device could still name it](stuck-device-does-not-keep-its-files.md)
+- [A device called itself synced with erased values, while their shard was down](synced-during-an-outage-leaves-erased-values.md)
+- [A token that was revoked after a backup of 0.1 worked again](token-revoked-after-a-backup-of-0.1-works-again.md)
+- [A trigger that refused one record made the sink restart for ever](trigger-that-refuses-one-record-wedges-the-sink.md)
+- [Two people who each typed 300 over a sum of 500 got 100, and nobody was told](two-recounts-above-zero-add-up.md)
+- [A colleague's word vanished from a text until the device's edits had their verdicts](word-vanishes-under-pending-writes.md)
 
 ## Limits
 
