@@ -264,6 +264,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
 | [Changed judges of sums and parts](changed-judges-of-sums-and-parts.md) | Could they let an untold loser pass? |
 | [Tests that changed after release 0.2](changed-tests-after-0.2.md) | Which became weaker, and why? |
+| [The long checks, run again](changed-long-checks.md) | Which had begun to fail, and which rules changed? |
+| [Dating a form](dating-a-form.md) | How does a save know which hidden values its form had seen? |
 | [A changed test of lost children](changed-lost-children.md) | Why does it now repeat an erasure from the list? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 

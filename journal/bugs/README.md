@@ -1238,6 +1238,10 @@ A file says so if its bug is still open.
 - [A trigger that refused one record made the sink restart for ever](trigger-that-refuses-one-record-wedges-the-sink.md)
 - [Two people who each typed 300 over a sum of 500 got 100, and nobody was told](two-recounts-above-zero-add-up.md)
 - [A colleague's word vanished from a text until the device's edits had their verdicts](word-vanishes-under-pending-writes.md)
+- [A rejected removal took effect through a later addition](rejected-removal-takes-effect-through-a-later-addition.md)
+- [The retry of what a second save had withheld deleted a colleague's entry](retry-of-a-withheld-save-destroys-a-colleagues-work.md)
+- [A stale list that was spread over the present record removed a colleague's entry in silence](stale-list-spread-over-the-present-record-removes-a-colleagues-entry.md)
+- [A save that changed nothing got another edit's rejection](unchanged-save-gets-another-edits-rejection.md)
 
 ## Limits
 
