@@ -30,7 +30,16 @@ The import also asks for the id that 0.1 would have made. Otherwise the upgrade 
 An upsert reads the space's collection once, and writes only the fields that differ, with the cursor of that read as `seen`. So a second run writes nothing, and an edit made meanwhile is a conflict.
 Sending every row as a blind `create` would have needed no read, but fills the log and every device's download with unchanged rows.
 
-A wrong guess: that a `create` with a `base` replaces a list. It removes items only if some item has no id, so the import sends the deletes and positions itself, and reads the record back to be sure.
+At first a changed list went to the server whole, in a `create` with a `base`. The server treats that as a form's save: it keeps items that the author may not have seen, and copies one whose id is taken.
+So the import also sent deletes, positions and moves, each added for one bug, and only for the lists at the top of a record. An independent test then found about fifteen more bugs. Most had one of three causes:
+the comparison and the write were separate code, items had other rules than records, and the server guessed at what the import knew.
+
+A row and its record are now both read as trees, and one function compares them at every depth. Each op names one record or item by its id. A row that could not come to equal its record is bad before anything is written.
+Only a list of plain values is still sent whole. The record is read back if its lists have changed.
+
+We considered an upsert op in the server, which would see hidden values and need no history. It was not built, since an item's move between rows needs the whole file, and it would be a new protocol.
+
+A seeded test plays ten nights of files against technicians' notes at two versions. All 12 of its seeds failed on the earlier design, and 150 pass on this one.
 
 Without `--upsert`, a row that differs is named. At first the exit code stayed 0, since we thought that an import could not tell a changed file from an edited record. [The record's history tells](defaults-read-again.md#where-nothing-can-know).
 

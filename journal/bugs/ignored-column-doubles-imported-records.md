@@ -1,4 +1,4 @@
-# A change in an ignored column doubles every record of a file with no ids
+# A change in an ignored column doubled every record of a file with no ids
 
 **Found by** an independent test of imports.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Made ids take in the ignored columns, to tell rows apart.
 
-**Fix.** **It is still open.** Leaving those columns out of the id was tried, and undone. An independent test of that change showed worse: a second day's ticket, which differed only in its ignored number, was silently dropped. The file can mean either, so the import should stop and ask. That needs a way to find a record by its values, deleted ones included, and there is none.
+**Fix.** Leaving those columns out of the id was tried, and undone: a second day's ticket, which differed only in its ignored number, was silently dropped. The file can mean either, so the row is now bad until `--twins` says which. The id of such a row begins with a hash of its other values, which finds its twin even after an edit or a delete. A record that release 0.2 made is found by the values that it has now.
 
-**Test.** `internal/ops/cli/import_known_test.go` is expected to fail. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix.
+**A part is still open.** A twin that has moved away or been erased is not found, since a space lists no such ids. By reasoning, nor is one that release 0.2 made and somebody has since edited.
 
-**Cost.** None.
+**Test.** `TestAChangeInAnIgnoredColumnDoublesNoRecord` in `internal/ops/cli/import_again_test.go`. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix. `import_known_test.go` has the open part.
+
+**Cost.** Such an import reads the collection, with its deleted records. A file that has only the day's new tickets needs `--twins new`.

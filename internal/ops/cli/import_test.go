@@ -189,6 +189,7 @@ func TestNoPartOfABadRowBecomesARecord(t *testing.T) {
 		} {
 			d.refuse("a.csv", file, want)
 		}
+		d.refuse("a.tsv", "title\tnotes\n\"Valve at\nHigh St\"\tleaks\n", "goes on to line 3")
 		if said, _ := d.run("a.csv", "title,notes\nValve,\"never closed\nPump,fine\nTap,\"fine\"\n"); !strings.Contains(said, "2 records imported, 0 already there, 1 bad") {
 			d.Errorf("the rows after an open quote gave %s", said)
 		}

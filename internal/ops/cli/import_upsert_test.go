@@ -149,3 +149,41 @@ func TestAnUpsertDoesNotGuessAtAnItemThatSomebodyHasWorkedOn(t *testing.T) {
 		}
 	})
 }
+
+func TestARowFollowsTheNewRecordThatItRefersTo(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		d.publish(2, "{add: kits.within, type: ref, to: kits, on_delete: cascade}")
+		const old = `{"id":"old","crew":"a","title":"K"}` + "\n"
+		flags := []string{"--upsert", "--version=2", "--space=north:{crew}"}
+		d.succeed("a.ndjson", old, "1 record imported", flags...)
+		d.succeed("a.ndjson", old+`{"id":"box","crew":"a","title":"K","steps":[{"id":"1"}]}`+"\n"+`{"id":"bag","crew":"a","title":"K","within":"box"}`, "2 records imported", flags...)
+	})
+}
+
+func TestAnEmptyCellEmptiesOneFieldOfAListsFirstItem(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		d.publish(2, "{unwrap: kits.steps, field: label, into: step}")
+		d.succeed("a.ndjson", `{"id":"k","title":"K","steps":[{"id":"1","label":"cut"},{"id":"2","label":"weld"}]}`, "1 record")
+		d.refuse("a.csv", "id,step\nk,\n", "the first of 2 items", "--upsert", "--version=2")
+		d.succeed("a.ndjson", `{"id":"k","steps":[{"id":"1","done":true},{"id":"2"}]}`, "1 updated", "--upsert")
+		for _, says := range []string{"1 updated", "1 already there"} {
+			d.succeed("a.csv", "id,step\nk,\n", says, "--upsert", "--version=2")
+		}
+	})
+}
+
+func TestAnEmptyCellLeavesAnArraysItemItsDefault(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "depots"
+		d.publish(2, "{extract: depots.shelves, parent: depot}, {add: shelves.size, type: int, default: 1}, {add: shelves.sign, type: string, from: name.upperAscii()}")
+		d.edit(lens.NamedOp{Op: "create", ID: "d"})
+		for _, c := range [][3]string{{",", "1 record imported", "1 TOP"}, {",", "1 already there", "1 TOP"}, {"5,X", "1 updated", "5 X"}, {",", "1 updated", "1 TOP"}} {
+			d.succeed("a.csv", "id,depot,name,size,sign\ns,d,top,"+c[0], c[1], "--upsert", "--version=2", "--collection=shelves")
+			if shelf, _, err := d.client.Record(d.Context(), d.space, "shelves", "s", 2); fmt.Sprintf("%v %v", shelf["size"], shelf["sign"]) != c[2] {
+				d.Errorf("%q gave %v: %v", c, shelf, err)
+			}
+		}
+	})
+}

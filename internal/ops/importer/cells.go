@@ -74,13 +74,24 @@ func (r *cellReader) split(line fileLine) tableRow {
 		}
 		if r.bare && row.err == nil && looksQuoted.MatchString(text) {
 			row.err = fmt.Errorf("the quotes of %.60s may or may not be part of the cell: if they are not, give --format quoted-tsv", text)
+			if !more && strings.Count(text, `"`)%2 == 1 {
+				taken = r.takeQuoted(text[1:], taken)
+			}
 		}
 		row.cells = append(row.cells, text)
 	}
 	if last := taken[len(taken)-1].number; row.err != nil && last > row.line {
-		row.err = fmt.Errorf("%w, which goes on to line %d", row.err, last)
+		row.err = fmt.Errorf("%w; the row goes on to line %d", row.err, last)
 	}
 	return row
+}
+
+// takeQuoted adds the further lines of a cell that is bad, if its quote is closed, so that none of them is read as a row.
+func (r *cellReader) takeQuoted(inside string, taken []fileLine) []fileLine {
+	if _, _, closed, _ := r.readQuoted(inside, &taken); !closed {
+		r.again, taken = slices.Concat(taken[1:], r.again), taken[:1]
+	}
+	return taken
 }
 
 func (r *cellReader) unpad(text string) string {

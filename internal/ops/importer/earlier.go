@@ -100,22 +100,21 @@ func (r *run) hasMore(ctx context.Context, space string, stored recordID, item *
 	return hasMore, err
 }
 
-// countItems returns how many items a parent has in a list, of which the version may show only one.
-func (r *run) countItems(ctx context.Context, space string, parent recordID, list *schema.Table) (count int, err error) {
-	ids := map[string]bool{}
-	err = r.eachEvent(ctx, space, parent, func(event *model.Event) {
+// allItems returns, by id, the items that a parent has in a list, of which the version may show only one.
+func (r *run) allItems(ctx context.Context, space string, parent recordID, list *schema.Table) (map[string]model.Document, error) {
+	all := map[string]model.Document{}
+	err := r.eachEvent(ctx, space, parent, func(event *model.Event) {
 		if table := r.tableOf(event); table != nil && table.Slot == list.Slot {
-			ids[event.Written.ID] = true
+			all[event.Written.ID] = nil
 		}
 	})
-	for id := range ids {
-		if item, _, failure := r.Client.Record(ctx, space, list.Name, id, r.Version); failure != nil {
-			return 0, failure
-		} else if item != nil {
-			count++
+	for id := range all {
+		if err == nil {
+			all[id], _, err = r.Client.Record(ctx, space, list.Name, id, r.Version)
 		}
 	}
-	return count, err
+	maps.DeleteFunc(all, func(_ string, item model.Document) bool { return item == nil })
+	return all, err
 }
 
 // tableOf returns the table that an event has written, as its own version has it, or nil.

@@ -2,8 +2,10 @@ package importer
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -16,6 +18,30 @@ func (p *plan) followsFormula(stored *node, f *field) bool {
 	isWritten, err := p.isWritten(p.ctx, p.it.space, stored.key(), f.slot)
 	p.failure = cmp.Or(p.failure, err)
 	return !isWritten
+}
+
+// fillItem gives the empty cells of a row for an array's item the values that they would give a new item.
+// Such an item stores its defaults, and what its formulas gave it, like any other value.
+func (r *run) fillItem(it *item) {
+	source := r.shape.source
+	if source == nil || len(it.row.filled()) == len(it.row.values) {
+		return
+	}
+	create, space := lens.NamedOp{Op: lens.Create.String(), Collection: r.Collection, ID: "new", Set: it.record.filled()}, lens.NewState(r.t)
+	maps.Copy(create.Set, it.row.values)
+	maps.DeleteFunc(create.Set, func(_ string, v any) bool { return v == nil })
+	create.Set[source.Parent] = "holder"
+	space.Put(lens.Key{Table: r.version.Sources(r.Collection)[0].Slot, ID: "holder"}, &lens.Record{Born: 1})
+	ops, _, err := r.t.Lower(&lens.Author{Version: r.Version, Space: space}, []lens.NamedOp{create})
+	if err != nil {
+		return // the server will say what is wrong with the row
+	}
+	made := membersOf(ops[0].Writes[0].Value.Decode().([]any)[0])
+	for path, given := range it.row.values {
+		if given == nil {
+			it.row.values[path] = items.Strip(r.shape.fields[path].Type, made[path])
+		}
+	}
 }
 
 // isComputed reports whether a field, which may be nil, starts from a formula in some version.

@@ -108,8 +108,9 @@ type run struct {
 	firstUnread int
 	// mayCross says that an upsert to several spaces has met a record that exists.
 	mayCross bool
-	// later has the rows that wait until the whole source has been read.
-	later []*item
+	// later has the rows that wait until the whole source has been read, and awaited the records that they will create.
+	later   []*item
+	awaited map[xxh3.Uint128]bool
 }
 
 // An item is a row on its way to the cluster.
@@ -212,7 +213,7 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 	}
 	r := &run{
 		version: catalog.Version(im.Version), writer: writerPrefix + rand.Text()[:12],
-		spaces: map[string]*spaceState{}, lines: map[xxh3.Uint128]int{}, turns: map[xxh3.Uint128]int{},
+		spaces: map[string]*spaceState{}, lines: map[xxh3.Uint128]int{}, turns: map[xxh3.Uint128]int{}, awaited: map[xxh3.Uint128]bool{},
 	}
 	if r.version == nil {
 		return nil, fmt.Errorf("version %d is not published", im.Version)

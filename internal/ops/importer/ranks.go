@@ -18,6 +18,9 @@ func (r *run) rankOf(it *item) (int, bool) {
 		return 0, false
 	}
 	rank, isGiven := it.row.values[r.shape.source.Position].(float64)
+	if rank != float64(int(rank)) {
+		rank = -1
+	}
 	return int(rank), isGiven && (!it.exists || r.Upsert && it.record != nil)
 }
 
@@ -39,9 +42,8 @@ func (r *run) settleRanks(ctx context.Context, space string, rows []*item) error
 	}
 	source := r.shape.source
 	stored, err := r.Client.AllRecords(ctx, space, r.Collection, r.Version)
-	slices.SortFunc(stored, func(a, b map[string]any) int {
-		return cmp.Compare(a[source.Position].(float64), b[source.Position].(float64))
-	})
+	index := func(item map[string]any) float64 { at, _ := item[source.Position].(float64); return at }
+	slices.SortFunc(stored, func(a, b map[string]any) int { return cmp.Compare(index(a), index(b)) })
 	arrays, holders := map[any][]any{}, map[any]any{} // the ids in each record's array, and the reverse
 	for _, item := range stored {
 		holder := item[source.Parent]
@@ -85,8 +87,8 @@ func (r *run) arrange(arrays map[any][]any, rows []*item) (wanted map[any][]any)
 			switch holder := r.holderOf(it); {
 			case it.err != nil:
 			case at < least[holder] || at > len(wanted[holder]):
-				it.err = fmt.Errorf("%s: %d cannot be stored, since the items of a record count from 0, with no gap and no repeat: renumber them, or give --ignore '%[1]s'",
-					r.shape.source.Position, at)
+				it.err = fmt.Errorf("%s: %v cannot be stored, since the items of a record count from 0, with no gap and no repeat: renumber them, or give --ignore '%[1]s'",
+					r.shape.source.Position, it.row.values[r.shape.source.Position])
 				isSettled = false
 			default:
 				wanted[holder], least[holder] = slices.Insert(wanted[holder], at, any(it.row.id)), at+1

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // differencesShown is how many records that differ from their rows are named.
@@ -44,7 +45,7 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 	var now []*item
 	for _, it := range window {
 		if it.err == nil && r.dependsOnOthers(it) || r.mayCross && len(it.newcomers) > 0 { // even a bad row keeps an item from being deleted
-			r.later = append(r.later, it)
+			r.later, r.awaited[keyOf(it.space, it.row.key())] = append(r.later, it), !it.exists
 		} else {
 			now = append(now, it)
 		}
@@ -55,6 +56,9 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 		}
 		return r.confirm(ctx, rows)
 	})
+	if len(r.later) > 0 {
+		part = min(part, 0.99)
+	}
 	if err == nil {
 		r.report(now, part)
 	}
@@ -64,7 +68,16 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 // dependsOnOthers reports whether what becomes of a row may depend on any other row of the source.
 func (r *run) dependsOnOthers(it *item) bool {
 	_, isRanked := r.rankOf(it)
-	return isRanked || it.hasTwins || r.Upsert && len(it.claims)+len(it.dropped) > 0
+	return isRanked || r.refersToAwaited(it) || it.hasTwins || r.Upsert && len(it.claims)+len(it.dropped) > 0
+}
+
+// refersToAwaited reports whether a row refers to a new record whose own row has been put off.
+func (r *run) refersToAwaited(it *item) bool {
+	table := r.shape.table
+	return table != nil && slices.ContainsFunc(table.Refs, func(ref schema.Ref) bool {
+		id, _ := it.row.values[table.PathOf(ref.Slot)].(string)
+		return ref.Table == table.Slot && r.awaited[keyOf(it.space, recordID{r.Collection, id})]
+	})
 }
 
 // sendPutOff sends the rows that were put off. Each is compared with its record as it was first read.

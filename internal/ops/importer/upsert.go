@@ -30,6 +30,7 @@ type plan struct {
 
 // compare finds how a record differs from its row, and the ops that change just that. It leaves the dropped items to the caller.
 func (r *run) compare(ctx context.Context, it *item) error {
+	r.fillItem(it)
 	p := &plan{run: r, ctx: ctx, it: it, listed: map[recordID]*node{}}
 	for item := range it.row.below() {
 		p.listed[item.key()] = it.brought[item.key()].node
@@ -73,10 +74,11 @@ func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 
 func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 	f, have, given := row.fields[path], stored.values[path], row.values[path]
-	if given == nil && f.list != nil {
-		p.checkDrop(f.list, stored.key())
-	}
 	switch {
+	case given == nil && f.list != nil && showsFirst(f.list):
+		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.key(), have) {
+			p.checkDrop(f.list, stored.key())
+		}
 	case given == nil && p.followsFormula(stored, f):
 		delete(row.values, path) // so it says nothing of the field, as it would for a new record
 	case f.list != nil && !showsFirst(f.list): // an update replaces such a list only if it says what it replaces
@@ -211,14 +213,31 @@ func (n *node) op(kind lens.OpKind) lens.NamedOp {
 	return lens.NamedOp{Op: kind.String(), Collection: n.name, ID: n.id}
 }
 
+// keepsFirst reports whether the item from which a field has its value stays when that is emptied, as it does for its other values.
+func (p *plan) keepsFirst(list *schema.Table, parent recordID, value any) (keeps bool) {
+	all, err := p.allItems(p.ctx, p.it.space, parent, list)
+	emptied, field := p.shape.named(list.Name).newNode(""), list.Fields[0]
+	emptied.values[field.Path], p.failure = nil, cmp.Or(p.failure, err)
+	for id, item := range all {
+		if !expr.Equal(item[field.Path], value) {
+			continue
+		}
+		keeps, err = p.hasMore(p.ctx, p.it.space, recordID{list.Name, id}, emptied)
+		if p.failure = cmp.Or(p.failure, err); !keeps {
+			break
+		}
+	}
+	return keeps && p.t.Slot(field.Slot).Def.Nullable()
+}
+
 // checkDrop refuses to remove the one item that a version shows of a list if another would take its place.
 // The record would still differ from its row, and each run would remove one more.
 func (p *plan) checkDrop(list *schema.Table, parent recordID) {
 	if !p.Upsert || !showsFirst(list) {
 		return
 	}
-	count, err := p.countItems(p.ctx, p.it.space, parent, list)
-	if p.failure = cmp.Or(p.failure, err); count > 1 {
-		p.refusal = fmt.Errorf("%s is the first of %d items, and the next would take its place: remove it at a version that shows them all", list.List.Path, count)
+	all, err := p.allItems(p.ctx, p.it.space, parent, list)
+	if p.failure = cmp.Or(p.failure, err); len(all) > 1 {
+		p.refusal = fmt.Errorf("%s is the first of %d items, and the next would take its place: remove it at a version that shows them all", list.List.Path, len(all))
 	}
 }

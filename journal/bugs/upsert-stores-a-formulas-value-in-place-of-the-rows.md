@@ -1,0 +1,13 @@
+# An upsert left a formula's new value in place of the row's
+
+**Found by** an independent test of the back office.
+
+**How it showed.** A row changed a title and kept the label, which followed the title. The label became one that the row did not have.
+
+**Cause.** The row was compared with the record as it was before the write.
+
+**Fix.** A field that the row fills is also written if the edit changes something that its formula reads. Writing every such field would have been simpler, but would end formulas that the row does not disturb.
+
+**Test.** `TestAnUpsertGivesAFieldWithAFormulaTheValueOfItsRow` in `internal/ops/cli/import_upsert_test.go`.
+
+**Cost.** None.
