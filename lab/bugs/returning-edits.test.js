@@ -80,30 +80,32 @@ for (const restores of [1, 2])
     assert.deepEqual(await w.conflicts(1), []);
   });
 
-story(
-  "a held edit does not land on a new job with the lost one's id, unless it is retried",
-  async () => {
-    const [w, , bo] = await start();
-    const create = { op: "create", collection: "jobs", id: "k", set: { status: "open" } };
-    await w.post(1, create);
-    await change(bo, "k", { status: "done" });
-    await change(bo, "k", { visits: [{ id: "v" }] });
-    await w.restore();
-    await bo.sync();
-    await w.post(1, create, { writer: "again" });
-    await w.until(async () =>
-      (await w.http("rejections")).rejections.every(
-        ({ reason, reapplied }) => reapplied || reason.includes("a new record"),
-      ),
-    );
-    const shown = async () =>
-      w.get(1, "jobs", "k").then(({ status, visits }) => [status, visits.length]);
-    assert.deepEqual(await shown(), ["open", 0]);
-    for (const edit of bo.db.rejected) await edit.retry();
-    await bo.sync();
-    assert.deepEqual(await shown(), ["done", 1]);
-  },
-);
+for (const isHeld of [true, false])
+  story(
+    `a ${isHeld ? "held" : "returning"} edit does not land on a new job with the lost one's id, unless it is retried`,
+    async () => {
+      const [w, , bo] = await start();
+      const create = { op: "create", collection: "jobs", id: "k", set: { status: "open" } };
+      await w.post(1, create);
+      await change(bo, "k", { status: "done" });
+      await change(bo, "k", { visits: [{ id: "v" }] });
+      await w.restore();
+      if (isHeld) await bo.sync();
+      await w.post(1, create, { writer: "again" });
+      await bo.sync();
+      await w.until(async () =>
+        (await w.http("rejections")).rejections.every(
+          ({ reason, reapplied }) => reapplied || reason.includes("a new record"),
+        ),
+      );
+      const shown = async () =>
+        w.get(1, "jobs", "k").then(({ status, visits }) => [status, visits.length]);
+      assert.deepEqual(await shown(), ["open", 0]);
+      for (const edit of bo.db.rejected) await edit.retry();
+      await bo.sync();
+      assert.deepEqual(await shown(), ["done", 1]);
+    },
+  );
 
 story("the drag of an entry waits with the entry's create", async () => {
   const [w, ana, bo] = await start();

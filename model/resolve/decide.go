@@ -31,6 +31,8 @@ type Edit struct {
 	First uint64
 	// FirstEpoch is the epoch in which it was held, which a restore may since have ended. Zero stands for the present one.
 	FirstEpoch uint64
+	// IsReapplied says that an admin applies the edit, which had been rejected.
+	IsReapplied bool
 	// Expired is the position through which the space's deletes may have expired.
 	Expired uint64
 	// AwaitsReturn, unless nil, reports whether the create of a record is held until something returns after a restore.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 )
 
 // Expiry and a restore both free an id. These checks keep a late op from the record that has taken it.
@@ -37,20 +38,28 @@ func (d *decision) checkExpiredParents() *lens.Error {
 	return nil
 }
 
-// checkSuccessors rejects a held op from before a restore, if a record that it names has been created anew since it was held.
-// Only a create that returns from the lost history is surely of the record that its author meant.
+// checkSuccessors rejects an op from before a restore, if a record that it names has been created anew since. Only a create that
+// returns from the lost history is surely of the record that its author meant. Whoever retries or applies the op then vouches for that.
 func (d *decision) checkSuccessors() *lens.Error {
-	if read := d.op.Seen.Cursor.Epoch; d.edit.First == 0 || read == d.by.Epoch || read == 0 && !WasApplied(d.op) {
+	op, read, isHeld := d.op, d.op.Seen.Cursor.Epoch, d.edit.First != 0
+	isVouchedFor := d.edit.IsReapplied || !isHeld && op.Again != nil && op.Again.First.Position == 0
+	if read == 0 || read == d.by.Epoch || op.Program || op.Provisional || isVouchedFor {
 		return nil
 	}
-	for _, key := range append(d.parentsByID(), d.op.Key) {
+	isNew := func(create *field.Actor) bool {
+		hasReturned := create.Repeats || create.Seen.Cursor.Epoch != 0 && create.Seen.Cursor.Epoch != create.Epoch && !create.Program
+		// Two devices that create one id mean one record, but a held op's author may have entered her work again.
+		return !hasReturned && (isHeld || create.Program) && create.Epoch != d.lineage[0] && (create.Epoch == d.by.Epoch || lens.CompareEpochs(create.Epoch, read) > 0)
+	}
+	named := d.parentsByID()
+	if !op.Create && op.Needs.IsZero() {
+		named = append(named, op.Key)
+	}
+	for _, key := range named {
 		r := d.record(key)
-		if r.Public() == nil || r.Born/lens.MaxOps < d.edit.First {
+		if r.Public() == nil || d.IsEntity(key.Table) || lens.IsFirstEntry(key) || !isNew(d.creatorOf(r)) {
 			continue
-		}
-		birth := d.creatorOf(r)
-		hasReturned := birth.Repeats || birth.Seen.Cursor.Epoch != 0 && birth.Seen.Cursor.Epoch != birth.Epoch && !birth.Program
-		if !hasReturned && birth.Epoch != d.op.Seen.Cursor.Epoch {
+		} else if !slices.ContainsFunc(d.claimsOf(key.Table, r).creates, func(create *field.Actor) bool { return !isNew(create) }) {
 			return &lens.Error{Code: lens.RecordMissing, Reason: d.name(key) + " was lost in a restore, and a new record has its id: retry the edit if it is meant for that one"}
 		}
 	}

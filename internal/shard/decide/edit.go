@@ -249,6 +249,7 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 	ops, rejected := w.edit.Ops, w.standing.rejected
 	return w.resolver.Decide(w.marks, &resolve.Edit{
 		Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, Rejections: w.rejections, Expired: w.expired(),
+		IsReapplied:      w.run.Redo != nil && !w.run.Redo.Held,
 		AwaitsReturn:     func(key lens.Key) bool { return w.holdOfCreate(e, key) == lens.RecordMissing },
 		FollowsRejection: func(op int, _ schema.Slot) bool { return ops[op].Seen.Cursor.Position < rejected },
 	})
