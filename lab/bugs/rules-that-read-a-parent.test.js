@@ -31,3 +31,21 @@ story(
       assert.equal((await w.post(1, { ...job, ...op })).reason, undefined);
   },
 );
+
+story("a change to a parent returns after a restore, ahead of the one to its child", async () => {
+  const w = await World.start([JOBS]);
+  w.publishRules(1, WITHIN);
+  await w.post(1, { op: "create", ...job, set: { most: 100, visits: [{ hours: 50 }] } });
+  const [ana, bo] = [await w.device(1), await w.device(1)];
+  w.backup();
+  await bo.s.jobs.update("j", (draft) => void (draft.visits[0].hours = 5));
+  await w.settle();
+  await ana.s.jobs.update("j", { most: 10 });
+  await ana.sync();
+  bo.off();
+  await w.restore();
+  await w.settle();
+  const { most, visits } = await w.get(1, "jobs", "j");
+  assert.deepEqual([most, visits[0].hours], [10, 5]);
+  assert.equal((await w.post(1, { op: "update", ...job, set: { most: 1 } })).code, "rule_refused");
+});

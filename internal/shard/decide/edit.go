@@ -318,6 +318,7 @@ func (w *work) obeyRules(isJudged bool, effects []lens.Effect) *lens.Error {
 			w.judge.Claims, _ = w.request.Claims.Decode().(map[string]any)
 		}
 	}
+	w.judge.WasApplied = w.hasReturned() && resolve.WasApplied(&w.edit.Ops[0]) && len(w.tx.Epochs()) > 1
 	if verdict := w.judge.Edit(w.edit.Ops, effects, w.stamp); verdict.Code != "" {
 		return &lens.Error{Code: verdict.Code, Reason: verdict.Reason}
 	}
