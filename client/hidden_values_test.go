@@ -143,6 +143,14 @@ func TestAFormDestroysNoHiddenValueThatMayBeNewerInSilence(t *testing.T) {
 			c.boIsTold(false)
 		})
 	}
+	run("an item that it leaves alone", func(c *crew) {
+		c.save(c.job(), fields{"due": checks("Seal", "Vent")})
+		c.sync(c.ana, c.bo)
+		c.boWrites(jobs, "j", fields{"due": []any{fields{"text": "Seal 2", "photo": "a.jpg"}, fields{"text": "Vent"}}})
+		c.relaunch(1)
+		c.save(copyOf(c.job()), fields{"due": checks("Seal 2")})
+		c.boIsTold(false)
+	})
 	run("a change that was taken back", func(c *crew) {
 		c.job()
 		c.boWrites(jobs, "j", fields{"status": "done"})

@@ -129,6 +129,22 @@ for (const [name, [change, destroys, spares]] of Object.entries(HIDDEN))
       }
   });
 
+story("a copy with no date has no conflict over an item that it leaves alone", async () => {
+  const { w, ana, bo } = await crew();
+  await ana.s.jobs.create({ id: "j", due: [{ text: "Seal" }, { text: "Vent" }] });
+  await w.settle();
+  await bo.s.jobs.update(
+    "j",
+    ({ due }) => void Object.assign(due[0], { text: "Cap", photo: "a.jpg" }),
+  );
+  await w.settle();
+  await ana.launch();
+  const shown = json(ana.s.jobs.get("j"));
+  await ana.s.jobs.update(shown, { due: [shown.due[0], { ...shown.due[1], m: 1 }] });
+  await w.settle();
+  assert.deepEqual(await w.conflicts(2), []);
+});
+
 for (const mayBeOlder of [false, true])
   story(`a whole copy's removal is a conflict if it may be older: ${mayBeOlder}`, async () => {
     const { w, ana, bo } = await crew();

@@ -26,7 +26,7 @@ func (d *draft) hiddenSlots(sh *shape, id string) (hidden []Exception) {
 	}
 	implied := d.Fold(sh.Slot, shown)
 	for _, s := range sh.graph.slots {
-		if v := all[s.Index].Value; sh.bySlot[s.ID] == nil && s.condition == nil && v != nil && !equal(v, implied[s.Index].Value) {
+		if v := all[s.Index].Value; sh.bySlot[s.ID] == nil && s.condition == nil && !s.IsMemory() && v != nil && !equal(v, implied[s.Index].Value) {
 			hidden = append(hidden, Exception{Slot: s.ID})
 		}
 	}
@@ -208,7 +208,7 @@ func (d *draft) losesHiddenEntry(key Key, s *Slot, w *Write) bool {
 	}
 	for name, entry := range gone {
 		isHidden := func(form *Slot) bool {
-			return entries(implied, form) != nil && destroyed(entries(all, form)[name], entries(implied, form)[name], nil, "") != nil
+			return !form.IsMemory() && entries(implied, form) != nil && destroyed(entries(all, form)[name], entries(implied, form)[name], nil, "") != nil
 		}
 		if (fresh[encoded(entry)] || added.mayHave("", wordedMember(name, entry))) && slices.ContainsFunc(s.Field(), isHidden) {
 			return true

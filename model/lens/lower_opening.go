@@ -163,7 +163,9 @@ func (a age) destroyedBy(sh *shape, s *Slot, w *Write) (ids []string) {
 			}
 			return form.Bare(state[form.Index].Value)
 		}
-		ids = append(ids, destroyed(in(now), in(implied), in(after), "")...)
+		if !form.IsMemory() { // that has earlier values
+			ids = append(ids, destroyed(in(now), in(implied), in(after), "")...)
+		}
 	}
 	return ids
 }

@@ -12,13 +12,17 @@ import type { SpaceView } from "../view/space-view.js";
 const shownCells = ({ lenses }: SpaceView, shape: Shape, cells: readonly Cell[]): Cell[] =>
   shape.fields.map(({ slot }) => makeCell(NOBODY, slot, lenses.reader.slotValue(slot, cells)));
 
+/** Leaves out the slots that no version shows, such as a lens's memory of earlier values. */
+const shownByAny = ({ lenses: { shapesOfAll } }: SpaceView, slots: Slot[]) =>
+  slots.filter((slot) => shapesOfAll.some(({ bySlot }) => bySlot.has(slot)));
+
 /** Returns the slots in which an entry of a list has hidden values. */
 export function hiddenSlots(view: SpaceView, shape: Shape, id: string): Slot[] {
   const { reader } = view.lenses;
   const { cells } = view.record(shape.slot, id);
   const states = [cells, shownCells(view, shape, cells)];
   const written = cells.flatMap((cell) => (cell.fill ? [] : setsOf(cell).map(({ slot }) => slot)));
-  return written.filter((slot) => {
+  return shownByAny(view, written).filter((slot) => {
     const type = !shape.bySlot.has(slot) && reader.nodes.get(slot)?.def.type;
     const values = type && states.map((each) => strip(type, reader.slotValue(slot, each)));
     return values && values[0] !== null && !equal(values[0], values[1]);
@@ -63,7 +67,7 @@ export function destroyedBy(
   const states = [record.cells, shownCells(view, shape, record.cells), after.cells];
   const { marks, hasIds } = reader.nodes.get(write.slot)!;
   return new Set(
-    [...marks].flatMap((slot) => {
+    shownByAny(view, [...marks]).flatMap((slot) => {
       const type = hasIds ? undefined : reader.nodes.get(slot)!.def.type;
       return destroyed(states.map((cells) => strip(type, reader.slotValue(slot, cells))));
     }),
