@@ -3,29 +3,28 @@
 // Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
-import { show, SPACE, story, World } from "./world.js";
+import { knownBug, show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
 const photoAt = (w) => `${w.url}/v1/spaces/${SPACE}/files/${HASH}`;
 
-async function start() {
+async function start({ isRejected = false } = {}) {
   const w = await World.start([`{create: jobs, fields: {photo: file}}`]);
   const upload = await fetch(`${photoAt(w)}/upload?type=image/jpeg`, {
     method: "POST",
     body: BYTES,
   });
   const set = { photo: (await upload.json()).ref };
-  await w.post(
-    1,
-    ["1", "2"].map((id) => ({ op: "create", collection: "jobs", id, set })),
-  );
+  const job = (op, id, set) => ({ op, collection: "jobs", id, set });
+  await w.post(1, [job("create", "1", set), job("create", "2", isRejected ? {} : set)]);
+  if (isRejected)
+    await w.post(1, [job("update", "2", set), job("update", "missing", { photo: null })]);
   await w.http("records/jobs/1/erase?version=1", {});
   return w;
 }
 
-story("a photo goes with its last job, if that is erased while `erase again` runs", async () => {
-  const w = await start();
+async function eraseDuringARepeat(w) {
   // The command takes these two steps first and last.
   const take = async (step) => {
     const body = show({ space: SPACE, file: HASH, step });
@@ -37,7 +36,17 @@ story("a photo goes with its last job, if that is erased while `erase again` run
   await take("release");
   assert.deepEqual(await w.list(1, "jobs"), []);
   assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
-});
+}
+
+story("a photo goes with its last job, if that is erased while `erase again` runs", async () =>
+  eraseDuringARepeat(await start()),
+);
+
+knownBug(
+  "so it does if only a rejected edit gave it to that job",
+  /^the photo can still/,
+  async () => eraseDuringARepeat(await start({ isRejected: true })),
+);
 
 story("a backup is restored although a quarantined space has a kept photo", async () => {
   const w = await start();
