@@ -6,8 +6,8 @@
 
 **Cause.** This came with [following moves](export-leaves-out-a-record-that-moves.md), whose bug was silent and so worse. The export reads the log from its own start.
 
-**Fix.** **It is still open.** No fix has been tried.
+**Fix.** Moves are read from the spaces' seats, which are never trimmed. Those have only a record's last stay in a space, so the export no longer works out from positions whether it has sent a record. It keeps a hash of each id that it sends.
 
-**Test.** `internal/edge/api/export_known_test.go` is expected to fail. A first test, which paused the export by not reading it, was unreliable on busy cores.
+**Test.** [`TestAnExportOutlastsMovesThatTheLogHasLost`](../../internal/edge/api/export_test.go). A first test, which paused the export by not reading it, was unreliable on busy cores.
 
-**Cost.** None.
+**Cost.** The node keeps 8 bytes for each exported record, in a temporary file once that is over 32 MiB. After a page of a space that has had a move, it reads all of that space's seats.

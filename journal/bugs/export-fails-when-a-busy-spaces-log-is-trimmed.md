@@ -10,4 +10,4 @@
 
 **Test.** `TestAnExportOutlastsTheLogOfABusySpace`, which failed without the fix.
 
-**Cost.** An export still fails if a space has both had a move and trimmed its log while it runs.
+**Cost.** An export still failed if a space had [both a move and a trimmed log](export-fails-after-a-move-in-a-trimmed-space.md), which was fixed later.

@@ -2,14 +2,18 @@ package api
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
-	"math"
-	"slices"
+	"sync"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // An exporter is one export under way.
@@ -18,12 +22,17 @@ type exporter struct {
 	call        *call
 	question    reads.Question
 	collections []string // the items of lists are inside their parents
-	moves       *moveLedger
-	moveSteps   map[string]uint64 // of each space, when the ledger last caught up with it
+	version     *schema.Version
+	moves       moveLedger
+	sent        sentIDs
+	writing     sync.Mutex // guards the call's stream
 }
 
-// export streams the records of one space, or of all. Each page is a read of its own, so it is a
-// copy of one moment only if nobody is writing.
+// A caller that sends pulseHeader is sent a space at each exportPulse, so that it can tell a slow page from a node that has frozen.
+// The same header says that the node will do so.
+const pulseHeader, exportPulse = "Shapeshift-Pulse", 2 * time.Second
+
+// export streams the records of one space, or of all. It shows each space as that was when its first page was read.
 func (s *Server) export(c *call) error {
 	number, err := c.version()
 	if err != nil {
@@ -37,13 +46,16 @@ func (s *Server) export(c *call) error {
 	if version == nil {
 		return reads.Unpublished(catalog, number)
 	}
-	e := &exporter{Server: s, call: c, collections: version.Collections(), moves: newMoveLedger(version), moveSteps: map[string]uint64{}}
+	e := &exporter{Server: s, call: c, collections: version.Collections(), version: version, sent: sentIDs{limit: sentInMemory, pages: map[shelf][]sentPage{}}}
+	defer e.sent.close()
+	if c.r.Header.Get(pulseHeader) != "" {
+		defer e.pulse()()
+	}
 	e.question = reads.Question{Version: number, EvenIfRetired: true, Epoch: s.Cluster.Identity().Epoch}
 	if only := c.query.Get("space"); only == "" {
 		err = e.sendAll()
 	} else if err = checkSpace(only); err == nil {
-		e.moves.known[only] = math.MaxUint64 // a record that comes or goes has not been there throughout
-		err = e.sendSpace(only)
+		err = e.sendSpace(only) // a record that comes or goes has not been there throughout
 	}
 	if err != nil {
 		return err
@@ -51,7 +63,27 @@ func (s *Server) export(c *call) error {
 	return c.stream(ndjson, nil)
 }
 
+// pulse sends spaces once the stream has begun, until it is stopped.
+func (e *exporter) pulse() (stop func()) {
+	e.call.w.Header().Set(pulseHeader, "space")
+	ctx, cancel := context.WithCancel(e.call.ctx)
+	var pulsing sync.WaitGroup
+	pulsing.Go(func() {
+		for pause.For(ctx, exportPulse) {
+			if e.writing.Lock(); e.call.streaming {
+				_ = e.call.write([]byte(" ")) // the next page fails too
+			}
+			e.writing.Unlock()
+		}
+	})
+	return func() {
+		cancel()
+		pulsing.Wait()
+	}
+}
+
 func (e *exporter) sendAll() error {
+	e.moves = moveLedger{spaces: map[string]*watchedSpace{}, byRecord: map[lens.Address]*journey{}, byRow: map[shelved]*journey{}}
 	var spaces []string
 	for after := new(string); after != nil; {
 		page, err := e.spacesAfter(e.call.ctx, *after, reads.DefaultPageItems)
@@ -59,7 +91,7 @@ func (e *exporter) sendAll() error {
 			return err
 		}
 		for _, space := range page.Spaces {
-			spaces, e.moves.known[space.Name], e.moveSteps[space.Name] = append(spaces, space.Name), space.Head, space.MoveSteps
+			spaces, e.moves.spaces[space.Name] = append(spaces, space.Name), &watchedSpace{space.Head, space.Head, space.MoveSteps}
 		}
 		after = page.Next
 	}
@@ -68,118 +100,82 @@ func (e *exporter) sendAll() error {
 			return err
 		}
 	}
-	// A record that no page had must have left some space before its page was read. Later departures are of no interest.
-	for _, record := range slices.Clone(e.moves.departed) {
-		if err := e.sendIfMissed(record); err != nil {
+	// A record that no page had must have moved before some space's last page was read. Later moves are of no interest.
+	for _, j := range e.moves.journeys {
+		if err := e.sendMissed(j); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *exporter) about(s shelf) reads.Question {
+func (e *exporter) about(space, collection string) reads.Question {
 	q := e.question
-	q.Space, q.Collection = s.space, s.collection
+	q.Space, q.Collection = space, collection
 	return q
 }
 
-func (e *exporter) sendSpace(space string) (err error) {
-	for _, collection := range e.collections {
-		for after := new(string); after != nil && err == nil; {
-			after, err = e.sendPage(shelf{space, collection}, *after)
-		}
+func (e *exporter) shelfOf(space, collection string) shelf {
+	if table := e.version.Table(collection); table != nil && table.Part == nil {
+		collection = e.version.TableBySlot(table.Slot).Name
 	}
-	return err
+	return shelf{space, collection}
 }
 
-func (e *exporter) sendPage(s shelf, after string) (next *string, _ error) {
-	q := e.about(s)
-	q.AfterKey, q.CountMoves = after, true
-	answer, err := askSpace(e.Server, e.call, reads.Records, q)
-	if err == nil && answer.Head.Position > e.moves.known[s.space] {
-		if answer.MoveSteps == e.moveSteps[s.space] { // the log may have been trimmed, and is not needed
-			e.moves.known[s.space] = answer.Head.Position
-		} else {
-			e.moveSteps[s.space], err = answer.MoveSteps, e.noteMoves(s.space)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	var data []byte
-	for line := range bytes.Lines(answer.Bytes) {
-		var members map[string]json.RawMessage
-		record := shelved{shelf: s}
-		if err := errors.Join(json.Unmarshal(line, &members), json.Unmarshal(members["id"], &record.id)); err != nil {
-			return nil, err
-		}
-		visits, err := e.moves.visits(record, e.noteMoves)
-		if err == nil && !slices.ContainsFunc(visits[1:], e.moves.wasRead) {
-			data, err = e.appendLine(data, s, line, answer.Body.Untranslated[record.id])
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	e.moves.pages[s] = append(e.moves.pages[s], readPage{answer.Body.Next, answer.Head.Position})
-	return answer.Body.Next, e.call.stream(ndjson, data)
-}
-
-// sendIfMissed follows a record to where it is now, unless it has been read on its way.
-func (e *exporter) sendIfMissed(record shelved) error {
-	for slices.Contains(e.collections, record.collection) {
-		if err := e.noteMoves(record.space); err != nil {
-			return err
-		}
-		visits, err := e.moves.visits(record, e.noteMoves)
-		now := slices.IndexFunc(visits, func(r shelved) bool { return e.moves.wasThere(r, math.MaxUint64) })
-		if err != nil || slices.ContainsFunc(visits, e.moves.wasRead) {
-			return err
-		}
-		record = visits[max(now, 0)]
-		q := e.about(record.shelf)
-		q.ID = record.id
-		answer, err := askSpace(e.Server, e.call, reads.Record, q)
-		if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRecord.Code {
-			before := len(e.moves.crossings[record])
-			if err := e.noteMoves(record.space); err != nil || now >= 0 && len(e.moves.crossings[record]) == before || now < 0 && problem.MovedTo == "" {
-				return err // it has not moved on, so it has been deleted
+func (e *exporter) sendSpace(space string) error {
+	q := e.about(space, "")
+	q.CountMoves, q.Moment = true, new(reads.Moment)
+	for _, q.Collection = range e.collections {
+		for after := new(string); after != nil; {
+			q.AfterKey = *after
+			page, err := askSpace(e.Server, e.call, reads.Records, q)
+			if err == nil {
+				err = e.sendPage(&q, &page)
 			}
-			continue
-		} else if err != nil {
-			return err
-		}
-		e.moves.fetched[record] = true
-		data, err := e.appendLine(nil, record.shelf, answer.Bytes, answer.Body)
-		return errors.Join(err, e.call.stream(ndjson, data))
-	}
-	return nil
-}
-
-// noteMoves brings the ledger up to date with a space's log.
-func (e *exporter) noteMoves(space string) error {
-	q := e.about(shelf{space: space})
-	for end := uint64(math.MaxUint64); e.moves.known[space] < end; {
-		q.After, q.Limit = e.moves.known[space], reads.MaxPageItems
-		answer, err := askSpace(e.Server, e.call, reads.Changes, q)
-		if err != nil {
-			return err
-		}
-		for line := range bytes.Lines(answer.Bytes) {
-			var change model.Change
-			if err := json.Unmarshal(line, &change); err != nil {
+			if err != nil {
 				return err
 			}
-			e.moves.note(space, &change)
+			after, q.Moment = page.Body.Next, cmp.Or(page.Moment, q.Moment) // a node of release 0.2 knows only the present
 		}
-		e.moves.known[space], end = answer.Body.Through, min(end, answer.Head.Position)
 	}
 	return nil
 }
 
-func (e *exporter) appendLine(data []byte, s shelf, record []byte, untranslated []lens.Untranslated) ([]byte, error) {
+func (e *exporter) sendPage(q *reads.Question, page *reads.Answer[model.Records]) error {
+	if err := e.noteMoves(q.Space, page); err != nil {
+		return err
+	}
+	var data []byte
+	var ids []string
+	on := e.shelfOf(q.Space, q.Collection)
+	for line := range bytes.Lines(page.Bytes) {
+		var members map[string]json.RawMessage
+		row := lens.Name{Collection: q.Collection}
+		if err := errors.Join(json.Unmarshal(line, &members), json.Unmarshal(members["id"], &row.ID)); err != nil {
+			return err
+		}
+		isRepeat, err := e.wasSent(e.moves.byRow[shelved{on, row.ID}], row)
+		if err == nil && !isRepeat {
+			ids = append(ids, row.ID)
+			data, err = appendExported(data, q, line, page.Body.Untranslated[row.ID])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.send(q, ids, data)
+}
+
+// send streams the lines of some records.
+func (e *exporter) send(q *reads.Question, ids []string, data []byte) error {
+	e.writing.Lock()
+	defer e.writing.Unlock()
+	return cmp.Or(e.sent.add(e.shelfOf(q.Space, q.Collection), ids), e.call.stream(ndjson, data))
+}
+
+func appendExported(data []byte, q *reads.Question, record []byte, untranslated []lens.Untranslated) ([]byte, error) {
 	return appendJSON(data, struct {
 		model.Exported
 		Record json.RawMessage `json:"record"`
-	}{model.Exported{Space: s.space, Collection: s.collection, Version: e.question.Version, Untranslated: untranslated}, record})
+	}{model.Exported{Space: q.Space, Collection: q.Collection, Version: q.Version, Untranslated: untranslated}, record})
 }

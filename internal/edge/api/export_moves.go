@@ -1,101 +1,135 @@
 package api
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// A moveLedger lets an export of many spaces have each record once, although records move between the spaces that it has read and
-// those that it has not. From the moves in the spaces' logs, it works out whether a record was in a space when its page was read.
-// That rests on two facts: a record arrives before it leaves, and a space never gives its id to another.
+// An export of many spaces has each record once, although records move between the spaces that it has read and those that it has not.
+// After each page it notes what has come to that space or left it. It passes over a record that it has sent from another space on
+// that record's way, and at the end fetches those that no page had. That rests on two facts: a record arrives before it leaves, and a
+// space never gives its id to another.
+
+// A moveLedger has the records that have moved since an export began.
 type moveLedger struct {
-	version *schema.Version
-	// known has the position up to which each space's moves have been noted.
-	known     map[string]uint64
-	pages     map[shelf][]readPage
-	crossings map[shelved][]crossing
-	// departed has the records that have left a space, in the order in which that was noted.
-	departed []shelved
-	// fetched has those that have been read one by one.
-	fetched map[shelved]bool
+	spaces   map[string]*watchedSpace
+	journeys []*journey // in the order in which they were noted
+	byRecord map[lens.Address]*journey
+	byRow    map[shelved]*journey
 }
 
-// A shelf is one collection of one space.
-type shelf struct{ space, collection string }
+// A watchedSpace has the positions at which the export began, and up to which moves have been noted.
+type watchedSpace struct{ began, noted, moveSteps uint64 }
 
 type shelved struct {
 	shelf
 	id string
 }
 
-// A readPage had the records after those of the page before, up to next or else to the end, as they were at head.
-type readPage struct {
-	next *string
-	head uint64
+// A journey is the spaces in which a record has been since the export began, and what the last of them said of it.
+type journey struct {
+	reads.Mover
+	spaces []string
+	last   string
 }
 
-// A crossing is a record's arrival from another space, or its departure for one.
-type crossing struct {
-	position  uint64
-	other     string
-	isArrival bool
-}
-
-func newMoveLedger(version *schema.Version) *moveLedger {
-	return &moveLedger{version: version, known: map[string]uint64{}, pages: map[shelf][]readPage{}, crossings: map[shelved][]crossing{}, fetched: map[shelved]bool{}}
-}
-
-// note takes a space's changes in order.
-func (l *moveLedger) note(space string, change *model.Change) {
-	c := crossing{change.Position, cmp.Or(change.MovedFrom, change.MovedTo), change.MovedFrom != ""}
-	if c.other == "" {
-		return
+// noteMoves brings the ledger up to date with a space, if that has had a move.
+func (e *exporter) noteMoves(space string, page *reads.Answer[model.Records]) error {
+	watched := e.moves.spaces[space]
+	if watched == nil || page.MoveSteps <= watched.moveSteps {
+		return nil
 	}
-	for _, op := range change.Ops {
-		if slices.ContainsFunc(l.version.Sources(op.Collection), func(t *schema.Table) bool { return t.Source.Kind == schema.Entity }) {
-			continue // each space has an entity of its own
+	q := e.about(space, "")
+	for q.After, q.Address = watched.noted, new(lens.Address); q.Address != nil; {
+		answer, err := askSpace(e.Server, e.call, reads.Movers, q)
+		for i := 0; err == nil && i < len(answer.Body.Movers); i++ {
+			err = e.track(space, answer.Body.Movers[i])
 		}
-		record := shelved{shelf{space, op.Collection}, op.ID}
-		if l.crossings[record] = append(l.crossings[record], c); !c.isArrival {
-			l.departed = append(l.departed, record)
+		if err != nil {
+			return err
 		}
+		q.Address = answer.Body.Next
 	}
+	watched.noted, watched.moveSteps = page.Head.Position, page.MoveSteps
+	return nil
 }
 
-// visits returns a record in every space that it has been in. It calls catchUp for each of those before it looks there.
-func (l *moveLedger) visits(record shelved, catchUp func(space string) error) ([]shelved, error) {
-	all := []shelved{record}
-	for i := 0; i < len(all); i++ {
-		for _, c := range l.crossings[all[i]] {
-			if record.space = c.other; slices.Contains(all, record) {
-				continue
-			} else if err := catchUp(c.other); err != nil {
-				return nil, err
+// track follows a record to where it is now, from what a space has said of it.
+func (e *exporter) track(space string, m reads.Mover) error {
+	for m.To != "" {
+		q := e.about(m.To, "")
+		q.Address = &m.Address
+		answer, err := askSpace(e.Server, e.call, reads.Whereabouts, q)
+		if err != nil {
+			return err
+		}
+		space, m = m.To, answer.Body
+	}
+	j := e.moves.byRecord[m.Address]
+	if j == nil {
+		j = new(journey)
+		e.moves.byRecord[m.Address], e.moves.journeys = j, append(e.moves.journeys, j)
+	}
+	j.Mover, j.last, j.spaces = m, space, append(j.spaces, space)
+	for left, position := range m.Exits {
+		if watched := e.moves.spaces[left]; watched != nil && position > watched.began {
+			j.spaces = append(j.spaces, left)
+		}
+	}
+	slices.Sort(j.spaces)
+	j.spaces = slices.Compact(j.spaces)
+	for _, space := range j.spaces {
+		for _, row := range j.Rows {
+			e.moves.byRow[shelved{e.shelfOf(space, row.Collection), row.ID}] = j
+		}
+	}
+	return nil
+}
+
+// wasSent reports whether a row has been sent from any space on a journey, which may be nil.
+func (e *exporter) wasSent(j *journey, row lens.Name) (found bool, err error) {
+	for i := 0; j != nil && i < len(j.spaces) && !found && err == nil; i++ {
+		found, err = e.sent.has(e.shelfOf(j.spaces[i], row.Collection), row.ID)
+	}
+	return found, err
+}
+
+// sendMissed sends those rows of a record that no page had.
+func (e *exporter) sendMissed(j *journey) error {
+	for {
+		isLacking := false
+		for _, row := range j.Rows {
+			err := e.sendIfMissed(j, row)
+			if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRecord.Code {
+				isLacking = true
+			} else if err != nil {
+				return err
 			}
-			all = append(all, record)
+		}
+		if !isLacking {
+			return nil
+		}
+		last, arrived := j.last, j.Arrived
+		if err := e.track("", reads.Mover{Address: j.Address, To: last}); err != nil || j.last == last && j.Arrived == arrived {
+			return err // it has not moved on, so it has been deleted
 		}
 	}
-	return all, nil
 }
 
-// wasRead reports whether a record that has been in a space was read there.
-func (l *moveLedger) wasRead(record shelved) bool {
-	pages := l.pages[record.shelf]
-	i := slices.IndexFunc(pages, func(p readPage) bool { return p.next == nil || record.id <= *p.next })
-	return l.fetched[record] || i >= 0 && l.wasThere(record, pages[i].head)
-}
-
-// wasThere reports whether a record that has been in a space was there at a position.
-func (l *moveLedger) wasThere(record shelved, position uint64) bool {
-	isThere := true
-	for _, c := range l.crossings[record] {
-		if c.position > position {
-			return !c.isArrival
-		}
-		isThere = c.isArrival
+func (e *exporter) sendIfMissed(j *journey, row lens.Name) error {
+	if found, err := e.wasSent(j, row); found || err != nil || !slices.Contains(e.collections, row.Collection) {
+		return err
 	}
-	return isThere
+	q := e.about(j.last, row.Collection)
+	q.ID = row.ID
+	answer, err := askSpace(e.Server, e.call, reads.Record, q)
+	if err != nil {
+		return err
+	}
+	data, err := appendExported(nil, &q, answer.Bytes, answer.Body)
+	return errors.Join(err, e.send(&q, []string{row.ID}, data))
 }

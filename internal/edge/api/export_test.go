@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -66,12 +67,13 @@ func TestAnExportHasEachSpacesOwnEntityAfterAMove(t *testing.T) {
 	}
 }
 
+// trimLog adds jobs to a space until its log has lost all that it has now.
 func (s *server) trimLog(space string) {
-	count := 0
+	count, head := 0, s.get("/v1/spaces/"+space+"/records/jobs?version=1&limit=1").header.Get(model.CursorHeader)
 	eventually(s.t, "the log is trimmed", func() bool {
 		count++
 		s.addJob(space, fmt.Sprint("job", count))
-		return s.get("/v1/spaces/"+space+"/changes?version=1&follow=false&limit=1&after=1").status == http.StatusGone
+		return s.get("/v1/spaces/"+space+"/changes?version=1&follow=false&limit=1&after="+head).status == http.StatusGone
 	})
 }
 
@@ -80,6 +82,58 @@ func TestAnExportOutlastsTheLogOfABusySpace(t *testing.T) {
 	fill := sync.OnceFunc(func() { s.trimLog(spaces[1]) })
 	if out := s.export(func(string) { fill() }); strings.Count(out, `"sites"`) != 2 {
 		t.Errorf("got %.500s", out)
+	}
+}
+
+func TestAnExportOutlastsMovesThatTheLogHasLost(t *testing.T) {
+	s, spaces := withTwoSites(t, func(c *node.Config) { c.LogBytes = 1 })
+	disturb := sync.OnceFunc(func() {
+		for i, space := range spaces {
+			must.Get(s.client().Move(t.Context(), space, "jobs", space, 2, spaces[1-i]))
+		}
+		s.trimLog(spaces[1])
+	})
+	out := s.export(func(string) { disturb() })
+	for _, id := range spaces {
+		if count := strings.Count(out, `"id":"`+id+`"`); count != 1 {
+			t.Errorf("%s is there %d times", id, count)
+		}
+	}
+}
+
+func TestAnExportHasEachRecordAndItemOnceWhileTheyChangePlaces(t *testing.T) {
+	t.Parallel()
+	for name, isTrimmed := range map[string]bool{"with its log": false, "with a trimmed log": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startTwoVersions(t, `{create: jobs, fields: {place: string, notes: string, visits: {type: list, of: {who: string}}, parts: {type: array, of: {sku: string}}}}`,
+				`{extract: jobs.parts, into: parts, parent: job}, {partition: jobs, into: repairs, where: 'place == "Shop"'}`, func(c *node.Config) {
+					if isTrimmed {
+						c.LogBytes = 1
+					}
+				})
+			office, between := s.desk("office", "north:a"), []string{}
+			for i := range reads.DefaultPageItems {
+				id := fmt.Sprint("m", i)
+				between = append(between, op("create", "jobs", id, `{"parts": [{}]}`))
+			}
+			office.send(1, strings.Join(between, ","), op("create", "jobs", "b", `{"place": "Shop", "notes": "Mended"}`), op("create", "jobs", "c", `{"notes": "Broken"}`),
+				op("create", "jobs", "a", `{"visits": [{"id": "v", "who": "Ana"}], "parts": [{"sku": "Seal"}]}`),
+				op("create", "jobs", "z", `{"visits": [{"id": "w", "who": "Ben"}], "parts": [{"sku": "Valve"}]}`))
+			disturb := sync.OnceFunc(func() {
+				office.send(1, op("update", "jobs", "b", `{"place": "Mill"}`), op("update", "jobs", "c", `{"place": "Shop"}`),
+					`{"op": "update", "collection": "jobs.visits", "id": "v", "parent": "z"}, {"op": "update", "collection": "jobs.visits", "id": "w", "parent": "a"}`,
+				).verdicts("applied", "applied", "applied")
+				if isTrimmed {
+					s.trimLog(office.space)
+				}
+			})
+			out := s.export(func(string) { disturb() })
+			for _, text := range []string{"Mended", "Broken", "Ana", "Ben", "Seal", "Valve"} {
+				if count := strings.Count(out, `"`+text+`"`); count != 1 {
+					t.Errorf("%s is there %d times", text, count)
+				}
+			}
+		})
 	}
 }
 

@@ -967,6 +967,10 @@ paths:
         - $ref: "#/components/parameters/version"
         - { name: space, in: query, description: The default is every space., schema: { type: string } }
         - $ref: "#/components/parameters/end"
+        - name: Shapeshift-Pulse
+          in: header
+          description: Asks for a space between lines every 2 s, which shows that the node is alive. The same header then says that it will be sent.
+          schema: { type: string, enum: [space] }
       responses:
         "200":
           description: One record to a line.

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"net/http"
 	"net/url"
 	"slices"
@@ -131,6 +130,7 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	if method == http.MethodPost {
 		request.Header.Set("Content-Type", contentType)
 	}
+	request.Header.Set(pulseHeader, "space")
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
@@ -196,28 +196,6 @@ func Post[T any](ctx context.Context, c *Client, path string, body any) (T, erro
 	return answer, err
 }
 
-// lines ranges over an answer that is one JSON value a line. An error ends it.
-func lines[T any](ctx context.Context, c *Client, path string) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		response, err := c.Do(ctx, http.MethodGet, path, nil)
-		if err != nil {
-			yield(*new(T), err)
-			return
-		}
-		defer response.Body.Close()
-		for in := newLineReader(response); ; {
-			var line T
-			data, err := in.next()
-			if err == nil {
-				err = json.Unmarshal(data, &line)
-			}
-			if err == io.EOF || !yield(line, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
 // endQuery asks a node to end a stream of lines with an empty one, and endHeader says that it will.
 const endQuery, endHeader = "end=empty-line", "Shapeshift-End"
 
@@ -236,7 +214,7 @@ func (r lineReader) next() ([]byte, error) {
 	data, err := r.ReadBytes('\n')
 	if err == io.EOF && (r.endIsMarked || len(data) > 0) {
 		return nil, io.ErrUnexpectedEOF
-	} else if err == nil && len(data) == 1 {
+	} else if err == nil && len(bytes.TrimLeft(data, " ")) == 1 {
 		return nil, io.EOF
 	}
 	return data, err

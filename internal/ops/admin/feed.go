@@ -17,6 +17,8 @@ import (
 // feedSilence is how long a feed may say nothing before its node is taken to be gone. It reports progress several times a second.
 const feedSilence = 15 * time.Second
 
+var errSilent = errors.New("the node has gone silent")
+
 // Feed ranges over the lines of one stream of the feed of all spaces, each with its size. An error ends it, and the
 // client's next request then goes to another node.
 func (c *Client) Feed(ctx context.Context, request model.Feed) iter.Seq2[SizedLine, error] {
@@ -46,7 +48,7 @@ func follow[T any](ctx context.Context, c *Client, path string, request any, end
 	return func(yield func(T, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		silence := time.AfterFunc(feedSilence, func() { cancel(errors.New("the node has gone silent")) })
+		silence := time.AfterFunc(feedSilence, func() { cancel(errSilent) })
 		defer silence.Stop()
 		response, err := c.Do(ctx, http.MethodPost, path+"?"+endQuery, request)
 		if err != nil {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"iter"
 	"net/http"
@@ -72,12 +71,6 @@ func (c *Client) Spaces(ctx context.Context) iter.Seq2[model.Space, error] {
 			after = page.Next
 		}
 	}
-}
-
-// Export ranges over the records of a space, or of all if space is "". An error ends it.
-func (c *Client) Export(ctx context.Context, space string, version uint32) iter.Seq2[model.Exported, error] {
-	path := fmt.Sprintf("/v1/admin/export?version=%d&space=%s&%s", version, url.QueryEscape(space), endQuery)
-	return lines[model.Exported](ctx, c, path)
 }
 
 // Cluster returns the nodes, and the placement of every shard.

@@ -60,19 +60,19 @@ func (s *scene) omitting() bool {
 
 // Record is that of the view, and counts as work.
 func (s *scene) Record(table schema.Slot, id string) *lens.Record {
-	record := s.withoutErased(s.View.Record(table, id))
+	record := s.withoutErased(s.then(lens.Key{Table: table, ID: id}, s.View.Record(table, id)))
 	s.work(record.Weight())
 	return record
 }
 
 // Children is that of the view, and counts as work. It ends early if the read has stopped.
 func (s *scene) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
-	return s.counted(s.View.Children(table, link, parent))
+	return s.counted(s.childrenThen(table, link, parent))
 }
 
 // Scan is that of the view, and counts as work. It ends early if the read has stopped.
 func (s *scene) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
-	return s.counted(s.View.Scan(table, after))
+	return s.counted(s.allThen(table, s.View.Scan(table, after)))
 }
 
 // A sweeping is what a scene knows of its passes over the sources of composites.
@@ -96,7 +96,7 @@ func (s *scene) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
 		}
 		s.passes[table]++
 		before, again := s.worked, s.passes[table] > 2
-		for id, record := range s.counted(s.View.Scan(table, "")) {
+		for id, record := range s.counted(s.allThen(table, s.View.Scan(table, ""))) {
 			more := yield(id, record)
 			s.letGo(s.worked-before, again)
 			if !more {

@@ -31,7 +31,7 @@ import (
 func All() []query.Runner {
 	return []query.Runner{
 		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan,
-		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events,
+		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events, Movers, Whereabouts,
 	}
 }
 
@@ -45,6 +45,10 @@ type Question struct {
 	// EvenIfRetired lets an operator read at a version that apps may no longer use.
 	EvenIfRetired bool
 	CountMoves    bool `json:",omitempty"`
+	// Moment, if set, is when the records are to be shown as of.
+	Moment *Moment `json:",omitempty"`
+	// Address is for [Movers] and [Whereabouts].
+	Address *lens.Address `json:",omitempty"`
 	// Reserve is that of a [model.Erase].
 	Reserve        bool `json:",omitempty"`
 	Collection, ID string
@@ -98,6 +102,8 @@ type Answer[T any] struct {
 	Move uint64
 	// MoveSteps is [move.Steps], for a question that has CountMoves.
 	MoveSteps uint64 `json:",omitempty"`
+	// Moment is that of the question, brought up to date.
+	Moment *Moment `json:",omitempty"`
 	// IsStranger says that the asker may write to the space, which has yet to meet it.
 	IsStranger bool `json:",omitempty"`
 	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
@@ -141,6 +147,9 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) query.Read
 		a := Answer[T]{Head: *s.cursor(s.Head()), Revision: s.t.Catalog().Revision(), Problem: s.resolve()}
 		a.IsStranger = q.MayWrite && !decide.HadMet(s.View, q.Payer, s.Head()+1)
 		if a.Problem == nil {
+			if a.Moment = q.Moment; a.Moment != nil {
+				s.findStrays()
+			}
 			a.Body, a.Problem = run(s)
 			a.Move = s.move
 		}

@@ -49,6 +49,15 @@ func (p Past) LastExit(space string) (position uint64) {
 	return position
 }
 
+// Exits returns [Past.LastExit] for each space that the seat has left.
+func (p Past) Exits() map[string]uint64 {
+	exits := map[string]uint64{}
+	for _, e := range p {
+		exits[e.space] = e.position
+	}
+	return exits
+}
+
 // Holders returns the spaces that may still hold a program's edits to the record, oldest first.
 func (p Past) Holders(program uint64) (spaces []string) {
 	for _, e := range p {

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+)
+
+// pulseHeader asks a node to send spaces between the lines of an export while it works. In the answer, it says that the node will.
+const pulseHeader = "Shapeshift-Pulse"
+
+// Export ranges over the records of a space, or of all if space is "". An error ends it.
+func (c *Client) Export(ctx context.Context, space string, version uint32) iter.Seq2[model.Exported, error] {
+	path := fmt.Sprintf("/v1/admin/export?version=%d&space=%s&%s", version, url.QueryEscape(space), endQuery)
+	return func(yield func(model.Exported, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		response, err := c.Do(ctx, http.MethodGet, path, nil)
+		if err != nil {
+			yield(model.Exported{}, err)
+			return
+		}
+		defer response.Body.Close()
+		if response.Header.Get(pulseHeader) != "" {
+			response.Body = watchedBody{response.Body, func() { cancel(errSilent) }}
+		}
+		for in := newLineReader(response); ; {
+			var line model.Exported
+			data, err := in.next()
+			if err == nil {
+				err = json.Unmarshal(data, &line)
+			}
+			if err == io.EOF || !yield(line, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// A watchedBody calls giveUp if a read gets nothing for as long as a feed may be silent.
+type watchedBody struct {
+	io.ReadCloser
+	giveUp func()
+}
+
+func (b watchedBody) Read(into []byte) (int, error) {
+	defer time.AfterFunc(feedSilence, b.giveUp).Stop()
+	return b.ReadCloser.Read(into)
+}

@@ -1,0 +1,13 @@
+# An export left out a record that changed its collection
+
+**Found by** an independent test of the back office.
+
+**How it showed.** A record that crossed a partition during an export was nowhere in it, nor was an item that went to an earlier record's list. The opposite changes gave each twice.
+
+**Cause.** Each page showed the space as it was then, and only moves between spaces were followed.
+
+**Fix.** All pages of a space show it as of the first one, from the records' histories. Any replica can answer so, and erasures apply at once, which a pinned snapshot would not allow. Entries that have changed parents are found from the log, or from their table once that is trimmed.
+
+**Test.** [`TestAnExportHasEachRecordAndItemOnceWhileTheyChangePlaces`](../../internal/edge/api/export_test.go).
+
+**Cost.** A record that has changed since is rebuilt from its history. If that has expired during the export, the record is shown as it is now.
