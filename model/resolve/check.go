@@ -142,6 +142,7 @@ func (d *decision) need(address lens.Address, create lens.OpKey) *lens.Error {
 // Nor is the caller of an edit that was held. To remove or place an entry of a list that has been removed is no fault.
 func (d *decision) checkProgram() *lens.Error {
 	var err *lens.Error
+	unborn := map[lens.Key]bool{} // the records that earlier ops would create, all of them out of sight
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
 		if !op.Program || op.Settle != nil || d.edit.First != 0 {
@@ -151,6 +152,10 @@ func (d *decision) checkProgram() *lens.Error {
 		if r == nil && op.Create {
 			r = new(lens.Record)
 			lens.Install(r, &lens.Step{Op: op})
+			isBuried := table != nil && table.List != nil && unborn[lens.Key{Table: table.Link.Table, ID: r.Text(table.Link.Slot)}]
+			if unborn[op.Key] = true; isBuried {
+				continue
+			}
 		}
 		hiders := slices.DeleteFunc(d.deletedAbove(op.Key, r), func(key lens.Key) bool { return slices.Contains(d.entitiesOf(op), key) })
 		if r.Deleted() && op.Kind() != lens.Restore {

@@ -100,3 +100,27 @@ func TestARemovalHasSeenWhatItsBaseShowsAndNoMore(t *testing.T) {
 		s.hasLost(1, "office")
 	})
 }
+
+func TestEditsBelowADeletedRecord(t *testing.T) {
+	t.Parallel()
+	node := startWithSteps(t, `{create: inspections, fields: {checks: {type: list, of: {text: string, photos: {type: list, of: string}}}}},
+		{create: bills, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}, {create: visits, fields: {job: string, who: string}}`,
+		`{embed: visits, into: inspections.visits, parent: job}`)
+	node.scene("an admin can apply the delete of a child", func(s scene) {
+		s.ana.send(1, create("j", `{}`), op("create", "bills", "b", `{"job": "j"}`))
+		s.office.look()
+		s.ana.send(1, deleteJob)
+		s.office.send(1, op("delete", "bills", "b", "")).verdicts("record_deleted")
+		s.applyRejections(`{"restore": true}`)
+		s.endsAs(1, `{"id": "j"}`)
+		s.get("/v1/spaces/" + s.space + "/records/bills?version=1").has(`{"records": []}`)
+	})
+	node.scene("a create with nested lists is rejected", func(s scene) {
+		s.ana.send(1, create("j", `{}`), deleteJob)
+		s.office.send(1, create("j", `{"checks": [{"text": "Seal", "photos": ["a.jpg"]}]}`)).verdicts("record_deleted")
+	})
+	node.scene("a version that still shows a child can edit it", func(s scene) {
+		s.ana.send(1, create("j", `{}`), op("create", "visits", "v", `{"job": "j"}`), deleteJob)
+		s.office.look().send(1, op("update", "visits", "v", `{"who": "Bo"}`)).verdicts("applied")
+	})
+}

@@ -361,3 +361,16 @@ func TestForbiddenEditsAreListedFirstAndInPages(t *testing.T) {
 	}
 	s.get(crew + "/rejections?after=soon").fails(model.BadRequest)
 }
+
+func TestALaterPageOfAnExpiredHistoryMakesUpNoPreviousValue(t *testing.T) {
+	t.Parallel()
+	start(t, briefRetention).scene("a title", func(s scene) {
+		s.ana.send(1, create("j", `{"title": "Pump"}`))
+		after := s.office.look().seen
+		s.ana.send(1, update("j", `{"title": "Valve"}`))
+		s.awaitRetention(s.space)
+		path := "/v1/spaces/" + s.space + "/records/inspections/j/history?version=1"
+		s.get(path).has(`{"history": [{}, {"previous": {"title": "Pump"}}]}`)
+		s.get(path + "&after=" + after).has(`{"history": [{"translated": {"inexact": true}}]}`).omits("previous")
+	})
+}

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
@@ -59,8 +61,10 @@ func (s *scene) restoresFor(version uint32, ops []lens.Op) (restores []lens.Addr
 			restores = append(restores, lens.Address{Key: key, Home: owner.Home})
 		}
 	}
+	// A delete needs nothing restored, unless the edit would be rejected again because all of its records are out of sight.
+	onlyDeletes := !slices.ContainsFunc(ops, func(op lens.Op) bool { return op.Kind() != lens.Delete || !op.Program })
 	for i := range ops {
-		if op := &ops[i]; op.Kind() != lens.Delete {
+		if op := &ops[i]; op.Kind() != lens.Delete || onlyDeletes && s.View.Record(op.Table, op.ID).IsLive() {
 			if restore(op.Key, op); op.Move != nil {
 				restore(op.Move.To.Key, nil)
 			}

@@ -152,7 +152,7 @@ func (h *chronicle) event(at entry, step *lens.Step) model.Event {
 			event.Translated = &seen
 		}
 	}
-	if seen := event.Translated; seen != nil && !seen.Omitted && before.Exists() {
+	if seen := event.Translated; seen != nil && !seen.Omitted && !seen.Inexact && before.Exists() {
 		if table := h.t.Catalog().Version(h.Version).Table(seen.Collection); table != nil {
 			view, _ := h.t.View(h.Version, table.Identity(), step.Key.ID, before, h.scene)
 			event.Previous = pick(table, "", view, seen.Set)

@@ -1,5 +1,6 @@
 // One save ends with the same values through the SDK and over HTTP, in each spelling, however its items are stored.
 // A newer version marks every item, and a colleague works on them between the read and the save.
+// The colleague may also delete the job, which comes back after the save.
 
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -114,7 +115,12 @@ test.each(Object.entries(CONTAINERS))(
     };
 
     /** Reads a job, and returns a way to save it. */
-    async function form(spelling: (typeof SPELLINGS)[number], job: string, actions: Action[]) {
+    async function form(
+      spelling: (typeof SPELLINGS)[number],
+      job: string,
+      actions: Action[],
+      isDeleted: boolean,
+    ) {
       if (!/base|seen/.test(spelling)) {
         const db = spelling === "offline" ? away : ana;
         const shown = spelling === "copy" ? structuredClone(read(db, job)) : read(db, job);
@@ -144,15 +150,21 @@ test.each(Object.entries(CONTAINERS))(
           method: "POST",
           body: JSON.stringify({ version: 1, writer: job, edits: [edit] }),
         };
-        expect(await (await fetch(`${api}/edits`, request)).json()).toMatchObject({
-          verdicts: [{ status: "applied" }],
-        });
+        const { verdicts } = await (await fetch(`${api}/edits`, request)).json();
+        if (!isDeleted || verdicts[0].code !== "record_deleted")
+          return expect(verdicts).toMatchObject([{ status: "applied" }]);
+        const { rejections } = await (await fetch(`${api}/rejections?limit=10000`)).json();
+        const applied = await fetch(
+          `${url}/v1/admin/spaces/${SPACE}/rejections/${rejections.at(-1).position}/apply`,
+          { method: "POST", body: JSON.stringify({ restore: true }) },
+        );
+        expect(applied.status, await applied.text()).toBe(200);
       };
     }
 
     let round = 0;
     let earlierConflicts = 0;
-    async function agree(ours: Action[], theirs: Action[]) {
+    async function agree(ours: Action[], theirs: Action[], isDeleted: boolean) {
       // With no ids on show, a removal beside an addition may be a rewording, which takes a guess.
       fc.pre(
         name !== "an array" ||
@@ -169,12 +181,19 @@ test.each(Object.entries(CONTAINERS))(
       }
       await sync(bo, ana, away);
       away.disconnect();
-      const forms = await Promise.all(SPELLINGS.map((spelling, i) => form(spelling, ids[i], ours)));
+      const forms = await Promise.all(
+        SPELLINGS.map((spelling, i) => form(spelling, ids[i], ours, isDeleted)),
+      );
       for (const id of ids)
         await save(bo, read(bo, id), perform("bo", theirs, read(bo, id).checks));
+      const deleted = ids.filter((id) => isDeleted && /offline|base|seen/.test(id)); // a synced device would refuse the save
+      for (const id of deleted) await bo.space(SPACE).jobs.delete(id);
       await sync(bo, ana);
       for (const submit of forms) await submit();
       await sync(away, ana, bo);
+      for (const id of deleted)
+        if (!bo.space(SPACE).jobs.get(id)) await bo.space(SPACE).jobs.restore(id);
+      await sync(bo);
 
       const places = (actions: Action[]) => does(actions, "add") || does(actions, "move");
       const expected = spell(
@@ -196,7 +215,10 @@ test.each(Object.entries(CONTAINERS))(
       earlierConflicts = winners.length;
     }
     const actions = fc.array(action, { maxLength: 3 });
-    await fc.assert(fc.asyncProperty(actions, actions, agree), { ...RUNS, endOnFailure: true });
+    await fc.assert(fc.asyncProperty(actions, actions, fc.boolean(), agree), {
+      ...RUNS,
+      endOnFailure: true,
+    });
   },
   600_000,
 );
