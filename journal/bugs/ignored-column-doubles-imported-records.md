@@ -8,7 +8,9 @@
 
 **Fix.** Leaving those columns out of the id was tried, and undone: a second day's ticket, which differed only in its ignored number, was silently dropped. The file can mean either, so the row is now bad until `--twins` says which. The id of such a row begins with a hash of its other values, which finds its twin even after an edit or a delete. A record that release 0.2 made is found by the values that it has now.
 
-**A part is still open.** A twin that has moved away or been erased is not found, since a space lists no such ids. By reasoning, nor is one that release 0.2 made and somebody has since edited.
+With `--twins same`, ids leave the ignored columns out. An independent test showed that at first the same file was then doubled by `--twins new`. So every run now asks for that id too.
+
+**A part is still open.** A twin that has moved away or been erased is not found, since a space lists no such ids, unless it was imported with `--twins same`. By reasoning, nor is one that release 0.2 made and somebody has since edited.
 
 **Test.** `TestAChangeInAnIgnoredColumnDoublesNoRecord` in `internal/ops/cli/import_again_test.go`. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix. `import_known_test.go` has the open part.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every taken id that was not on show counted as a deleted record.
 
-**Fix.** The history says why the record is not on show. The row is bad unless somebody deleted the record or made it leave the collection, or an import has stored those very values.
+**Fix.** The history says why the record is not on show. The row is bad unless somebody deleted the record or made it leave the collection, or it has the row's values.
 
 **Test.** `TestARowIsBadIfAnotherCollectionHasItsID` in `internal/ops/cli/import_upsert_test.go`.
 

@@ -43,6 +43,7 @@ func newImportCommand() *cobra.Command {
 		Short: "Create or update records from a CSV or NDJSON file, or a PostgreSQL query; safe to run again",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+			in.table.KeepHeaders = im.KeepTotals
 			source, done, err := in.open(cmd, append(args, "")[0])
 			if err != nil {
 				return err
@@ -96,7 +97,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&im.DateOrder, "date-order", "", "dmy or mdy, for a date such as 01/02/2027 (default by each column's values)")
 	flags.StringVar(&zone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/London")
 	flags.StringArrayVar(&im.Nulls, "null", nil, "a `cell` that stands for no value even in a column of text; '' if there is none")
-	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import rows that look like totals, or like a footer")
+	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import rows that look like totals, a footer or a different header")
 	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")
 	flags.StringVar(&im.Twins, "twins", "", "same or new: the record that a row with no id is, if only ignored columns tell it from an earlier import's")
 	flags.BoolVar(&keep, "keep-existing", false, "succeed even if changed rows are left out because their records exist")

@@ -194,6 +194,17 @@ func TestAChangeInAnIgnoredColumnDoublesNoRecord(t *testing.T) {
 	})
 }
 
+func TestNoChoiceAboutTwinsDoublesAnUnchangedFile(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		const file = "title,exported\nValve,Monday\n"
+		d.succeed("a.csv", file, "1 record imported", "--ignore=exported", "--twins=same")
+		d.succeed("a.csv", file, "1 already there", "--ignore=exported")
+		d.refuse("a.csv", file, "was imported with --twins same", "--ignore=exported", "--twins=new")
+		d.moved(d.idOf("Valve"))
+		d.succeed("a.csv", "title,exported\nValve,Friday\n", "1 already there", "--ignore=exported", "--twins=same")
+	})
+}
+
 // idOf returns the id of the record with a title.
 func (d importDesk) idOf(title string) string {
 	all := must.Get(d.client.AllRecords(d.Context(), d.space, d.collection, 1))

@@ -135,6 +135,8 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 			{"id,title\n1,NULL\n", "--null=", "{title:NULL}"},
 			{"id,title,hours\n1,Pump,1.5\nID,Title,Hours\n2,Valve,2\n", "", two},
 			{"id,title\n1,Total\n\n2,title\n\n3,\n", "", "{title:Total} {title:title} {}"},
+			{"id,title,notes\n1,notes,title\n", "", "{notes:title,title:notes}"},
+			{"title,notes\nnotes,title\n", "--keep-totals", "{notes:title,title:notes}"},
 			{"title,hours\nTotal,2\n", "--keep-totals", "{hours:2,title:Total}"},
 		} {
 			d.space = fmt.Sprint("read:", i)
@@ -190,8 +192,11 @@ func TestNoPartOfABadRowBecomesARecord(t *testing.T) {
 			d.refuse("a.csv", file, want)
 		}
 		d.refuse("a.tsv", "title\tnotes\n\"Valve at\nHigh St\"\tleaks\n", "goes on to line 3")
-		if said, _ := d.run("a.csv", "title,notes\nValve,\"never closed\nPump,fine\nTap,\"fine\"\n"); !strings.Contains(said, "2 records imported, 0 already there, 1 bad") {
-			d.Errorf("the rows after an open quote gave %s", said)
+		for i, cells := range [][2]string{{`"never closed`, `"fine"`}, {`"Big" pipe`, `pipe 5"`}, {`"Big" pipe`, `the "old"`}} {
+			d.space = fmt.Sprint("quotes:", i)
+			if said, _ := d.run("a.csv", fmt.Sprintf("title,notes\nValve,%s\nPump,fine\nTap,%s\n", cells[0], cells[1])); !strings.Contains(said, "2 records imported, 0 already there, 1 bad") {
+				d.Errorf("the rows from %s to %s gave %s", cells[0], cells[1], said)
+			}
 		}
 	})
 }

@@ -17,6 +17,8 @@ type cellReader struct {
 	bare bool
 	// padded says that the spaces around a cell are there for looks.
 	padded bool
+	// width is how many cells the header has, if that is known.
+	width int
 }
 
 // A tableRow is the cells of one row of a file.
@@ -113,6 +115,8 @@ func (r *cellReader) readQuoted(rest string, taken *[]fileLine) (text, after str
 			rest, isDoubled = strings.CutPrefix(after, `"`)
 			switch before = strings.TrimRight(before, " "); {
 			case isDoubled:
+			case len(*taken) > first && (hasStray || r.bare) && r.standsAlone((*taken)[len(*taken)-1].text):
+				return "", "", false, true
 			case r.endsCell(after):
 				return cell.String(), after, true, hasStray
 			case len(*taken) > first && (before == "" || strings.HasSuffix(before, r.separator)):
@@ -131,6 +135,13 @@ func (r *cellReader) readQuoted(rest string, taken *[]fileLine) (text, after str
 		*taken, rest = append(*taken, line), line.text
 	}
 	return "", "", false, hasStray
+}
+
+var inchMark = regexp.MustCompile(`\d"`)
+
+// standsAlone reports whether a line with a quote is a whole row, rather than the end of an earlier row's cell.
+func (r *cellReader) standsAlone(line string) bool {
+	return strings.Count(line, r.separator) >= r.width-1 && (strings.Count(line, `"`)%2 == 0 || inchMark.MatchString(line))
 }
 
 // endsCell reports whether only spaces come before the next separator.

@@ -19,6 +19,8 @@ import (
 // writerPrefix begins the name under which each run writes, so a record's history shows what imports have given it.
 const writerPrefix = "import-"
 
+func isByImport(event *model.Event) bool { return strings.HasPrefix(event.Author, writerPrefix) }
+
 // judgeDifference notes whether a row that differs from its record brings values that no import has stored.
 // One such row decides the run, so no further history is read.
 func (r *run) judgeDifference(ctx context.Context, it *item) error {
@@ -26,7 +28,11 @@ func (r *run) judgeDifference(ctx context.Context, it *item) error {
 		return nil
 	}
 	imports := r.newReplay()
-	err := r.eachEvent(ctx, it.space, it.row.key(), imports.apply)
+	err := r.eachEvent(ctx, it.space, it.row.key(), func(event *model.Event) {
+		if isByImport(event) {
+			imports.apply(event)
+		}
+	})
 	imported := imports.record(it.row.key())
 	if imported == nil || slices.ContainsFunc(it.row.differences(imported), func(path string) bool { return slices.Contains(it.differs, path) }) {
 		r.hasUnwritten.Store(true)
@@ -35,25 +41,31 @@ func (r *run) judgeDifference(ctx context.Context, it *item) error {
 }
 
 // judgeAbsence decides on a row whose id is taken by a record that the collection does not show. Whoever has deleted, moved or
-// erased that, or made it leave the collection, meant it to be gone. Otherwise the row is bad, unless an import has stored it.
+// erased that, or made it leave the collection, meant it to be gone. Otherwise the row is bad, unless the record has its values.
 func (r *run) judgeAbsence(ctx context.Context, it *item) error {
-	key, imports := it.row.key(), r.newReplay()
+	key, past := it.row.key(), r.newReplay()
 	var isKnown, isReverted, isDeleted, hasLeft bool
 	err := r.eachEvent(ctx, it.space, key, func(event *model.Event) {
-		imports.apply(event)
+		past.apply(event)
 		if op := event.Written; op.ID == key.id && (op.Op == lens.Delete.String() || op.Op == lens.Restore.String()) {
 			_, isRevert := model.SelectionOf(event.Author)
 			isDeleted = op.Op == lens.Delete.String()
 			isReverted = isDeleted && isRevert
 		}
 		if op := event.Translated; op != nil && (recordID{op.Collection, op.ID}) == key {
-			hasLeft = op.Op == lens.Delete.String() && !strings.HasPrefix(event.Author, writerPrefix)
+			hasLeft = op.Op == lens.Delete.String() && !isByImport(event)
 		}
 		isKnown = isKnown || event.Written.ID == key.id && event.Written.Op != lens.Update.String()
 	})
-	if imported := imports.record(key); isReverted {
+	stored := past.record(key)
+	for _, path := range r.shape.computed { // a history does not have what formulas give
+		if it.row.values[path] == nil || stored != nil && stored.values[path] == nil {
+			delete(it.row.values, path)
+		}
+	}
+	if isReverted {
 		it.err = fmt.Errorf("a revert has deleted the record %.60q: undo that revert and import with --upsert, or give the row a new id", key.id)
-	} else if err == nil && isKnown && !isDeleted && !hasLeft && !it.hasMadeID() && (imported == nil || !it.row.agrees(imported)) {
+	} else if err == nil && isKnown && !isDeleted && !hasLeft && !it.hasMadeID() && (stored == nil || !it.row.agrees(stored)) {
 		var hidden model.Document
 		if hidden, err = r.Client.DeletedRecord(ctx, it.space, key.collection, key.id, r.Version); hidden == nil {
 			it.err = fmt.Errorf("the id %.60q is that of a record which %s does not show, since a filter hides it or it is in another collection", key.id, key.collection)
@@ -152,7 +164,7 @@ func (r *run) eachEventAt(ctx context.Context, version uint32, space string, key
 	return nil
 }
 
-// A replay is the records and items that imports have created, as they would be if nobody else had written.
+// A replay is the records and items that some events of a history have written, as those alone would leave them.
 type replay struct {
 	*run
 	made map[recordID]*replayed
@@ -174,7 +186,7 @@ func (p replay) apply(event *model.Event) {
 		return
 	}
 	key, s := recordID{op.Collection, op.ID}, p.shape.named(op.Collection)
-	if s == nil || !strings.HasPrefix(event.Author, writerPrefix) {
+	if s == nil {
 		return
 	} else if p.made[key] == nil {
 		p.made[key] = &replayed{node: s.newNode(op.ID), position: lens.BornKey(uint64(len(p.made)))}
@@ -190,10 +202,10 @@ func (p replay) apply(event *model.Event) {
 	made.parent, made.position, made.isDeleted = cmp.Or(op.Parent, made.parent), cmp.Or(op.Position, made.position), op.Op == lens.Delete.String()
 }
 
-// unknown stands for a value that no import has written, and equals no row's.
+// unknown stands for a value that no event has written, and equals no row's.
 type unknown struct{}
 
-// record returns a record with its lists, or nil if no import has written it.
+// record returns a record with its lists, or nil if no event has written it.
 func (p replay) record(key recordID) *node {
 	all := slices.SortedFunc(maps.Values(p.made), func(a, b *replayed) int { return cmp.Compare(a.position, b.position) })
 	for _, made := range all {

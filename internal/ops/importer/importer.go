@@ -118,8 +118,10 @@ type item struct {
 	line  int
 	space string
 	row   *node
-	// formerIDs are those that earlier releases gave a row that has none.
-	formerIDs []string
+	// otherIDs are those that earlier releases or other flags give a row that has none. The last that is taken counts.
+	otherIDs []string
+	// sharedID is the one that it has in common with its twins, if they are to be one record.
+	sharedID string
 	// unfit is why the row cannot be a new record. It may still be enough to update one.
 	unfit error
 

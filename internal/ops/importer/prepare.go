@@ -64,9 +64,7 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	} else if it.row.id == "" {
 		return errors.New("it has no id")
 	}
-	if s := r.shape.source; s != nil && it.row.values[s.Position] == nil {
-		delete(it.row.values, s.Position) // an index cannot be emptied
-	}
+	it.row.leaveOutEmpty(r.shape.implied...)
 	create := it.row.op(lens.Create)
 	create.Set = it.row.whole()
 	if it.ops, it.unfit = []lens.NamedOp{create}, r.check(create); it.unfit != nil && !r.Upsert {
@@ -102,26 +100,33 @@ func (r *run) spaceOf(row Row) (space string, err error) {
 // makeIDs gives an id to a row that has none, and works out those under which earlier releases stored it. Release 0.1 took the
 // cells as they were written, and release 0.2 did so with the values inside them.
 func (r *run) makeIDs(it *item, row Row, set map[string]any, encoded []byte) {
-	meaning, hasIgnored := r.meaning(row, r.Twins != SameRecord, func(t *target) any {
+	respelled := func(t *target) any {
 		if f := r.shape.fields[t.Path]; f != nil {
 			return respell(f.Type, set[t.Path])
 		}
 		part, _ := r.shape.read("", map[string]any{t.Path: set[t.Path]}) // the whole row has been read
 		return part.content(true)
-	})
-	id := r.madeID(it.space, meaning)
-	it.row.id, it.formerIDs = id, []string{r.madeID(it.space, encoded)}
-	if hasIgnored {
-		it.row.id = it.row.mark() + it.row.id[markDigits:]
 	}
+	meaning, hasIgnored := r.meaning(row, true, respelled)
+	it.row.id, it.otherIDs = r.madeID(it.space, meaning), []string{r.madeID(it.space, encoded)}
 	if former, _ := r.meaning(row, true, func(t *target) any { return canonical(t.Kind, set[t.Path]) }); !slices.Equal(former, meaning) {
-		it.formerIDs = append(it.formerIDs, r.madeID(it.space, former))
-	} else if hasIgnored {
-		it.formerIDs = append(it.formerIDs, id)
+		it.otherIDs = append(it.otherIDs, r.madeID(it.space, former))
+	}
+	prefer := func(id string) { it.row.id, it.otherIDs = id, append(it.otherIDs, it.row.id) }
+	if hasIgnored {
+		prefer(it.row.marked(it.row.id))
+	}
+	if r.ignoresColumns() {
+		shared, _ := r.meaning(row, false, respelled)
+		if it.sharedID = it.row.marked(r.madeID(it.space, append(shared, SameRecord...))); r.Twins == SameRecord {
+			prefer(it.sharedID)
+		} else {
+			it.otherIDs = slices.Insert(it.otherIDs, 0, it.sharedID)
+		}
 	}
 }
 
-func (it *item) hasMadeID() bool { return it.formerIDs != nil }
+func (it *item) hasMadeID() bool { return it.otherIDs != nil }
 
 // meaning is the same for a row however a spreadsheet has spelled its headings and values. It can have the ignored columns,
 // since they may be all that tells two rows apart, but not those with no heading, which number the rows.

@@ -158,7 +158,7 @@ func (r *run) report(rows []*item, part float64) {
 func (r *run) taken(ctx context.Context, space string, items []*item) (map[recordID]bool, error) {
 	asked, taken := map[string][]string{}, map[recordID]bool{}
 	for _, it := range items {
-		asked[r.Collection] = append(append(asked[r.Collection], it.row.id), it.formerIDs...)
+		asked[r.Collection] = append(append(asked[r.Collection], it.row.id), it.otherIDs...)
 		for _, record := range it.listed() {
 			asked[record.collection] = append(asked[record.collection], record.id)
 		}
@@ -193,7 +193,7 @@ func (r *run) lookUp(ctx context.Context, space *spaceState, rows []*item) error
 }
 
 func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
-	for _, id := range append(slices.Clone(it.formerIDs), it.row.id) {
+	for _, id := range append(slices.Clone(it.otherIDs), it.row.id) {
 		if taken[recordID{r.Collection, id}] {
 			it.row.id, it.exists, it.ops = id, true, nil
 		}

@@ -19,6 +19,8 @@ type Table struct {
 	// BareTabs says that in a file with tabs a quote is an ordinary character. Some programs quote such files as they do CSV,
 	// so a cell that could be read both ways is then bad.
 	BareTabs bool
+	// KeepHeaders takes a row that looks like a different header for a record.
+	KeepHeaders bool
 }
 
 // A layout is one way to read a file, and how well it fits.
@@ -145,6 +147,7 @@ func (t Table) Rows(file *File) Source {
 		}
 		in, columns := t.reader(file, l.separator), l.columns()
 		in.padded = slices.ContainsFunc(l.header.cells, func(text string) bool { return text != strings.Trim(text, " ") })
+		in.width = len(l.header.cells)
 		isHeading := func(text, heading string) bool { return fold(text) == fold(heading) }
 		headings := map[string]bool{}
 		for _, text := range l.header.cells {
@@ -154,8 +157,9 @@ func (t Table) Rows(file *File) Source {
 			// Files that were joined repeat their header.
 			if found.line <= l.header.line || len(columns) > 1 && slices.EqualFunc(found.cells, l.header.cells, isHeading) {
 				continue
-			} else if found.isHeader(headings, isColumn) {
-				return fmt.Errorf("line %d looks like a header with other columns than line %d, or in another order: import each part by itself", found.line, l.header.line)
+			} else if !t.KeepHeaders && found.isHeader(headings, isColumn) {
+				return fmt.Errorf("line %d looks like a header with other columns than line %d, or in another order: import each part by itself, or give --keep-totals if it is a record",
+					found.line, l.header.line)
 			}
 			if len(l.below) > 0 && found.line == l.below[0].line && underline.MatchString(strings.Join(found.cells, ",")) {
 				continue
@@ -169,7 +173,8 @@ func (t Table) Rows(file *File) Source {
 	}}
 }
 
-// isHeader reports whether a row repeats one of a file's folded headings, and most of its cells name different columns.
+// isHeader reports whether a row repeats one of a file's folded headings, and its cells name different columns.
+// Most of them will do, if they include the id's or are as many as the file has.
 func (r tableRow) isHeader(headings map[string]bool, isColumn func(string) bool) bool {
 	if !slices.ContainsFunc(r.cells, func(text string) bool { return headings[fold(text)] }) {
 		return false
@@ -180,7 +185,7 @@ func (r tableRow) isHeader(headings map[string]bool, isColumn func(string) bool)
 			named[fold(text)] = true
 		}
 	}
-	return len(named) > 1 && 2*len(named) > len(r.cells)
+	return len(named) > 1 && (len(named) >= min(r.width(), len(headings)) || named["id"] && 2*len(named) > r.width())
 }
 
 func rowOf(columns []Column, found tableRow) Row {

@@ -26,6 +26,8 @@ type shape struct {
 	fields map[string]*field // by path
 	lists  map[string]*shape // those of objects, by path
 	inner  []*shape          // all its lists
+	// implied has the paths of the fields that follow from where a record is, and so are never empty.
+	implied []string
 	// computed has the paths of the fields that start from formulas.
 	computed []string
 }
@@ -66,7 +68,7 @@ func (s *shape) add(t *lens.Translator, version *schema.Version, table *schema.T
 	if table.Source == nil {
 		s.table = table
 	} else if table.Source.Kind == schema.Items {
-		s.source = table.Source
+		s.source, s.implied = table.Source, []string{table.Source.Position}
 		for name, kind := range t.Slot(table.Fields[0].Slot).Def.Type.Of.Fields {
 			s.fields[name] = &field{Type: kind}
 		}
@@ -75,6 +77,9 @@ func (s *shape) add(t *lens.Translator, version *schema.Version, table *schema.T
 	for _, f := range table.Fields {
 		slot := t.Slot(f.Slot)
 		s.fields[f.Path] = &field{Type: slot.Def.Type, fallback: slot.Def.Default, slot: slot, reads: addInputs(map[schema.Slot]bool{}, t, slot)}
+		if f.Slot == table.Position || table.Source != nil && slices.Contains(table.Source.Fixed, f.Slot) {
+			s.implied = append(s.implied, f.Path)
+		}
 		if s.fields[f.Path].isComputed() {
 			s.computed = append(s.computed, f.Path)
 		}
@@ -227,6 +232,11 @@ func (n *node) visit(yield func(*node) bool) bool {
 func (n *node) speaksOf(path string) bool {
 	_, isField := n.values[path]
 	return isField || n.items[path] != nil
+}
+
+// leaveOutEmpty has a row say nothing of those of some fields whose cells are empty.
+func (n *node) leaveOutEmpty(paths ...string) {
+	maps.DeleteFunc(n.values, func(path string, v any) bool { return v == nil && slices.Contains(paths, path) })
 }
 
 // filled returns the values that are not null. A create leaves the others to their defaults and formulas.

@@ -35,6 +35,8 @@ func (n *node) mark() string {
 	return fmt.Sprintf("%0*x", markDigits, xxh3.HashString(expr.ToJSON(content)))
 }
 
+func (n *node) marked(madeID string) string { return n.mark() + madeID[markDigits:] }
+
 // twins are the records with made ids that a space had before this run, deleted ones included.
 type twins struct {
 	byMark map[string][]string
@@ -42,11 +44,11 @@ type twins struct {
 	hasRow map[string]bool
 }
 
-// mayHaveTwins reports whether a row has no id, and its source has an ignored column with a heading.
-func (r *run) mayHaveTwins(it *item) bool {
+// ignoresColumns reports whether the source has an ignored column with a heading.
+func (r *run) ignoresColumns() bool {
 	for column, t := range r.targets {
 		if t.ignored && !r.unheaded[column] {
-			return it.hasMadeID() && r.Twins != NewRecord
+			return true
 		}
 	}
 	return false
@@ -54,7 +56,10 @@ func (r *run) mayHaveTwins(it *item) bool {
 
 // noteTwins notes whether a new row has an earlier twin, or else that the row has found its own.
 func (r *run) noteTwins(ctx context.Context, space *spaceState, it *item) error {
-	if !r.mayHaveTwins(it) {
+	if r.Twins == NewRecord && it.row.id == it.sharedID {
+		it.err = fmt.Errorf("the record %q was imported with --twins %s, so it may have come from this very row: give the rows ids", it.row.id, SameRecord)
+	}
+	if !it.hasMadeID() || !r.ignoresColumns() || r.Twins == NewRecord {
 		return nil
 	} else if space.byMark == nil {
 		space.twins = twins{map[string][]string{}, map[string]bool{}}

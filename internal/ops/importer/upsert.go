@@ -80,7 +80,7 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 			p.checkDrop(f.list, stored.key())
 		}
 	case given == nil && p.followsFormula(stored, f):
-		delete(row.values, path) // so it says nothing of the field, as it would for a new record
+		row.leaveOutEmpty(path) // as for a new record
 	case f.list != nil && !showsFirst(f.list): // an update replaces such a list only if it says what it replaces
 		whole := *op
 		whole.Parent, whole.Position, whole.Set, whole.Base = "", "", map[string]any{path: f.wanted(have, given, nil)}, map[string]any{path: have}
