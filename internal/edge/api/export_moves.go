@@ -98,36 +98,41 @@ func (e *exporter) wasSent(j *journey, row lens.Name) (found bool, err error) {
 	return found, err
 }
 
-// sendMissed sends those rows of a record that no page had.
+// sendMissed sends those rows of a record that no page had. It reads them as of the moment at which it has found the record,
+// so one is lacking only if it is out of sight, or the record has moved on.
 func (e *exporter) sendMissed(j *journey) error {
-	for {
-		isLacking := false
-		for _, row := range j.Rows {
-			err := e.sendIfMissed(j, row)
-			if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRecord.Code {
-				isLacking = true
-			} else if err != nil {
-				return err
-			}
-		}
-		if !isLacking {
-			return nil
-		}
+	missed, err := e.missedRows(j)
+	for isFirst := true; err == nil && len(missed) > 0; isFirst = false {
 		last, arrived := j.last, j.Arrived
-		if err := e.track("", reads.Mover{Address: j.Address, To: last}); err != nil || j.last == last && j.Arrived == arrived {
-			return err // it has not moved on, so it has been deleted
+		if err = e.track("", reads.Mover{Address: j.Address, To: last}); err != nil || !isFirst && j.last == last && j.Arrived == arrived {
+			return err
+		}
+		missed, err = e.missedRows(j)
+		for i := 0; i < len(missed) && err == nil; i++ {
+			err = e.sendIfShown(j, missed[i])
 		}
 	}
+	return err
 }
 
-func (e *exporter) sendIfMissed(j *journey, row lens.Name) error {
-	if found, err := e.wasSent(j, row); found || err != nil || !slices.Contains(e.collections, row.Collection) {
-		return err
+func (e *exporter) missedRows(j *journey) (missed []lens.Name, _ error) {
+	for _, row := range j.Rows {
+		if found, err := e.wasSent(j, row); err != nil {
+			return nil, err
+		} else if !found && slices.Contains(e.collections, row.Collection) {
+			missed = append(missed, row)
+		}
 	}
+	return missed, nil
+}
+
+func (e *exporter) sendIfShown(j *journey, row lens.Name) error {
 	q := e.about(j.last, row.Collection)
-	q.ID = row.ID
+	q.ID, q.Moment = row.ID, &reads.Moment{Position: j.AsOf, Through: j.AsOf}
 	answer, err := askSpace(e.Server, e.call, reads.Record, q)
-	if err != nil {
+	if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRecord.Code {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	data, err := appendExported(nil, &q, answer.Bytes, answer.Body)

@@ -40,13 +40,17 @@ func (s *server) export(afterPage func(string)) string {
 func withTwoSites(t *testing.T, adjust ...func(*node.Config)) (s *server, spaces []string) {
 	t.Parallel()
 	s = startTwoVersions(t, `{create: jobs, fields: {place: string, notes: string}}`, `{extract: jobs, key: [place], into: sites, reference: site}`, adjust...)
+	return s, s.addTwoJobs()
+}
+
+func (s *server) addTwoJobs() (spaces []string) {
 	for _, space := range []string{"north:a", "north:b"} {
 		s.addJob(space, space)
 	}
-	for space := range s.client().Spaces(t.Context()) {
+	for space := range s.client().Spaces(s.t.Context()) {
 		spaces = append(spaces, space.Name)
 	}
-	return s, spaces
+	return spaces
 }
 
 func (s *server) addJob(space, id string) {
@@ -98,6 +102,22 @@ func TestAnExportOutlastsMovesThatTheLogHasLost(t *testing.T) {
 		if count := strings.Count(out, `"id":"`+id+`"`); count != 1 {
 			t.Errorf("%s is there %d times", id, count)
 		}
+	}
+}
+
+func TestAnExportFetchesARecordThatHasMovedAndThenChangedItsCollection(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {place: string, notes: string}}`, `{partition: jobs, into: repairs, where: 'place == "Shop"'}`)
+	spaces := s.addTwoJobs()
+	s.addJob(spaces[1], "stays")
+	move := sync.OnceFunc(func() { must.Get(s.client().Move(t.Context(), spaces[1], "jobs", spaces[1], 1, spaces[0])) })
+	out := s.export(func(page string) {
+		if move(); strings.Contains(page, `"stays"`) {
+			s.desk("ana", spaces[0]).send(1, op("update", "jobs", spaces[1], `{"place": "Shop"}`)).verdicts("applied")
+		}
+	})
+	if count := strings.Count(out, `"id":"`+spaces[1]+`"`); count != 1 {
+		t.Errorf("it is there %d times", count)
 	}
 }
 

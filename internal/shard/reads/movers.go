@@ -18,8 +18,9 @@ type Mover struct {
 	// Arrived is the position at which it came, and Exits has that at which it last left each space on its way.
 	Arrived uint64
 	Exits   map[string]uint64
-	// Rows are what the version shows of it, but for entities, of which each space has its own.
+	// Rows are what the version shows of it at the position AsOf, but for entities, of which each space has its own.
 	Rows []lens.Name
+	AsOf uint64
 }
 
 // A MoverPage has more after it if Next is set.
@@ -61,7 +62,7 @@ func (s *scene) mover(key lens.Key, at seat.Seat) Mover {
 	if !at.IsHere() {
 		return m
 	}
-	m.Arrived, m.Exits = at.Stay, seat.PastOf(s.View, a).Exits()
+	m.AsOf, m.Arrived, m.Exits = s.Head(), at.Stay, seat.PastOf(s.View, a).Exits()
 	if record := s.Record(key.Table, key.ID); record.Exists() {
 		arrival := lens.Step{Key: key, Effect: &lens.Effect{Kind: lens.Put, Whole: record}}
 		for _, change := range s.t.Translate(nil, record, &arrival, s.Version, s) {

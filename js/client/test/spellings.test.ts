@@ -78,18 +78,39 @@ function rowOps(job: string, shown: Check[], saved: Check[]) {
   ];
 }
 
+/** Starts a node whose second version adds the marks. */
+async function serve(steps: string) {
+  const dir = scratchDir();
+  const hasRows = steps.includes(EXTRACT);
+  for (const [i, each] of [
+    steps,
+    `{add: ${hasRows ? "" : "jobs."}checks.mark, type: string}`,
+  ].entries())
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${each}]}`);
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  return { dir, hasRows, url };
+}
+
+/** Has an admin apply a writer's rejected edits, and restore what they need. */
+async function applyRejections(url: string, space: string, writer: string) {
+  const { rejections } = await (
+    await fetch(`${url}/v1/spaces/${space}/rejections?limit=10000`)
+  ).json();
+  for (const { position, author } of rejections) {
+    if (author !== writer) continue;
+    const answer = await fetch(`${url}/v1/admin/spaces/${space}/rejections/${position}/apply`, {
+      method: "POST",
+      body: JSON.stringify({ restore: true }),
+    });
+    expect(answer.status, await answer.text()).toBe(200);
+  }
+}
+
 test.each(Object.entries(CONTAINERS))(
   "every spelling of a save to %s agrees",
   async (name, steps) => {
-    const dir = scratchDir();
-    const hasRows = steps.includes(EXTRACT);
-    for (const [i, each] of [
-      steps,
-      `{add: ${hasRows ? "" : "jobs."}checks.mark, type: string}`,
-    ].entries())
-      writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${each}]}`);
-    const { url, stop } = await startCluster("--migrations", dir);
-    onTestFinished(stop);
+    const { dir, hasRows, url } = await serve(steps);
     const open = (version: number) =>
       launch(version, { url, spaces: [SPACE], schema: generate(version, dir) });
     const [away, ana, bo] = await Promise.all(
@@ -153,12 +174,7 @@ test.each(Object.entries(CONTAINERS))(
         const { verdicts } = await (await fetch(`${api}/edits`, request)).json();
         if (!isDeleted || verdicts[0].code !== "record_deleted")
           return expect(verdicts).toMatchObject([{ status: "applied" }]);
-        const { rejections } = await (await fetch(`${api}/rejections?limit=10000`)).json();
-        const applied = await fetch(
-          `${url}/v1/admin/spaces/${SPACE}/rejections/${rejections.at(-1).position}/apply`,
-          { method: "POST", body: JSON.stringify({ restore: true }) },
-        );
-        expect(applied.status, await applied.text()).toBe(200);
+        await applyRejections(url, SPACE, job);
       };
     }
 
@@ -219,6 +235,67 @@ test.each(Object.entries(CONTAINERS))(
       ...RUNS,
       endOnFailure: true,
     });
+  },
+  600_000,
+);
+
+/** What happens between the reading of a form and its save, which removes an item. */
+const RACES = [undefined, "note", "mark"].flatMap((field) =>
+  ["ana", "bo"].flatMap((writer) =>
+    [false, true].flatMap((isDeleted) =>
+      [false, true].map((hasSeen) => ({ field, writer, isDeleted, hasSeen })),
+    ),
+  ),
+);
+
+test.each(Object.entries(CONTAINERS))(
+  "a removal from %s is a conflict only if another form has worked on the item",
+  async (_, steps) => {
+    const { hasRows, url } = await serve(steps);
+    for (const [n, race] of RACES.entries()) {
+      const space = `north:race-${n}`;
+      const api = `${url}/v1/spaces/${space}`;
+      const seqs: Record<string, number> = {};
+      const send = async (writer: string, version: number, ops: object[], seen?: string | null) => {
+        const edits = [{ seq: (seqs[writer] = (seqs[writer] ?? 0) + 1), seen, ops }];
+        const answer = await fetch(`${api}/edits`, {
+          method: "POST",
+          body: JSON.stringify({ version, writer, edits }),
+        });
+        expect([undefined, "record_deleted"]).toContain((await answer.json()).verdicts[0].code);
+      };
+      const job = { collection: "jobs", id: "j" };
+      const form = async (writer: string, version: number) => {
+        const answer = await fetch(
+          `${api}/records/${hasRows ? "checks" : "jobs/j"}?version=${version}`,
+        );
+        const base = await answer.json();
+        const shown: Check[] = base.checks ?? base.records;
+        return (change: (shown: Check[]) => Check[]) =>
+          send(
+            writer,
+            version,
+            hasRows
+              ? rowOps("j", shown, change(shown)).map((op) => ({ ...op, collection: "checks" }))
+              : [{ op: "create", ...job, set: { checks: change(shown) }, base }],
+            race.hasSeen ? answer.headers.get("Shapeshift-Cursor") : undefined,
+          );
+      };
+
+      await send("dispatch", 1, [{ op: "create", ...job }]);
+      await (
+        await form("dispatch", 1)
+      )(() => [{ text: "Seal" }, { text: "Pump" }]);
+      const [work, remove] = [await form(race.writer, 2), await form("ana", 1)];
+      if (race.isDeleted) await send("dispatch", 1, [{ op: "delete", ...job }]);
+      const { field } = race;
+      if (field) await work(([first, ...rest]) => [{ ...first, [field]: "Worn" }, ...rest]);
+      await remove((shown) => shown.slice(1));
+      for (const writer of ["bo", "ana"]) await applyRejections(url, space, writer);
+
+      const { conflicts } = await (await fetch(`${api}/conflicts?version=2`)).json();
+      expect.soft(conflicts.length > 0, JSON.stringify(race)).toBe(field !== undefined);
+    }
   },
   600_000,
 );
