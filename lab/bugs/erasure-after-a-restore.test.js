@@ -1,6 +1,6 @@
 // Promised (docs/backups.md): the edits that devices made after a backup come back. An erasure must not take what they gave away.
 import assert from "node:assert/strict";
-import { story, World } from "./world.js";
+import { knownBug, SPACE, story, World } from "./world.js";
 
 const create = (collection, id) => ({ op: "create", collection, id });
 const erase = (w, record, how = {}) => w.http(`records/${record}/erase?version=1`, how);
@@ -47,4 +47,18 @@ story("it does not wait if told not to, or if it can take nothing that is anothe
   assert.equal((await erase(w, "notes/n")).spaces.length, 1);
   assert.equal((await erase(w, "jobs/old")).spaces.length, 0);
   assert.equal((await erase(w, "jobs/wrong", { now: true })).spaces.length, 1);
+});
+
+knownBug("it does not wait for a device that had left the space", /^it waits/, async () => {
+  const w = await World.start(["{create: jobs, fields: {photo: file}}"]);
+  await w.post(1, create("jobs", "j"));
+  const ana = await w.device(1);
+  await ana.db.follow("h:other");
+  await ana.sync();
+  await ana.db.leave(SPACE);
+  await ana.sync();
+  ana.off();
+  w.backup();
+  await w.restore();
+  assert.notEqual((await erase(w, "jobs/j")).code, "devices_absent", "it waits");
 });

@@ -90,7 +90,8 @@ func (s *Service) carryOut(
 		}
 	}
 	if len(fates) > 0 {
-		if err := s.Note(ctx, model.Lists{Erased: fates}); err != nil && !is(err, model.StoreFull) { // to erase them makes room
+		// A store that will not take the note must not keep the files on offer.
+		if err := s.Note(ctx, model.Lists{Erased: fates}); err != nil && !is(err, model.StoreFull) && !is(err, model.NoFileStore) {
 			return err
 		}
 	}

@@ -1,10 +1,12 @@
 package files_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 func TestAClusterUsesAnothersStoreOnlyOnceItHasAdoptedIt(t *testing.T) {
@@ -22,4 +24,17 @@ func TestAClusterUsesAnothersStoreOnlyOnceItHasAdoptedIt(t *testing.T) {
 		}
 		second.reads(crew, second.put(crew, f), "")
 	})
+}
+
+func TestAnErasedFileIsNotServedFromAStoreThatAnotherClusterHasAdopted(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f := s.put(crew, newFile(100))
+	s.write(1, 0, "create", "a", fields{"photo": f.String()})
+	must.Do(t, s.store.Remove(s.ctx, "owner"))
+	must.Do(t, s.store.Put(s.ctx, "owner/1-another", bytes.NewReader(f.content), f.Size, f.Hash))
+	operator := s.as(auth.Grant{Subject: "operator", Admin: true})
+	if answer, code := operator.call(0, "POST", "/v1/spaces/"+crew+"/records/jobs/a/erase?version=2", nil); code != "no_file_store" {
+		t.Errorf("the erasure gets %s", answer)
+	}
+	s.reads(crew, f, "erased")
 }
