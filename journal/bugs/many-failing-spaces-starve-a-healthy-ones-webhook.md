@@ -10,4 +10,4 @@
 
 **Test.** [`TestMoreFailingSpacesThanRequestsHoldUpNoOther`](../../internal/ops/webhook/webhook_test.go).
 
-**Cost.** A receiver that is down gets each waiting space's first request at full speed.
+**Cost.** A receiver that is down gets each waiting space's first two requests at full speed.

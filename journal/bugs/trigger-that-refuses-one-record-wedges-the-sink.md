@@ -6,7 +6,7 @@
 
 **Cause.** The error's class, P0, counted neither as a refused value nor as final.
 
-**Fix.** An exception that a trigger raises counts as a refused value, whatever its code, unless that asks for another try. One for which no record's insertion is to blame stops the sink.
+**Fix.** An exception that a trigger raises counts as a refused value, whatever its code, unless that asks for another try. That first [cost rows](passing-trigger-error-deletes-rows-or-stops-the-sink.md) when the refusal was a passing one.
 
 **Test.** [`TestARecordThatATriggerRefusesHoldsUpNoOther`](../../internal/ops/sink/settings_test.go).
 

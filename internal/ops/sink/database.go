@@ -39,6 +39,9 @@ type database struct {
 
 	incomplete bool // the feed has had to pass over a space
 	refused    [writers]refusedRows
+
+	opened        time.Time
+	tookToCatchUp time.Duration
 }
 
 func (db *database) name(table string) string { return pgx.Identifier{db.schema, table}.Sanitize() }
@@ -256,7 +259,7 @@ func (db *database) write(ctx context.Context, lines []model.FeedLine) error {
 	return group.Wait()
 }
 
-func (db *database) transact(ctx context.Context, conn *pgx.Conn, lines []model.FeedLine) error {
+func (db *database) transact(ctx context.Context, conn *pgx.Conn, refused *refusedRows, lines []model.FeedLine) error {
 	batch, cursors, pending := new(pgx.Batch), map[string]string{}, map[*table]*rows{}
 	for _, line := range lines {
 		cursors[line.Space] = line.Cursor
@@ -267,7 +270,7 @@ func (db *database) transact(ctx context.Context, conn *pgx.Conn, lines []model.
 			} else if pending[t] == nil {
 				pending[t] = &rows{table: t, bySpace: map[string]map[string]row{}}
 			}
-			if err := pending[t].add(batch, line.Space, change); err != nil {
+			if err := pending[t].add(batch, line.Space, change, refused.spared(line.Space, &change)); err != nil {
 				return err
 			}
 		}

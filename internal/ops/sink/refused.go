@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,8 @@ import (
 // The sink finds such records by trial, and writes all the rest.
 // Each has no row until the feed sends it in a form that fits. Until then the sink names its space, holds as_of back,
 // and stores a cursor that copies the space again, so that the next run finds the record too.
+//
+// A trigger may refuse only for a while. So its refusal leaves the rows as they are, and the sink starts again from time to time.
 
 // A rowName names a record within its space.
 type rowName struct{ collection, id string }
@@ -27,36 +30,95 @@ type rowName struct{ collection, id string }
 // refusedRows has, by space, the records that have no row, and why.
 type refusedRows map[string]map[rowName]error
 
-// isAboutValues reports whether PostgreSQL has refused bad data or met one of its limits, or a trigger has raised an exception.
-// That may have any code, and only those of class 40 ask for another try.
+// isAboutValues reports whether PostgreSQL has refused bad data or met one of its limits, or a trigger has refused a change.
 func isAboutValues(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		return false
-	}
-	class := failure.Code[:2]
-	return class == "22" || class == "54" || class == "P0" || failure.Routine == "exec_stmt_raise" && class != "40"
+	return ok && (failure.Code[:2] == "22" || failure.Code[:2] == "54") || isFromTrigger(err)
+}
+
+// isFromTrigger reports whether a trigger has raised an exception. That may have any code, and those of class 40 ask for another try at once.
+func isFromTrigger(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (failure.Code[:2] == "P0" || failure.Routine == "exec_stmt_raise" && failure.Code[:2] != "40")
 }
 
 // writeShare commits lines in one transaction, but for the records that PostgreSQL refuses.
 func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *refusedRows, lines []model.FeedLine) error {
-	err := db.transact(ctx, conn, refused.withCursors(lines, refused.forget))
+	err := db.transact(ctx, conn, refused, refused.withCursors(lines, refused.forget))
 	if !isAboutValues(err) {
 		return err
 	}
 	var failure error
 	lines = refused.withCursors(lines, func(space string, change *model.FeedChange) {
 		if refused.forget(space, change); failure == nil {
-			change.Records, failure = db.sift(ctx, conn, space, change.Collection, change.Records, func(id string, why error) {
-				change.Removed = append(change.Removed, id)
-				refused.add(space, rowName{change.Collection, id}, why)
-			})
+			failure = db.narrow(ctx, conn, refused, space, change)
 		}
 	})
 	if failure != nil {
 		return failure
 	}
-	return db.transact(ctx, conn, lines)
+	return db.transact(ctx, conn, refused, lines)
+}
+
+// narrow takes out of a change what PostgreSQL refuses. Removals that it refuses are noted under the empty id.
+func (db *database) narrow(ctx context.Context, conn *pgx.Conn, refused *refusedRows, space string, change *model.FeedChange) (err error) {
+	change.Records, err = db.sift(ctx, conn, space, change.Collection, change.Records, func(id string, why error) {
+		if refused.add(space, rowName{change.Collection, id}, why); !isFromTrigger(why) {
+			change.Removed = append(change.Removed, id)
+		}
+	})
+	if err != nil || change.Range == nil && len(change.Removed) == 0 {
+		return err
+	}
+	why := db.try(ctx, conn, space, *change, refused.spared(space, change))
+	if !isFromTrigger(why) {
+		return why
+	}
+	refused.add(space, rowName{collection: change.Collection}, why)
+	change.Range, change.Removed = nil, nil
+	return nil
+}
+
+// spared returns the ids in a change's range whose rows must stay, since a trigger has refused to let them be replaced.
+func (r *refusedRows) spared(space string, change *model.FeedChange) (ids []string) {
+	if change.Range == nil {
+		return nil
+	}
+	for name, why := range (*r)[space] {
+		if name.collection == change.Collection && change.Range.Holds(name.id) && isFromTrigger(why) {
+			ids = append(ids, name.id)
+		}
+	}
+	return ids
+}
+
+// awaitsTrigger reports whether a trigger has refused anything.
+func (db *database) awaitsTrigger() bool {
+	for _, refused := range db.refused {
+		for _, names := range refused {
+			for _, why := range names {
+				if isFromTrigger(why) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// try makes a change, and takes it back.
+func (db *database) try(ctx context.Context, conn *pgx.Conn, space string, change model.FeedChange, spared []string) error {
+	batch, trial := new(pgx.Batch), rows{table: db.tables[change.Collection], bySpace: map[string]map[string]row{}}
+	if err := trial.add(batch, space, change, spared); err != nil {
+		return err
+	}
+	trial.flush(batch)
+	tx, err := conn.BeginTx(ctx, db.fenced())
+	if err != nil {
+		return err
+	}
+	why := tx.SendBatch(ctx, batch).Close()
+	return cmp.Or(tx.Rollback(ctx), why)
 }
 
 // withCursors has each change of some lines visited in turn. It returns them with the cursors that should then be stored.
@@ -120,18 +182,8 @@ func (db *database) sift(
 	if len(records) == 0 {
 		return nil, nil
 	}
-	batch, trial := new(pgx.Batch), rows{table: db.tables[collection], bySpace: map[string]map[string]row{}}
-	if err := trial.add(batch, space, model.FeedChange{Records: records}); err != nil {
-		return nil, err
-	}
-	trial.flush(batch)
-	tx, err := conn.BeginTx(ctx, db.fenced())
-	if err != nil {
-		return nil, err
-	}
-	why := tx.SendBatch(ctx, batch).Close()
-	if err := tx.Rollback(ctx); err != nil || !isAboutValues(why) {
-		return records, errors.Join(why, err)
+	if why := db.try(ctx, conn, space, model.FeedChange{Collection: collection, Records: records}, nil); !isAboutValues(why) {
+		return records, why
 	} else if len(records) == 1 {
 		refused(idOf(records[0]), why)
 		return nil, nil
@@ -154,7 +206,11 @@ func (db *database) lacking() (all []error) {
 					first = name
 				}
 			}
-			all = append(all, fmt.Errorf("%s lacks rows that PostgreSQL refuses, such as %s %.80q: %v", space, first.collection, first.id, names[first]))
+			what := fmt.Sprintf("rows that PostgreSQL refuses, such as %s %.80q", first.collection, first.id)
+			if first.id == "" {
+				what = "removals from " + first.collection + " that PostgreSQL refuses"
+			}
+			all = append(all, fmt.Errorf("%s lacks %s: %v", space, what, names[first]))
 		}
 	}
 	return all

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -60,7 +61,7 @@ func TestARecordThatATriggerRefusesHoldsUpNoOther(t *testing.T) {
 			o.write("north:a", 1, create("orders", "bad", nil), create("orders", "good", nil))
 			s := o.sink(2)
 			s.Once, s.Trouble = true, func(err error) {
-				if !strings.Contains(err.Error(), `such as orders "bad"`) {
+				if !strings.Contains(err.Error(), "north:a lacks") {
 					t.Fatal(err)
 				}
 			}
@@ -68,12 +69,33 @@ func TestARecordThatATriggerRefusesHoldsUpNoOther(t *testing.T) {
 				t.Errorf("got %v, with the orders %s", err, o.selects(orderIDs))
 			}
 			o.execute("CREATE TRIGGER deletes BEFORE DELETE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
-			o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "good"})
-			if err := s.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "SQLSTATE") {
+			o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "good"}, create("orders", "next", nil))
+			if err := s.Run(t.Context()); err == nil || o.selects(orderIDs) != "north:a/good north:a/next north:a/o" {
 				t.Errorf("a row could not be removed, and the sink ended with %v", err)
 			}
 		})
 	}
+}
+
+func TestATriggerThatRefusesForAWhileCostsNoRow(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
+	o.write("north:a", 1, create("orders", "gone", nil), create("orders", "o", nil))
+	o.copyOrders()
+	o.execute(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'closed'; END $$;
+		CREATE TRIGGER writes BEFORE INSERT ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()`)
+	o.write("north:a", 1, lens.NamedOp{Op: "update", Collection: "orders", ID: "o", Set: fields{"customer": "Bolt"}})
+	o.fallsShort()
+	o.fallsShort() // which copies the space again
+	if got := o.selects(orderIDs); got != "north:a/gone north:a/o" {
+		t.Fatalf("the orders are %q", got)
+	}
+	o.execute("CREATE TRIGGER deletes BEFORE DELETE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
+	o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "gone"})
+	s, reopen := o.sink(2), sync.OnceFunc(func() { o.execute("DROP FUNCTION refuse CASCADE") })
+	s.Trouble = func(error) { reopen() }
+	o.follow(s)
+	o.agree("", 2)
 }
 
 // Windows-1252 has no Ł. It also puts € before é, where the feed's pages have it after.

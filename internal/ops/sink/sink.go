@@ -34,6 +34,9 @@ const (
 	batchBytes = 16 << 20
 	queueBytes = 2 * batchBytes
 	queueLines = 1 << 16
+	// After a trigger has refused something, the sink starts again once it has run for triggerPause, and for triggerShare times as
+	// long as it took to catch up.
+	triggerPause, triggerShare = 10 * time.Second, 10
 	// retryPause is how long the sink waits after a failure.
 	retryPause = 500 * time.Millisecond
 )
@@ -74,7 +77,7 @@ func (s *Sink) Run(ctx context.Context) error {
 		err := s.attempt(ctx, &started)
 		if err == nil || ctx.Err() != nil && !s.Once {
 			return nil
-		} else if isFinal(err) || ctx.Err() != nil {
+		} else if isFromTrigger(err) && s.Once || !isFromTrigger(err) && isFinal(err) || ctx.Err() != nil {
 			return err
 		}
 		s.trouble(err)
@@ -129,6 +132,7 @@ func (s *Sink) attempt(ctx context.Context, started *bool) error {
 	if *started = true; s.Started != nil {
 		s.Started(db.schema)
 	}
+	db.opened = time.Now()
 	return s.follow(ctx, db, model.Feed{
 		Version: s.Version, Fingerprint: version.Fingerprint, Spaces: s.Spaces, Cursors: cursors, Once: s.Once,
 	})
@@ -201,6 +205,11 @@ func (s *Sink) commit(ctx context.Context, db *database, batch []model.FeedLine)
 	}
 	if progress == nil {
 		return nil, nil
+	}
+	if ran := time.Since(db.opened); db.tookToCatchUp == 0 && !progress.AsOf.IsZero() {
+		db.tookToCatchUp = ran
+	} else if db.tookToCatchUp > 0 && ran > max(triggerPause, triggerShare*db.tookToCatchUp) && progress.Copied >= progress.ToCopy && !s.Once && db.awaitsTrigger() {
+		return nil, errors.New("a trigger has refused some changes")
 	}
 	for _, err := range db.lacking() {
 		s.trouble(err)

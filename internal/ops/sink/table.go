@@ -187,12 +187,15 @@ type rows struct {
 	bySpace map[string]map[string]row
 }
 
-// add takes in a change. What a range removes is queued at once, and so runs before the rows are written.
-func (r *rows) add(batch *pgx.Batch, space string, change model.FeedChange) error {
+// add takes in a change. What a range removes is queued at once, and so runs before the rows are written. It leaves the spared ids.
+func (r *rows) add(batch *pgx.Batch, space string, change model.FeedChange, spared []string) error {
 	if r.bySpace[space] == nil {
 		r.bySpace[space] = map[string]row{}
 	}
 	byID, kept := r.bySpace[space], []string{}
+	for _, id := range spared {
+		kept = append(kept, r.sought(id))
+	}
 	if change.Range != nil {
 		maps.DeleteFunc(byID, func(id string, _ row) bool { return change.Range.Holds(id) })
 	}

@@ -56,7 +56,7 @@ type delivery struct {
 	live, whole context.Context
 	end         context.CancelCauseFunc
 	room, slots *semaphore.Weighted
-	// retries keeps the lanes that have failed to half of the slots.
+	// retries keeps the lanes that keep failing to half of the slots.
 	retries *semaphore.Weighted
 	working sync.WaitGroup
 	// cut has the spaces whose later events have been dropped, and are left to the next stream.
@@ -157,7 +157,7 @@ func problemOf(event admin.RawEvent) error {
 // drain sends a lane's events, one request at a time, until it is empty or the stream ends.
 func (d *delivery) drain(l *lane) {
 	for more := true; more && d.waitUntil(l.notBefore); {
-		if l.pause == 0 {
+		if l.pause <= d.firstPause() {
 			more = d.sendNext(l)
 		} else {
 			more = d.retry(l)
@@ -165,7 +165,7 @@ func (d *delivery) drain(l *lane) {
 	}
 }
 
-// retry is sendNext for a lane whose last request failed. If this one fails too, no other retry takes its place for a while.
+// retry is sendNext for a lane whose last two requests failed. If this one fails too, no other retry takes its place for a while.
 // So a receiver that is down gets few of them, however many spaces are waiting.
 func (d *delivery) retry(l *lane) (more bool) {
 	if d.retries.Acquire(d.live, 1) != nil {

@@ -2,7 +2,9 @@ package webhook_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -80,6 +82,35 @@ func TestMoreFailingSpacesThanRequestsHoldUpNoOther(t *testing.T) {
 	o.follow()
 	o.eventually("failures", func() bool { return failures.Load() >= webhook.DefaultRequests })
 	o.hears("north:good", o.create("north:good", 0, 20)...)
+}
+
+func TestOneFailureDoesNotQueueASpaceBehindThoseThatKeepFailing(t *testing.T) {
+	o := start(t)
+	var bad, good atomic.Int64
+	var hasTimedOut atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if isGood := strings.Contains(string(body), "north:good"); isGood && good.Add(1) > 1 {
+			return
+		} else if !isGood && bad.Add(1) > 2 {
+			select {
+			case <-t.Context().Done():
+			case <-r.Context().Done():
+				hasTimedOut.Store(true)
+			}
+		}
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	t.Cleanup(receiver.Close)
+	o.sink.URL, o.sink.Requests = receiver.URL, 2
+	o.follow()
+	o.create("north:bad", 0, 1)
+	o.eventually("a retry that hangs", func() bool { return bad.Load() > 2 })
+	o.create("north:good", 0, 1)
+	o.eventually("the other space's retry", func() bool { return good.Load() > 1 })
+	if hasTimedOut.Load() {
+		t.Error("it has waited for the one that hung")
+	}
 }
 
 func TestSpacesThatFailDoNotFillTheSinksMemory(t *testing.T) {
