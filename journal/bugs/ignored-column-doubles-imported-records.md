@@ -14,4 +14,4 @@ With `--twins same`, ids leave the ignored columns out. An independent test show
 
 **Test.** `TestAChangeInAnIgnoredColumnDoublesNoRecord` in `internal/ops/cli/import_again_test.go`. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix. `import_known_test.go` has the open part.
 
-**Cost.** Such an import reads the collection, with its deleted records. A file that has only the day's new tickets needs `--twins new`.
+**Cost.** Such an import reads the collection, with its deleted records, and asks for two more ids for each row. In single runs of 50,000 rows, a first import went from 5.0 to 7.6 s, and a second from 3.0 to 7.8 s. A file that has only the day's new tickets needs `--twins new`.

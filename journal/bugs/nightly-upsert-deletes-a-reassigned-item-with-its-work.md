@@ -6,7 +6,7 @@
 
 **Cause.** The upsert sent a whole list. The server copies an item whose id another record has had, and the next run did not know the copy.
 
-**Fix.** [An upsert now names each item by its id](../imports.md#upserts). It reads a deleted item, gives it its new parent and restores it. Restoring it first opened a needless conflict when its former parent was deleted, which the seeded test found.
+**Fix.** [An upsert now names each item by its id](../imports.md#upserts). It reads a deleted item, gives it its new parent and restores it. Restoring it first opened a needless conflict when its former parent was deleted, which the seeded test found. An independent test then showed that a row with an erased item was advised to give it another id. It is now told of the erasure, as `TestARowIsToldThatItsItemHasBeenErased` checks.
 
 **Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
 

@@ -7,7 +7,7 @@ The same test showed that a row whose upsert had made a filter hide its record w
 
 **Cause.** Such fields show a value even when they hold none. And a hidden record was compared only with what imports had written to it.
 
-**Fix.** An empty cell says nothing of such a field. A hidden record is compared with its whole history.
+**Fix.** An empty cell says nothing of such a field. A hidden record is compared with its whole history, which includes what other versions wrote while it was hidden.
 
 **Test.** `TestEveryRecipeStoresARowOrReportsIt` in `internal/ops/importer/recipes_test.go`.
 

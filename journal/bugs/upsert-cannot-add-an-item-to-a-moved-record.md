@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUpsertChangesTheListsOfAMovedRecord` in `internal/ops/cli/import_upsert_test.go`.
 
-**Cost.** A node of release 0.2 rejects such an update. So a row that changes a list of plain values is bad until the nodes have been upgraded.
+**Cost.** A node of release 0.2 rejects such an update. An independent test of a rolling upgrade met that, so the import now sends the row again as a `create`. `TestAnUpsertSendsAListAsACreateIfANodeTakesNoOther` has that.

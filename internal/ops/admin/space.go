@@ -51,13 +51,9 @@ func (c *Client) Record(ctx context.Context, space, collection, id string, versi
 	return record, momentOf(header), err
 }
 
-// DeletedRecord reads a record that is deleted, or hidden with a deleted parent. It returns nil, and no error, for any other.
+// DeletedRecord reads a record that is deleted, or hidden with a deleted parent. For any other, a [model.NoRecord] says what it is.
 func (c *Client) DeletedRecord(ctx context.Context, space, collection, id string, version uint32) (model.Document, error) {
-	record, err := Get[model.Document](ctx, c, fmt.Sprintf("%s?version=%d&deleted=true", spacePath(space, "records", collection, id), version))
-	if Is(err, model.NoRecord) {
-		err = nil
-	}
-	return record, err
+	return Get[model.Document](ctx, c, fmt.Sprintf("%s?version=%d&deleted=true", spacePath(space, "records", collection, id), version))
 }
 
 // LiveAndDeleted ranges over the live records of a collection, and then over those that are deleted or hidden with a parent.

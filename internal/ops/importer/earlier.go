@@ -57,18 +57,13 @@ func (r *run) judgeAbsence(ctx context.Context, it *item) error {
 		}
 		isKnown = isKnown || event.Written.ID == key.id && event.Written.Op != lens.Update.String()
 	})
-	stored := past.record(key)
-	for _, path := range r.shape.computed { // a history does not have what formulas give
-		if it.row.values[path] == nil || stored != nil && stored.values[path] == nil {
-			delete(it.row.values, path)
-		}
-	}
-	if isReverted {
+	it.row.leaveOutEmpty(r.shape.computed...)
+	if stored := past.record(key); isReverted {
 		it.err = fmt.Errorf("a revert has deleted the record %.60q: undo that revert and import with --upsert, or give the row a new id", key.id)
 	} else if err == nil && isKnown && !isDeleted && !hasLeft && !it.hasMadeID() && (stored == nil || !it.row.agrees(stored)) {
-		var hidden model.Document
-		if hidden, err = r.Client.DeletedRecord(ctx, it.space, key.collection, key.id, r.Version); hidden == nil {
+		if _, err = r.Client.DeletedRecord(ctx, it.space, key.collection, key.id, r.Version); admin.Is(err, model.NoRecord) {
 			it.err = fmt.Errorf("the id %.60q is that of a record which %s does not show, since a filter hides it or it is in another collection", key.id, key.collection)
+			return nil
 		}
 	}
 	return err
@@ -162,73 +157,6 @@ func (r *run) eachEventAt(ctx context.Context, version uint32, space string, key
 		after = page.Next
 	}
 	return nil
-}
-
-// A replay is the records and items that some events of a history have written, as those alone would leave them.
-type replay struct {
-	*run
-	made map[recordID]*replayed
-}
-
-type replayed struct {
-	*node
-	parent, position string
-	isDeleted        bool
-}
-
-func (r *run) newReplay() replay { return replay{r, map[recordID]*replayed{}} }
-
-func (p replay) apply(event *model.Event) {
-	op := event.Written
-	if (event.Version != p.Version || p.shape.named(op.Collection) == nil) && event.Translated != nil {
-		op = event.Translated.NamedOp
-	} else if event.Version != p.Version {
-		return
-	}
-	key, s := recordID{op.Collection, op.ID}, p.shape.named(op.Collection)
-	if s == nil {
-		return
-	} else if p.made[key] == nil {
-		p.made[key] = &replayed{node: s.newNode(op.ID), position: lens.BornKey(uint64(len(p.made)))}
-		for path, f := range s.fields {
-			if p.made[key].values[path] = f.fallback; op.Op != lens.Create.String() {
-				p.made[key].values[path] = unknown{}
-			}
-		}
-	}
-	made := p.made[key]
-	written, _ := s.read(op.ID, op.Set) // the server has named those fields
-	maps.Copy(made.values, written.values)
-	made.parent, made.position, made.isDeleted = cmp.Or(op.Parent, made.parent), cmp.Or(op.Position, made.position), op.Op == lens.Delete.String()
-}
-
-// unknown stands for a value that no event has written, and equals no row's.
-type unknown struct{}
-
-// record returns a record with its lists, or nil if no event has written it.
-func (p replay) record(key recordID) *node {
-	all := slices.SortedFunc(maps.Values(p.made), func(a, b *replayed) int { return cmp.Compare(a.position, b.position) })
-	for _, made := range all {
-		if made.table == nil || made.table.List == nil || made.isDeleted {
-			continue
-		} else if parent := p.made[recordID{p.version.ParentOf(made.table).Name, made.parent}]; parent != nil {
-			parent.adopt(made.node)
-		}
-	}
-	return cmp.Or(p.made[key], new(replayed)).node
-}
-
-// adopt puts an item at the end of its list.
-func (n *node) adopt(item *node) {
-	path := item.table.List.Path
-	if !item.table.List.Scalar {
-		n.items[path] = append(n.items[path], item)
-	} else if value := item.values[item.table.Fields[0].Path]; showsFirst(item.table) {
-		n.values[path] = value
-	} else {
-		values, _ := n.values[path].([]any)
-		n.values[path] = append(slices.Clip(values), value)
-	}
 }
 
 // valueAt returns the value at a path, in an object that may nest, and whose keys may hold dots.

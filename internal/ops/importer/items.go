@@ -3,9 +3,13 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -82,11 +86,8 @@ func (r *run) bring(ctx context.Context, it *item, free map[recordID]*node) erro
 		}
 		found := broughtItem{node: free[id]}
 		if found.node == nil {
-			deleted, err := r.Client.DeletedRecord(ctx, it.space, id.collection, id.id, r.Version)
-			if deleted == nil {
-				it.err = errItemTaken(id)
-				return err
-			} else if found.node, err = r.shape.named(id.collection).read(id.id, deleted); err != nil {
+			var err error
+			if found.node, err = r.readDeleted(ctx, it, id); found.node == nil || err != nil {
 				return err
 			}
 			found.isDeleted = true
@@ -97,6 +98,22 @@ func (r *run) bring(ctx context.Context, it *item, free map[recordID]*node) erro
 		}
 	}
 	return r.compare(ctx, it)
+}
+
+// readDeleted reads an item that a row claims and no row drops. If that is not a deleted one, the row is bad.
+func (r *run) readDeleted(ctx context.Context, it *item, id recordID) (*node, error) {
+	deleted, err := r.Client.DeletedRecord(ctx, it.space, id.collection, id.id, r.Version)
+	switch problem, _ := errors.AsType[*model.Problem](err); {
+	case err == nil:
+		return r.shape.named(id.collection).read(id.id, deleted)
+	case !admin.Is(err, model.NoRecord):
+		return nil, err
+	case strings.HasSuffix(problem.Detail, "has been erased"): // another id would bring its values back
+		it.err = fmt.Errorf("%s: take it out of the source", problem.Detail)
+	default:
+		it.err = errItemTaken(id)
+	}
+	return nil, nil
 }
 
 // release has a row delete each item that it drops, unless another row lists it. The row then waits for that one.

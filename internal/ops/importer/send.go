@@ -214,7 +214,9 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 	}
 	switch {
 	case !it.exists && len(it.claims) > 0:
-		it.err = errItemTaken(it.claims[0])
+		_, err := r.readDeleted(ctx, it, it.claims[0])
+		it.err = cmp.Or(it.err, errItemTaken(it.claims[0]))
+		return err
 	case !it.exists:
 		it.err = it.unfit
 	case it.record == nil:
@@ -296,7 +298,9 @@ func (r *run) submit(ctx context.Context, space *spaceState, items []*item) erro
 			return err
 		}
 		for i, verdict := range verdicts {
-			if verdict.Status != model.Applied {
+			if strings.Contains(verdict.Reason, wholeListRefused) && items[i].createLists() {
+				items = append(items, items[i])
+			} else if verdict.Status != model.Applied {
 				items[i].err = errors.New(verdict.Reason)
 			}
 		}

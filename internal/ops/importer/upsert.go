@@ -90,6 +90,35 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 	}
 }
 
+// wholeListRefused is part of the reason with which a node of release 0.2 rejects any update that has a whole list.
+const wholeListRefused = "is a list, and replacing it"
+
+// createLists turns a row's updates of whole lists into creates, which such a node takes. It reports whether there were any.
+// A create needs the required fields, but does not write those that equal their bases.
+func (it *item) createLists() (hasAny bool) {
+	nodes, parents := map[recordID]*node{}, map[*node]string{}
+	for _, n := range append(slices.Collect(it.record.below()), it.record) {
+		nodes[n.key()] = n
+		for _, item := range slices.Concat(slices.Collect(maps.Values(n.items))...) {
+			parents[item] = n.id
+		}
+	}
+	for i, op := range it.ops {
+		stored := nodes[recordID{op.Collection, op.ID}]
+		parents[stored] = cmp.Or(op.Parent, parents[stored])
+		if op.Base == nil || stored == nil || op.Op != lens.Update.String() {
+			continue
+		}
+		it.ops[i].Op, it.ops[i].Parent, hasAny = lens.Create.String(), parents[stored], true
+		for path, f := range stored.fields {
+			if f.slot != nil && !f.slot.Def.Nullable() {
+				op.Set[path], op.Base[path] = stored.values[path], stored.values[path]
+			}
+		}
+	}
+	return hasAny
+}
+
 // changeList adds the ops that give a parent the items that a row lists, in their order.
 func (p *plan) changeList(list *shape, parent recordID, given, stored []*node) {
 	found, places := p.find(list, given, stored), map[*node]int{}
