@@ -66,7 +66,16 @@ func TestARecoveryDoesNotTakeAMissingMountForAnEmptyStore(t *testing.T) {
 		anas := key.sign(auth.Grant{Subject: "ana"})
 		must.Get(s.Revoke(s.ctx, "thief"))
 		must.Do(t, errors.Join(os.Rename(store, store+".away"), s.AbandonNodes(s.ctx)))
-		if s.awaitStuckRecovery(); isLost {
+		s.awaitStuckRecovery()
+		logged := func(text string) int {
+			return strings.Count(string(must.Get(os.ReadFile(s.cluster.Nodes[0].LogFile()))), text)
+		}
+		for logged("are not known yet") < 3 && pause.For(s.ctx, 50*time.Millisecond) {
+		}
+		if logged("are not in force") > 0 {
+			t.Error("the erasures are tried without the store, so they will be late once it is back")
+		}
+		if isLost {
 			must.Do(t, s.AdoptFiles(s.ctx))
 		} else {
 			must.Do(t, os.Rename(store+".away", store))

@@ -117,7 +117,7 @@ func (k *Keeper) Tend(ctx context.Context) {
 			noted = len(orders)
 		}
 		epoch := k.Cluster.Identity().Epoch
-		if epoch == repeated || !k.hasRecovered() || !k.Cluster.Leads(0) {
+		if epoch == repeated || !k.hasRecovered() || !k.Cluster.Leads(0) || !k.Revocations.IsLearned() { // until then it would only lengthen its rest
 			continue
 		} else if err := k.repeat(ctx, epoch); err == nil {
 			repeated, rest = epoch, firstRest
