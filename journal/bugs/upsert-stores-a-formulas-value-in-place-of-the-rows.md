@@ -6,8 +6,8 @@
 
 **Cause.** The row was compared with the record as it was before the write.
 
-**Fix.** A field that the row fills is also written if the edit changes something that its formula reads. Writing every such field would have been simpler, but would end formulas that the row does not disturb.
+**Fix.** A field that the row fills is also written if the edit changes something that its formula reads. Writing every such field would have been simpler, but would end formulas that the row does not disturb. The seeded test over the cookbook then showed the same for a formula that reads other rows' records. Such fields are compared again once every row has been sent.
 
-**Test.** `TestAnUpsertGivesAFieldWithAFormulaTheValueOfItsRow` in `internal/ops/cli/import_upsert_test.go`.
+**Test.** `TestARowKeepsAValueWhoseFormulaReadsAnotherRow` and `TestAnUpsertGivesAFieldWithAFormulaTheValueOfItsRow` in `internal/ops/cli/import_upsert_test.go`.
 
-**Cost.** None.
+**Cost.** Rows that fill a field of that second kind are held in memory, and their collection is read twice.

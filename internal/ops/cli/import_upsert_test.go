@@ -234,3 +234,13 @@ func TestAnUpsertSendsAListAsACreateIfANodeTakesNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestARowKeepsAValueWhoseFormulaReadsAnotherRow(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.alike, type: int, join: {group: parts.title == title}, from: size(group.id)}")
+		d.succeed("a.csv", "id,title\n1,Valve\n2,Pump\n", "2 records imported")
+		for _, says := range []string{"2 updated", "2 already there"} {
+			d.succeed("a.csv", "id,title,alike\n1,Valve,1\n2,Valve,\n", says, "--upsert", "--version=2")
+		}
+	})
+}

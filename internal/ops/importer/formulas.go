@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -63,6 +64,37 @@ func (n *node) followers(written []string) (paths []string) {
 	return paths
 }
 
+// exposed returns the fields that were as an upserted row has them, but whose formulas read records that other rows may change.
+func (r *run) exposed(it *item) []string {
+	if !r.Upsert || r.DryRun || it.err != nil || it.record == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.shape.computed), func(path string) bool {
+		f := r.shape.fields[path]
+		return f.slot == nil || !f.reads[f.slot.Def.Table] || it.row.values[path] == nil || slices.Contains(it.differs, path)
+	})
+}
+
+// mendExposed writes those of the exposed fields that have changed, once every row has been sent.
+// It keeps each row's cursor, so to overwrite a colleague's edit is still a conflict.
+func (r *run) mendExposed(ctx context.Context, space *spaceState, rows []*item) error {
+	space.records = nil
+	for _, it := range rows {
+		paths, seen := r.exposed(it), it.seen
+		if err := r.readRecord(ctx, space, it); err != nil {
+			return err
+		}
+		it.ops, it.seen = nil, seen
+		for _, path := range it.row.differences(it.record) {
+			if op := it.record.op(lens.Update); slices.Contains(paths, path) {
+				op.Set = map[string]any{path: it.row.values[path]}
+				it.ops, it.differs = append(it.ops, op), append(it.differs, path)
+			}
+		}
+	}
+	return r.submit(ctx, space, rows)
+}
+
 // slotsAt returns the slots by which a formula of any version can read a field or a list.
 func (s *shape) slotsAt(path string) (slots []schema.Slot) {
 	switch f := s.fields[path]; {
@@ -79,10 +111,15 @@ func (s *shape) slotsAt(path string) (slots []schema.Slot) {
 }
 
 // addInputs adds to a set the slots that the formulas of a field read, directly or through other formulas.
+// It adds the slot of the field's table if they read other records of that.
 func addInputs(inputs map[schema.Slot]bool, t *lens.Translator, slot *lens.Slot) map[schema.Slot]bool {
 	for _, form := range slot.Field() {
 		for _, formula := range t.Catalog().Version(form.ID.Version()).Formulas {
 			for i := 0; formula.Slot == form.ID && i < len(formula.Inputs); i++ {
+				isOwn := func(s schema.Slot) bool { return t.Slot(s) != nil && t.Slot(s).Def.Table == slot.Def.Table }
+				if input := formula.Inputs[i]; isOwn(input.Via) && (t.Slot(input.Slot) == nil || isOwn(input.Slot)) {
+					inputs[slot.Def.Table] = true
+				}
 				for _, input := range []schema.Slot{formula.Inputs[i].Slot, formula.Inputs[i].Via, formula.Inputs[i].Key} {
 					if input != 0 && !inputs[input] && t.Slot(input) != nil {
 						inputs[input] = true

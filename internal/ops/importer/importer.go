@@ -108,6 +108,8 @@ type run struct {
 	firstUnread int
 	// mayCross says that an upsert to several spaces has met a record that exists.
 	mayCross bool
+	// unsure has the rows that are compared again at the end.
+	unsure []*item
 	// later has the rows that wait until the whole source has been read, and awaited the records that they will create.
 	later   []*item
 	awaited map[xxh3.Uint128]bool
@@ -185,6 +187,10 @@ func (im *Import) Run(ctx context.Context, source Source) (Counts, error) {
 	}
 	if err == nil && len(r.later) > 0 {
 		err = r.sendPutOff(ctx)
+	}
+	if err == nil && len(r.unsure) > 0 {
+		err = r.inEachSpace(ctx, r.unsure, r.mendExposed)
+		r.report(r.unsure, 1)
 	}
 	return r.counts, err
 }

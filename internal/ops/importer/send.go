@@ -60,7 +60,7 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 		part = min(part, 0.99)
 	}
 	if err == nil {
-		r.report(now, part)
+		r.finish(now, part)
 	}
 	return err
 }
@@ -98,7 +98,7 @@ func (r *run) sendPutOff(ctx context.Context) error {
 		return r.confirm(ctx, rows)
 	})
 	if err == nil {
-		r.report(r.later, 1)
+		r.finish(r.later, 1)
 	}
 	return err
 }
@@ -124,6 +124,19 @@ func (r *run) inEachSpace(ctx context.Context, rows []*item, work func(context.C
 		})
 	}
 	return group.Wait()
+}
+
+// finish reports on rows that have been sent, but for those whose records a later row may yet change.
+func (r *run) finish(rows []*item, part float64) {
+	var done []*item
+	for _, it := range rows {
+		if len(r.exposed(it)) > 0 {
+			r.unsure = append(r.unsure, it)
+		} else {
+			done = append(done, it)
+		}
+	}
+	r.report(done, part)
 }
 
 // report counts what has become of some rows.
