@@ -48,11 +48,11 @@ func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []
 		if len(gaps) == 0 {
 			continue
 		}
-		// A cell of all the array's forms may have replaced the one that says who wrote there.
+		// A cell of all the array's forms may have replaced the one that says who wrote there. Its author may be on this side of the lens.
 		last := Cell{Stamp: Stamp{Version: sides[0].ID.Version()}, Set: Set{Slot: sides[0].ID}}
 		for _, c := range t.dependencies(sides[0], cells) {
-			if c.Version != 0 && slices.Contains(t.Slot(c.Slot).route, a.Hop) {
-				last = c
+			if form := t.formBefore(a.Hop, c.Version); form != nil {
+				last.Stamp, last.Slot = c.Stamp, form.ID
 			}
 		}
 		write := t.NameWrite(&last.Stamp, Set{Slot: last.Slot})
@@ -70,6 +70,18 @@ func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []
 		}
 	}
 	return untranslated
+}
+
+// formBefore returns the slot through which a version's writes reach a hop, or nil.
+func (t *Translator) formBefore(h *Hop, version uint32) *Slot {
+	for _, sh := range t.shapesOf(version, h.From[0].Def.Table) {
+		for _, f := range sh.fields {
+			if slices.Contains(f.route, h) {
+				return f.Slot
+			}
+		}
+	}
+	return nil
 }
 
 // follow returns what becomes of a path into the items, by the end of some hops.

@@ -127,13 +127,13 @@ func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
 	}
 }
 
-// isSameMark reports whether two marks are on one field, and offer the same values.
+// isSameMark reports whether two marks are on one field, and offer the same values from the same writers, under the same names.
+// A cell of all an array's forms may have taken the place of the writer's own, and the mark then names nobody.
 func isSameMark(a oldlens.Untranslated, b lens.Untranslated) bool {
 	return a.Field == b.Field && slices.EqualFunc(a.Written, b.Written, func(x oldlens.Write, y lens.NamedWrite) bool {
-		// A cell of all an array's forms does not say which was written, so the array may go by the reader's name instead.
-		array, _, _ := strings.Cut(a.Field, ".")
-		path, isOfRows := strings.CutPrefix(x.Field, schema.ItemsField+".")
-		return (y.Field == x.Field || isOfRows && y.Field == array+"."+path) && reflect.DeepEqual(x.Value, y.Value)
+		_, was, _ := strings.Cut(x.Field, ".")
+		_, is, _ := strings.Cut(y.Field, ".")
+		return (x.Field == y.Field && x.Author == y.Author || y.Position == 0 && was == is) && reflect.DeepEqual(x.Value, y.Value)
 	})
 }
 

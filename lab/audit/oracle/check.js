@@ -190,7 +190,8 @@ function checkContents(run, log, reads) {
 
 /**
  * Returns how a read differs from the nearest of the states that it may show. A device shows its own edit
- * as written until it has the result, beside the parts that it leaves alone. The read does not say how many results or versions it had.
+ * as written until it has the result, beside the parts that it leaves alone. The read does not say how many results it had,
+ * nor which versions beyond those that it must know.
  */
 function explain(run, read, models) {
   const own = run.logs.get(read.space).slice(read.index, read.reach);
@@ -199,10 +200,9 @@ function explain(run, read, models) {
     ...own.filter((edit) => edit.merged).map((edit) => edit.index),
     read.reach,
   ];
-  const later = [...WHOLES.values()]
-    .map(({ since }) => since)
-    .filter((since) => since > read.version);
-  const catalogs = [read.version, ...new Set(later.sort((a, b) => a - b))];
+  const least = mustKnow(run, read);
+  const later = [...WHOLES.values()].map(({ since }) => since).filter((since) => since > least);
+  const catalogs = [least, ...new Set(later.sort((a, b) => a - b))];
   let nearest;
   for (const overlay of overlaysOf(read)) {
     for (const [logged, model, known] of counts
@@ -216,6 +216,18 @@ function explain(run, read, models) {
     }
   }
   return nearest;
+}
+
+/** The latest version that a reader knows: its own, that of an edit in its copy, or one that was published before it synced. */
+function mustKnow(run, read) {
+  const copied = run.logs.get(read.space).slice(0, read.index);
+  const published = [...WHOLES.values()]
+    .map(({ since }) => since)
+    .filter((version) => read.since > run.change(`publish ${version}`)?.at);
+  return copied.reduce(
+    (most, edit) => Math.max(most, edit.version),
+    Math.max(read.version, ...published),
+  );
 }
 
 /**

@@ -292,7 +292,7 @@ func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, foun
 	}
 	for _, item := range slices.Backward(list(r.before[r.form])) {
 		for _, mark := range marks(item) {
-			if id := items.ID(item); isFresh[mark] && r.wasUnseen(*t.Of, id, base, value) {
+			if id := items.ID(item); isFresh[mark] && r.wasUnseen(*t.Of, id, base, value) && !r.wasAddedKnowingly(id) {
 				unseen[mark] = id
 			}
 		}
@@ -316,6 +316,13 @@ func (r *resolution) wasUnseen(t schema.Type, id string, base, value any) bool {
 	}
 	adders := r.addersOf(id)
 	return len(adders) > 0 && !slices.ContainsFunc(adders, func(by *field.Actor) bool { return view.Saw(by) || view.IsOwnProgram(by) })
+}
+
+// wasAddedKnowingly reports whether a present item was added beside those of this op, which has come late, by somebody who had seen them.
+func (r *resolution) wasAddedKnowingly(id string) bool {
+	return r.by.IsLate() && slices.ContainsFunc(r.node(r.form, path{{key: id}}).claims, func(c claim) bool {
+		return c.kind == added && c.by.IsColleague(r.by) && r.isLater(&c) && r.isMeant(&c)
+	})
 }
 
 func (r *resolution) addersOf(id string) (adders []*field.Actor) {

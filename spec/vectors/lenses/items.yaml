@@ -1099,3 +1099,34 @@ vectors:
     - v2 flags: {}
     - v1 updates: {parts: [{sku: a, qty: n/a}, {sku: b, qty: some}]}
     - v2 flags: {parts.1.qty: [v1 parts.1.qty: some]}
+---
+about: An item has a value that the newer version cannot show.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {visits: {type: array, of: {who: string, n: int, day: string}}}}]}
+  - {version: 2, steps: [{convert: c.visits, from: [day], to: {day: date}, up: day, down: day}]}
+given:
+  - v1 creates: {visits: [{who: Ana, day: Monday}]}
+vectors:
+  its mark is not put down to a newer app that has only brought the item back:
+    - bo goes offline
+    - ana v1 updates: {visits: []}
+    - bo v2 updates: {visits: [{who: Ana, n: 1}]}
+    - ana keeps the lost side
+    - v2 flags: {visits.0.day: [v1 visits.0.day: Monday]}
+---
+about: Equal items are added in turn to a set with no key, and a restore loses both.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {rows: {type: array, merge: set, of: {k: string}}}}]}
+given:
+  - v1 creates: {rows: []}
+  - back up
+vectors:
+  they stay two if the later returns first:
+    - ana v1 updates: {rows: [{k: seal}]}
+    - ana comes back
+    - bo v1 updates: {rows: [{k: seal}, {k: seal}]}
+    - bo comes back
+    - restore
+    - bo comes back
+    - ana comes back
+    - v1 reads: {rows: [{k: seal}, {k: seal}]}

@@ -195,13 +195,15 @@ export class Translator {
     const [source] = first.from;
     const [target] = first.to;
     const gaps = first.items!.gaps(source.value, target.value);
-    const isBeyond = (c: Cell) =>
-      c.stamp.version > 0 && this.nodes.get(c.slot)?.route.includes(first);
     if (gaps.length === 0) return;
-    // A cell of all the array's forms may have replaced the one that says who wrote there.
-    const last = dependencies(this.nodes, source, cells).filter(isBeyond).pop();
+    const formOf = ({ stamp }: Cell) =>
+      this.shapes(stamp.version)
+        .flatMap((shape) => shape.fields)
+        .find(({ node }) => node.route.includes(first));
+    // A cell of all the array's forms may have replaced the one that says who wrote there. Its author may be on this side of the lens.
+    const last = dependencies(this.nodes, source, cells).filter(formOf).pop();
     const stamp = last?.stamp ?? { ...NOBODY, version: Math.floor(source.slot / MAX_SLOTS) };
-    const write = this.write(stamp, { slot: (last ?? source).slot, value: null });
+    const write = this.write(stamp, { slot: (last ? formOf(last)! : source).slot, value: null });
     write.field ||= field; // no version shows a slot that lies between two steps
     for (const { path, field: name, from } of gaps) {
       const written = from.map(([name, value]) => {
