@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -47,6 +48,7 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	starts, _ := s.starts(f, w)
 	scene := s.scene(f, own, starts)
 	write := s.itemWrite(w, scene.Now)
+	write.MeetsWhole = s.meetsWhole(own, w.Slot)
 	if f.items.Has(write.Slot) {
 		s.adopt(f, own, w, f.items.Write(scene, write))
 		return
@@ -73,6 +75,17 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 		s.addCell(f, w, new(result.Next.Cell(result.Cell...)))
 	}
 	s.adoptClaims(own, result)
+}
+
+// meetsWhole reports whether the op's cursor shows that its author had not seen a colleague's claim on the whole value of a slot.
+func (s *step) meetsWhole(own *fieldClaims, slot schema.Slot) bool {
+	view := s.by.View(s.lineage, aboutSlot(slot))
+	for claimed, by := range own.book.Claims() {
+		if schema.Slot(claimed) == slot && !view.NoCursor && !by.Create && by.IsColleague(s.by) && !view.Saw(by) {
+			return true
+		}
+	}
+	return false
 }
 
 // itemWrite returns a write as package array takes it.

@@ -187,7 +187,7 @@ func (f *Field) Merge(scene *Scene, w *Write) (_ Result, ok bool) {
 	isExact := func(computed lens.Value, written any) bool {
 		return !computed.Untranslated && (wraps || written == nil || isSameData(through(array, computed.Value, w.Slot).Value, written))
 	}
-	if reflect.DeepEqual(w.Base, now[w.Slot.Index].Value) || now[array.Index].Untranslated || !wraps && slices.ContainsFunc(h.From, (*lens.Slot).IsMemory) ||
+	if !w.MeetsWhole && reflect.DeepEqual(w.Base, now[w.Slot.Index].Value) || now[array.Index].Untranslated || !wraps && slices.ContainsFunc(h.From, (*lens.Slot).IsMemory) ||
 		!isExact(base, w.Base) || !isExact(value, w.Value) {
 		return Result{}, false
 	}

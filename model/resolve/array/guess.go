@@ -182,7 +182,7 @@ func (l *listing) doubtStranger(p path, old, new, item any) {
 		isWritten := slices.ContainsFunc(l.node(l.form, p).claims, func(c claim) bool { return c.kind == wrote && c.field == name })
 		return isWritten && isText(object(old)[name]) && isText(object(item)[name]) && !l.mayHaveHeld(p, name, object(old)[name])
 	}
-	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) || !isWork(*l.t.Of, old, new) {
+	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) || !isWork(*l.t.Of, old, new) || l.wasShownByKeep(p) {
 		return
 	}
 	for name, v := range object(old) {
@@ -198,6 +198,15 @@ func (l *listing) doubtStranger(p path, old, new, item any) {
 		}
 	}
 	l.doubt(l.by, p)
+}
+
+// wasShownByKeep reports whether the author's own pending keep had brought an item back. She then saw the conflict's copy of it,
+// which may be in a form that lacks some of its values.
+func (l *listing) wasShownByKeep(p path) bool {
+	view := l.view(l.by)
+	return view.SawNothing() && slices.ContainsFunc(l.node(l.form, p).claims, func(c claim) bool {
+		return c.kind == added && c.by.Kept.Position != 0 && !c.by.IsColleague(l.by)
+	})
 }
 
 // holdersOf counts the present items that have a text in a field.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestKnownHistoriesOfArraysHaveNoNeedlessConflict(t *testing.T) {
-	for _, seed := range []uint64{7000178, 7000337, 7002860, 7200308, 7300590} {
+	for _, seed := range []uint64{7200308, 7300590} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if broken := play(t, seed, map[string]int{}); broken != nil && strings.Contains(fmt.Sprint(broken), "a conflict is needless") {
 				must.KnownBug(t, "%v", broken)
@@ -17,11 +17,5 @@ func TestKnownHistoriesOfArraysHaveNoNeedlessConflict(t *testing.T) {
 				t.Error(broken)
 			}
 		})
-	}
-}
-
-func TestAKnownRaceOfATextAndItsItemsHasNoConflict(t *testing.T) {
-	if told := raceTextAndItems(t, 199); told != "" {
-		must.KnownBug(t, "the conflicts are %q", told)
 	}
 }

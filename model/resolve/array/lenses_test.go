@@ -228,3 +228,10 @@ func raceTextAndItems(t *testing.T, seed uint64) string {
 	}
 	return w.told()
 }
+
+// A colleague has ticked an item and unticked it again, so the text is the same as the next write's base.
+func TestAWriteToATextMergesWithOneThatHasLeftItAsItWas(t *testing.T) {
+	if told := raceTextAndItems(t, 199); told != "" {
+		t.Errorf("the conflicts are %q", told)
+	}
+}

@@ -27,6 +27,8 @@ type Write struct {
 	Base, Value any
 	lens.ItemNotes
 	Purpose Purpose
+	// MeetsWhole says that its author had not seen a write of the slot as one value, even if that has left the base as it was.
+	MeetsWhole bool
 	// Winner is the op whose side an [Undo] takes back.
 	Winner lens.OpKey
 }
