@@ -18,3 +18,23 @@ func TestATextOnTopOfAHeldEditThatIsNeverAppliedIsInDoubt(t *testing.T) {
 		must.KnownBug(t, "the status is %q, with no conflict", job["status"])
 	}
 }
+
+// The op's cursor for the whole stays where the pending write was made.
+func TestToChangeAPartThatShowsThroughAPendingWriteIsNoConflict(t *testing.T) {
+	f := cutFields[2]
+	r := f.start([]string{"Elm", "York", "YO1"})
+	r.save(r.ana, f.whole, values{"w": "Oak York YO1"})
+	r.save(r.bo, f.apart, values{"b": "Hull"})
+	r.bo.Sync()
+	r.ana.Pull()
+	if shown, _, _ := r.ana.Get(f.whole, "c", "r"); shown["w"] != "Oak Hull YO1" {
+		t.Fatalf("Ana sees %v", shown["w"])
+	}
+	r.save(r.ana, f.whole, values{"w": "Oak Leeds YO1"})
+	r.ana.Sync()
+	if got, conflicts := r.read(); !sameMembers(got, []string{"oak", "leeds", "yo1"}) {
+		t.Errorf("it reads %v", got)
+	} else if len(conflicts) > 0 {
+		must.KnownBug(t, "Bo has lost a city that Ana had on show")
+	}
+}
