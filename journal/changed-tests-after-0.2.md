@@ -4,7 +4,7 @@ A model that had written none of these changes read them up to `609a0d7b`, and p
 
 ## Weaker than their reasons need
 
-These have yet to be tightened.
+All but that of the twin stories have since been tightened.
 
 - The audit's `explain` lets an old app's pending text show or hide a colleague's part, so the old bug would pass.
 - `judgeSum` allows a doubt about a recount without asking whether its author had missed an edit. Two unexplained doubts went away with that change, untraced.

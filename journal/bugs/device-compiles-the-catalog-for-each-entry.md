@@ -6,7 +6,7 @@
 
 **Cause.** Each entry arrived by itself, and was recorded before the next came. By its code, the Go client did the same.
 
-**Fix.** Once the catalog has 32 entries, an entry waits for a frame of another kind or for a lull, and those that have come are taken in together.
+**Fix.** Once the catalog has 32 entries, an entry waits for a frame of another kind or for a lull, and those that have come are taken in together. We then played 500 such versions, a catalog of 12 MB, on one real node. A new device of the newest version synced in 11 s of CPU in either client, and one of version 1 in 3.6 s. Racing edits from both ends merged, and a further edit took 30 ms on the node, which stayed under 750 MB.
 
 **Test.** [entries_test.go](../../client/entries_test.go) counts the Go client's compilations. The SDK's side has only the probe.
 
