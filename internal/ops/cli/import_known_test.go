@@ -22,9 +22,9 @@ func TestAChangeInAnIgnoredColumnBringsBackNoMovedRecord(t *testing.T) {
 // A hidden record is known only by its history, which lacks what formulas give it.
 func TestTheSameFileSucceedsOnceAFilterHidesARecordWithAFormula(t *testing.T) {
 	atDesk(t, func(d importDesk) {
-		d.succeed("a.csv", "id,title,active\n1,valve,true\n", "1 record imported")
-		d.publish(2, "{add: parts.label, type: string, from: title.upperAscii()}, {filter: parts, where: active != false}")
-		const file = "id,label,active\n1,VALVE,false\n"
+		d.publish(2, "{add: parts.alike, type: int, join: {group: parts.title == title}, from: size(group.id)}, {filter: parts, where: active != false}")
+		d.succeed("a.csv", "id,title\n1,Valve\n2,Valve\n", "2 records imported", "--version=2")
+		const file = "id,alike,active\n1,2,false\n"
 		d.succeed("a.csv", file, "1 updated", "--upsert", "--version=2")
 		if said, err := d.run("a.csv", file, "--upsert", "--version=2"); strings.Contains(said, "parts does not show") {
 			must.KnownBug(t, "the row is called bad: %s", said)
