@@ -191,7 +191,7 @@ func Start(config Config) (*Node, error) {
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Leader: leader, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
 		Files: n.Files, Eraser: eraser, Revocations: revoked, Lasting: decisions, FlushSightings: sightings.ServeFlushes(member),
-		Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Repairs: sweeper, TempDir: config.Cluster.Dir, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.polling = polling.New(member, config.Cluster.Logger)
 	n.registerMetrics(registry, shared, sweeper, decider)

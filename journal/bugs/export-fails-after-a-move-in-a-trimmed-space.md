@@ -10,4 +10,4 @@
 
 **Test.** [`TestAnExportOutlastsMovesThatTheLogHasLost`](../../internal/edge/api/export_test.go). A first test, which paused the export by not reading it, was unreliable on busy cores.
 
-**Cost.** The node keeps 8 bytes for each exported record, in a temporary file once that is over 32 MiB. After a page of a space that has had a move, it reads all of that space's seats.
+**Cost.** The node keeps 8 bytes for each exported record, in a temporary file of its data directory once that is over 32 MiB. After a page of a space that has had a move, it reads all of that space's seats.

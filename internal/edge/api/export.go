@@ -46,7 +46,7 @@ func (s *Server) export(c *call) error {
 	if version == nil {
 		return reads.Unpublished(catalog, number)
 	}
-	e := &exporter{Server: s, call: c, collections: version.Collections(), version: version, sent: sentIDs{limit: sentInMemory, pages: map[shelf][]sentPage{}}}
+	e := &exporter{Server: s, call: c, collections: version.Collections(), version: version, sent: sentIDs{limit: sentInMemory, dir: s.TempDir, pages: map[shelf][]sentPage{}}}
 	defer e.sent.close()
 	if c.r.Header.Get(pulseHeader) != "" {
 		defer e.pulse()()

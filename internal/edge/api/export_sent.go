@@ -20,7 +20,8 @@ type shelf struct{ space, collection string }
 
 // sentIDs remembers which records an export has sent, by a hash of each id. The caller must close it.
 type sentIDs struct {
-	limit   int // see sentInMemory
+	limit   int    // see sentInMemory
+	dir     string // for the file
 	pages   map[shelf][]sentPage
 	file    *os.File
 	spilled int64  // how many bytes of hashes are in the file
@@ -49,9 +50,10 @@ func (s *sentIDs) add(to shelf, ids []string) (err error) {
 	if len(s.latest) < s.limit {
 		return nil
 	} else if s.file == nil {
-		if s.file, err = os.CreateTemp("", "shapeshift-export-"); err != nil {
+		if s.file, err = os.CreateTemp(s.dir, "export-"); err != nil {
 			return err
 		}
+		_ = os.Remove(s.file.Name()) // so that a crash leaves nothing, where the system allows it
 	}
 	_, err = s.file.Write(s.latest)
 	s.spilled, s.latest = s.spilled+int64(len(s.latest)), s.latest[:0]

@@ -121,6 +121,29 @@ func TestAnExportFetchesARecordThatHasMovedAndThenChangedItsCollection(t *testin
 	}
 }
 
+// exportMovingVisit returns how often an export has a visit that goes to another job, after which its former job leaves the space.
+// By then the export has read the jobs a and m0 to m998, but not y or z.
+func exportMovingVisit(t *testing.T, from, to string) int {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {visits: {type: list, of: {who: string}}}}`, `{add: jobs.x, type: int}`)
+	office, others := s.desk("office", "north:a"), op("create", "jobs", to, `{}`)
+	for i := range reads.DefaultPageItems {
+		others += "," + op("create", "jobs", fmt.Sprint("m", i), `{}`)
+	}
+	office.send(1, others, op("create", "jobs", from, `{"visits": [{"id": "v", "who": "Ana"}]}`))
+	disturb := sync.OnceFunc(func() {
+		office.send(1, `{"op": "update", "collection": "jobs.visits", "id": "v", "parent": "`+to+`"}`).verdicts("applied")
+		must.Get(s.client().Move(t.Context(), office.space, "jobs", from, 1, "north:b"))
+	})
+	return strings.Count(s.export(func(string) { disturb() }), "Ana")
+}
+
+func TestAnExportHasAnItemWhoseFormerParentThenMoves(t *testing.T) {
+	if count := exportMovingVisit(t, "y", "z"); count != 1 {
+		t.Errorf("it is there %d times", count)
+	}
+}
+
 func TestAnExportHasEachRecordAndItemOnceWhileTheyChangePlaces(t *testing.T) {
 	t.Parallel()
 	for name, isTrimmed := range map[string]bool{"with its log": false, "with a trimmed log": true} {

@@ -84,6 +84,8 @@ type Config struct {
 	// FlushSightings has the nodes store what they have lately seen of devices.
 	FlushSightings func(context.Context)
 	Repairs        *repair.Sweeper
+	// TempDir is for temporary files. A container may have nowhere to write but its data directory.
+	TempDir string
 	// Ready returns nil once the node should be sent traffic.
 	Ready   func() error
 	Logger  *slog.Logger

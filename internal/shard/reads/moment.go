@@ -74,11 +74,21 @@ func (s *scene) then(key lens.Key, now *lens.Record) *lens.Record {
 	if now.Born/lens.MaxOps > position || now.Arrived > position {
 		return nil
 	} else if slices.ContainsFunc(now.Cells, func(c lens.Cell) bool { return c.Position > position }) {
-		if record, isExact := s.RecordAt(key, position); isExact {
+		if record, isExact := s.RecordAt(key, position); isExact && !s.hasLostItsParent(key, record, now) {
 			return record
 		}
 	}
 	return now
+}
+
+// hasLostItsParent reports whether an entry of a list has come from a parent that has since left the space. It is then shown where it is now.
+func (s *scene) hasLostItsParent(key lens.Key, then, now *lens.Record) bool {
+	table := s.t.Catalog().Version(s.Version).TableBySlot(key.Table)
+	if table == nil || table.List == nil || then.Text(table.Link.Slot) == now.Text(table.Link.Slot) {
+		return false
+	}
+	parent := s.View.Record(table.Link.Table, then.Text(table.Link.Slot))
+	return parent == nil || parent.Arrived > s.Moment.Position
 }
 
 // allThen is [scene.then] for some records of a table.
