@@ -1,8 +1,8 @@
 // Promised: the side of a wrap that has one value sees the first item.
 import assert from "node:assert";
-import { knownBug, World } from "./world.js";
+import { story, World } from "./world.js";
 
-knownBug("an item that follows a rejected one becomes the first", /reads null/, async () => {
+story("an item that follows a rejected one becomes the first", async () => {
   const w = await World.start([
     "{create: jobs, fields: {lead: string}}",
     "{wrap: jobs.lead, into: crew}",

@@ -27,6 +27,8 @@ func (r *resolution) parts(h *hop, slot int, from, to State) (parts []change, sh
 	}
 	if h.shifts(from, to) || !isBase && (h.shifts(from, now) || h.wraps() && h.shifts(to, now)) {
 		return nil, true
+	} else if first := h.to[0]; h.wraps() && from[first].Value != nil && now[first].Value == nil && !r.missesAny() {
+		return nil, false // the base's first item was never applied, so the next must take its place
 	} else if !g.agree(h.to, theirs, now) || !g.rebuilds(h, slot, from) || !g.rebuilds(h, slot, to) || !isBase && !g.rebuilds(h, slot, now) {
 		return nil, false
 	}
