@@ -36,10 +36,11 @@ func isAboutValues(err error) bool {
 	return ok && (failure.Code[:2] == "22" || failure.Code[:2] == "54") || isFromTrigger(err)
 }
 
-// isFromTrigger reports whether a trigger has raised an exception. That may have any code, and those of class 40 ask for another try at once.
+// isFromTrigger reports whether a trigger has raised an exception. That may have any code, but one of class 22 or 54 says that
+// the values are bad for good, and one of class 40 asks for another try at once.
 func isFromTrigger(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (failure.Code[:2] == "P0" || failure.Routine == "exec_stmt_raise" && failure.Code[:2] != "40")
+	return ok && (failure.Code[:2] == "P0" || failure.Routine == "exec_stmt_raise" && !slices.Contains([]string{"22", "54", "40"}, failure.Code[:2]))
 }
 
 // writeShare commits lines in one transaction, but for the records that PostgreSQL refuses.

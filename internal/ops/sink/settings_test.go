@@ -98,6 +98,25 @@ func TestATriggerThatRefusesForAWhileCostsNoRow(t *testing.T) {
 	o.agree("", 2)
 }
 
+// keepsErasedItem reports whether an erased item stays in its row, if a trigger raises an exception for the row without it.
+func keepsErasedItem(t *testing.T, exception string) bool {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ", contacts: {type: list, of: {name: string}}"), customers)
+	o.write("north:a", 1, create("orders", "o", fields{"contacts": []any{fields{"id": "c", "name": "Ana"}}}))
+	o.copyOrders()
+	o.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE " + exception + "; END $$;" +
+		"CREATE TRIGGER writes BEFORE INSERT ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
+	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders.contacts", "c", 1, model.Erase{}))
+	o.fallsShort()
+	return strings.Contains(o.selects("SELECT contacts FROM v2.orders"), "Ana")
+}
+
+func TestARecordThatATriggerCallsBadDataLosesItsOldRow(t *testing.T) {
+	if keepsErasedItem(t, "data_exception") {
+		t.Error("the erased item is still there")
+	}
+}
+
 // Windows-1252 has no Ł. It also puts € before é, where the feed's pages have it after.
 func TestIDsInADatabaseWithAnotherEncoding(t *testing.T) {
 	o := newOrders(t)

@@ -1,0 +1,13 @@
+# A trigger kept an erased item in PostgreSQL
+
+**Found by** an independent test of the fixes to the sinks.
+
+**How it showed.** A trigger refused, as bad data, the row that an erasure had left. The old row stayed, with the erased name.
+
+**Cause.** This came with [keeping the rows that a trigger refuses to change](passing-trigger-error-deletes-rows-or-stops-the-sink.md).
+
+**Fix.** An exception of class 22 or 54 removes the row again. **With any other code it is still open,** since the feed does not say which changes are erasures. The sink then names the record, and holds `as_of` back.
+
+**Test.** [`TestARecordThatATriggerCallsBadDataLosesItsOldRow`](../../internal/ops/sink/settings_test.go). [The test of the open case](../../internal/ops/sink/known_test.go) is expected to fail.
+
+**Cost.** None.
