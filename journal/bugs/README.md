@@ -1242,6 +1242,39 @@ A file says so if its bug is still open.
 - [The retry of what a second save had withheld deleted a colleague's entry](retry-of-a-withheld-save-destroys-a-colleagues-work.md)
 - [A stale list that was spread over the present record removed a colleague's entry in silence](stale-list-spread-over-the-present-record-removes-a-colleagues-entry.md)
 - [A save that changed nothing got another edit's rejection](unchanged-save-gets-another-edits-rejection.md)
+- [An acknowledged change to a parent was refused after a restore](acknowledged-change-to-a-parent-is-refused-after-a-restore.md)
+- [Each upsert added another copy of an item that a filter hid](each-upsert-adds-another-copy-of-a-filtered-item.md)
+- [Each upsert of one file deleted another hidden item](each-upsert-of-one-file-deletes-another-hidden-item.md)
+- [An export hung when its node froze](export-hangs-when-its-node-freezes.md)
+- [An export left out a record that changed its collection](export-leaves-out-a-record-that-changes-collection.md)
+- [An import called reverted rows with no ids "already there"](import-calls-reverted-rows-with-no-ids-already-there.md)
+- [An import dropped a row whose id another collection had](import-drops-a-row-whose-id-another-collection-has.md)
+- [An import gave up on a frozen node without trying another](import-gives-up-on-a-frozen-node.md)
+- [An import made up a missing id, and kept spoiled ones](import-makes-up-or-keeps-a-spoiled-id.md)
+- [An import misordered an array's items that came unsorted](import-misorders-rows-of-an-array-that-come-unsorted.md)
+- [Joined files with columns in another order had their values swapped](joined-files-with-another-column-order-swap-values.md)
+- [A column of JSON stored `NULL` and cut JSON as text](json-column-stores-null-and-cut-json-as-text.md)
+- [A later page of a history made up previous values](later-page-of-a-history-makes-up-previous-values.md)
+- [A line of a bad row's cell became a record](line-of-a-bad-rows-cell-becomes-a-record.md)
+- [A save with nested lists was applied to a deleted record](nested-list-is-saved-into-a-deleted-record.md)
+- [Nightly upserts deleted a reassigned item again and again](nightly-upsert-deletes-a-reassigned-item-with-its-work.md)
+- [An admin could not apply the rejected delete of a deleted record's child](rejected-delete-of-a-hidden-child-cannot-be-applied.md)
+- [A returning edit lands on a new job that has taken a lost job's id](returning-edit-lands-on-a-job-that-took-the-id-first.md)
+- [The same file differed for ever in a field that is never empty](same-file-differs-in-a-field-that-is-never-empty.md)
+- [The same file failed if an item had null for an object or a list](same-file-fails-if-an-item-has-a-null-object-or-list.md)
+- [Totals above a footer became a record](totals-above-a-footer-become-a-record.md)
+- [A copy with no date had a conflict over an item that it left alone](undated-copy-doubts-an-item-that-it-leaves-alone.md)
+- [A second upsert of one file blanked the default of an array's item](upsert-blanks-the-default-of-an-arrays-row.md)
+- [An upsert could not add an item to a record that had moved](upsert-cannot-add-an-item-to-a-moved-record.md)
+- [An upsert could not change a list whose items had no ids](upsert-cannot-change-a-list-whose-items-have-no-ids.md)
+- [An upsert did not empty a written field of a record that had moved](upsert-cannot-empty-a-written-field-of-a-moved-record.md)
+- [An upsert deleted an item that a mistyped row listed](upsert-deletes-an-item-that-an-invalid-new-row-lists.md)
+- [An upsert destroyed a nested item that moved to an earlier row](upsert-destroys-a-nested-item-that-moves-to-an-earlier-row.md)
+- [A second upsert of one file blanked a computed part of a split field](upsert-of-the-same-file-blanks-a-computed-part.md)
+- [An upsert left a formula's new value in place of the row's](upsert-stores-a-formulas-value-in-place-of-the-rows.md)
+- [An upsert stripped an item that moved to a row of another space](upsert-strips-an-item-that-moves-to-another-crews-row.md)
+- [An upsert that corrected an item's text deleted its hidden photo](upsert-that-corrects-a-steps-text-deletes-its-hidden-photo.md)
+- [An upsert blanked the fields that an array's items left out](upsert-wipes-fields-that-an-arrays-items-leave-out.md)
 
 ## Limits
 
