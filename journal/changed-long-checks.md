@@ -11,7 +11,13 @@ CI ran only `make test`. So we ran each long check once on 677779cf, with seed 1
 | `audit`, the long download | The device was sent 56 to 62 MB against a limit of 60, by the nodes of either release | The probe disconnected a device that had yet to take in what it had received. After a pause it was sent 41 MB | It waits until the device has taken in four fifths. The limit is unchanged |
 | `audit`, steered devices | A wait ran out | Not traced. All probes ran at once on overloaded cores, and it passed alone in 60 s | Three probes run at a time |
 
-`make test-slow` now runs these checks side by side.
+`make test-slow` now runs these checks side by side. Its first run showed three that had to follow new rules:
+
+- The check of clashes allows a conflict over a lowered sum if its author had not seen a colleague lower it too.
+- The drill of `cluster abandon` has no file store and goes on with a device's token, so it gives `--keep-tokens`.
+- The probe of churn erases in a restored cluster to which no device comes, so it gives `now` there.
+
+One probe of the first audit also gave up waiting for a request of 40 MB, with a load of over 100 on 32 cores. That was not traced.
 
 ## Checks that were made stricter
 

@@ -437,7 +437,13 @@ const stories = {
       c.nodes.forEach((x) => c.start(x));
       await sleep(5000);
       renewToken();
-      await c.cli("cluster", "abandon", ...lost.map((x) => x.address), "--accept-data-loss");
+      await c.cli(
+        "cluster",
+        "abandon",
+        ...lost.map((x) => x.address),
+        "--accept-data-loss",
+        "--keep-tokens",
+      );
       await c.post(S, [create(`after${round}`)]);
       await soon("the device gets the new edit", () => jobs.get(`after${round}`), 60000);
       assert.ok(restoresAt[`after${round}`] > before, "the device was told first");

@@ -155,7 +155,8 @@ export class Owner {
     await this.#send(space, edits);
     const box = this.#pick(boxes);
     if (!box.erased && !this.expiring && random.chance(0.08)) {
-      await this.admin.ok(`${this.#path(box)}/erase?version=2`, {});
+      // No device ever comes to the restored cluster, so an erasure there must not wait for any.
+      await this.admin.ok(`${this.#path(box)}/erase?version=2`, { now: this.isRestored });
       box.erased = true;
       this.counts.erasures++;
     } else if (!box.erased && !box.deleted && random.chance(0.4)) {

@@ -80,6 +80,7 @@ function churn(name, size, flags, names) {
     await expectAll(owners, "restored", overHttp(restored.admin));
     for (const owner of owners) {
       const { urls, token } = restored.caller(owner.name, SHELVES);
+      owner.isRestored = true;
       Object.assign(owner.caller, { urls, token });
       Object.assign(owner.admin, { urls, token: restored.admin.token });
     }
