@@ -29,3 +29,11 @@ And a hidden value that a record was created with counts as seen by every form, 
 
 An app that passes deep copies has a conflict whenever it destroys a colleague's hidden value in a record that has not visibly changed since the launch first read it.
 A form's removal of an entry may read, once for each launch, the tables of the lists that its version lacks.
+
+`make ordinary SEED=91001 SAVES=60000` had 29 needless conflicts before, which is 4.8 in 10,000 saves. The first version had 45, [by a mistake](bugs/undated-copy-doubts-an-item-that-it-leaves-alone.md), and the present one has 28.
+That is one run each, and the later two had other fixes too. All three had the same silent loss of an order after a restore, in season 91001.6, which is not traced.
+
+## What the random test found
+
+[The properties of saves](../js/client/test/meaning.test.ts) ran on 510 schemas of 12 stories, with the seeds 1000 to 1049 and 2000 to 2034. Three failures were the judge's, which demanded one order of two appends, or a conflict for a removal that stood.
+Two were bugs in merging: [a rejected first item](../lab/bugs/rejected-first-item-leaves-a-gap.test.js) on seed 1016, and [a withdrawn split](../lab/bugs/withdrawn-split-cuts-a-text.test.js) on seed 2006.

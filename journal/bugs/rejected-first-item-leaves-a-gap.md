@@ -1,13 +1,13 @@
-# After a rejected first item, an old app read no value although the array had one
+# An old app reads null after the first item of a wrapped array was rejected
 
-**Found by** a random test of what saves mean.
+**Found by** the random test of saves.
 
-**How it showed.** After a `wrap`, [Al] was rejected, and [Al, Bo] on top of it was applied. The array read [Bo], but the side with one value read null.
+**How it showed.** [Al] was rejected, and [Al, Bo] was applied on top. The array reads [Bo], and the side with one value reads null.
 
-**Cause.** The write was cut by position, so it only added Bo to the rest.
+**Cause.** By reasoning, the write is cut into the first item and the rest, and only the rest has changed.
 
-**Fix.** Such a write stays whole, and leaves out the rejected item as any array does.
+**Fix.** **It is still open.** No fix has been tried.
 
-**Test.** [The test](../../lab/bugs/rejected-first-item-leaves-a-gap.test.js) uses a real device.
+**Test.** `lab/bugs/rejected-first-item-leaves-a-gap.test.js` is expected to fail.
 
 **Cost.** None.

@@ -40,6 +40,10 @@ const DRAGS = {
     (item) => ({ valves: { inlt: item } }),
     (job) => (job.valves = { inlet: { text: "Seal, shut" } }),
   ],
+  "another key, as a changed object": [
+    (item) => ({ valves: { inlt: item } }),
+    (job) => (job.valves = { inlet: Object.assign(job.valves.inlt, { text: "Shut" }) }),
+  ],
   "another field, as a longer copy": [
     (item) => ({ steps: [item] }),
     (job) => Object.assign(job, { steps: [], done: [{ text: "Seal, checked" }] }),

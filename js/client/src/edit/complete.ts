@@ -37,6 +37,8 @@ export interface Intent extends FormWrites {
   /** How far the device had read when it last showed the form's values. */
   cursor?: Cursor;
   wholeCopy?: boolean;
+  /** The objects that a draft has put in other places. */
+  carried?: object[];
   /**
    * The writes are the change of a stray, so only their bases say what their author had seen.
    * `home` is that of their record, which may be deleted or not on show.
@@ -189,7 +191,7 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   sight.saw(basis, isDelete ? undefined : touched);
   noteUnseen(view, sight, intent);
   for (const write of writes)
-    if (losesHiddenEntry(view, shape, id, write)) sight.sawNothingOf(write.slot);
+    if (losesHiddenEntry(view, shape, id, write, intent.carried)) sight.sawNothingOf(write.slot);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
   if (kindOf(intent) === "restore" && shown?.stale?.length) sight.sawNothingOf(DELETED);

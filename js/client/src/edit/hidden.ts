@@ -30,7 +30,13 @@ export function hiddenSlots(view: SpaceView, shape: Shape, id: string): Slot[] {
 }
 
 /** Reports whether a write may give an entry of a map another key, although the entry has hidden values. */
-export function losesHiddenEntry(view: SpaceView, shape: Shape, id: string, write: SlotWrite) {
+export function losesHiddenEntry(
+  view: SpaceView,
+  shape: Shape,
+  id: string,
+  write: SlotWrite,
+  carried: object[] = [],
+) {
   const node = view.lenses.reader.nodes.get(write.slot);
   if (node?.def.type.kind !== "map" || node.route.length === 0 || !write.base) return false;
   const [base, value] = [baseOf(write) ?? {}, write.value ?? {}];
@@ -41,6 +47,7 @@ export function losesHiddenEntry(view: SpaceView, shape: Shape, id: string, writ
   const mayBeRenamed = ([key, each]: [string, Value]) =>
     at(value, key) === null &&
     (fresh.some((other) => equal(each, other)) ||
+      carried.some((other) => equal(strip(node.def.type.of, each), other)) ||
       wordsIn(each).filter((word) => freshWords.has(word)).length * 2 > wordsIn(each).length);
   const kept = Object.fromEntries(Object.entries(base).filter((each) => !mayBeRenamed(each)));
   const removal = { slot: write.slot, value: kept, base: makeDiff(base, kept) };

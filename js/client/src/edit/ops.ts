@@ -202,6 +202,11 @@ export class OpBuilder {
     const problem = checkValue(shape, field, value);
     if (problem)
       throw invalid(`${shape.name}${shown?.id ? ` "${shown.id}"` : ""}: ${field.path} ${problem}`);
+    for (const [key, member] of def.type.kind === "map" ? Object.entries(saved ?? {}) : []) {
+      const original = originalOf(member);
+      if (original && original !== valueAt(shown?.fields, [...field.keys, key]))
+        this.manner.carried?.push(original);
+    }
     if (!node.hasIds) {
       if (!shown) return { slot, value };
       const { reader, version } = this.view.lenses;

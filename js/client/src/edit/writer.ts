@@ -235,7 +235,12 @@ export class RecordWriter {
     );
     add(builder);
     return (parts = write(
-      builder.finish().map((intent) => ({ ...intent, ...flags, cursor: intent.shown && cursor })),
+      builder.finish().map((intent) => ({
+        ...intent,
+        ...flags,
+        carried: write.carried,
+        cursor: intent.shown && cursor,
+      })),
     ));
   }
 }
