@@ -6,7 +6,7 @@
 
 **Cause.** The follower took any change to a space's state of erasure for a new erasure. That also changes when a new space announces the fields that were erased before it began, and when a rejected child of an erased record is marked.
 
-**Fix.** The follower now looks only at the count of rewrites and at erased files. Neither of those two steps counts as a rewrite, unless it finds a value. A point keeps the mark of release 0.2 as well, so that an upgraded follower does not see an erasure in the change of marks. Making each point record its own unfinished work was considered, and needs a pruning that can remove any point. Leaders look for new spaces every hour, which has no test. One whose log is trimmed sooner still counts as an erasure.
+**Fix.** The follower now looks only at the count of rewrites and at erased files. Neither of those two steps counts as a rewrite, unless it finds a value. A point keeps the mark of release 0.2 as well, so that neither release sees an erasure in the other's points. Making each point record its own unfinished work was considered, and needs a pruning that can remove any point. Leaders look for new spaces every hour, which has no test. One whose log is trimmed sooner still counts as an erasure.
 
 **Test.** `TestAnOldErasureCostsNoLaterRestorePoint` in `internal/ops/backup`.
 

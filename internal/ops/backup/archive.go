@@ -81,7 +81,7 @@ type contents struct {
 	Files    []listedFile `json:"files"`
 	// FileObjects has the object of each file, by its hash.
 	FileObjects map[string]string `json:"fileObjects"`
-	Marks       erasureMarks      `json:"marks"`
+	erasureMarks
 }
 
 // IsBucket reports whether a location is a URL.

@@ -120,7 +120,7 @@ func (f *Follower) addPoint(ctx context.Context, report *Report) error {
 	}
 	r := &round{
 		upload: upload{archive: f.archive, point: f.latest + 1},
-		known:  map[listedFile]int64{}, lastMarks: f.last.Marks, lastErasures: f.lastPoint().Erasures,
+		known:  map[listedFile]int64{}, lastMarks: f.last.erasureMarks, lastErasures: f.lastPoint().Erasures,
 	}
 	for _, name := range objects {
 		if point, key, ok := parseObject(name); ok && (point == r.point || f.latest > 0 && f.lastUse[name] == f.latest) {

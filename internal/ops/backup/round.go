@@ -39,35 +39,42 @@ type round struct {
 
 // erasureMarks has, for every space, a text that changes whenever erased values or files leave it. The list of erasures would not do,
 // since an erasure is listed when it begins, and a field's can take long.
-//
-// The text has two words. The first is the mark of release 0.2, which also changes with erasures that remove nothing. It is compared
-// only with a point of that release.
-type erasureMarks map[string]string
+type erasureMarks struct {
+	Rewrites map[string]string `json:"rewrites"`
+	// States is what release 0.2 writes and compares. It also changes with erasures that remove nothing.
+	States map[string]string `json:"marks"`
+}
+
+func newErasureMarks() erasureMarks { return erasureMarks{map[string]string{}, map[string]string{}} }
 
 func (m erasureMarks) add(item command.Item) {
+	extend := func(marks map[string]string, text string) {
+		marks[strings.Clone(item.Space)] = checksum([]byte(marks[item.Space] + text))
+	}
+	_, isKnown := m.States[item.Space]
 	_, isState := erase.StateRows.Of(item)
-	file, _ := files.In(item)
-	mark, isKnown := m[item.Space]
-	if isKnown && !isState && !file.Erased {
-		return
+	switch file, _ := files.In(item); {
+	case file.Erased:
+		extend(m.States, item.Key+item.Value)
+		extend(m.Rewrites, item.Key+item.Value)
+	case isState:
+		extend(m.States, item.Key+item.Value)
+		if count := erase.DecodeState(item.Value).Rewrites; count > 0 {
+			extend(m.Rewrites, fmt.Sprint(count))
+		}
+	case !isKnown:
+		m.States[strings.Clone(item.Space)] = ""
 	}
-	former, present, _ := strings.Cut(mark, " ")
-	if isState || file.Erased {
-		former = checksum([]byte(former + item.Key + item.Value))
-	}
-	if file.Erased {
-		present = checksum([]byte(present + item.Key + item.Value))
-	} else if isState && erase.DecodeState(item.Value).Rewrites > 0 {
-		present = checksum(fmt.Append(nil, present, erase.DecodeState(item.Value).Rewrites))
-	}
-	m[strings.Clone(item.Space)] = former + " " + present
 }
 
 // erasedSince ignores new spaces, of which the earlier point has nothing.
 func (m erasureMarks) erasedSince(earlier erasureMarks) bool {
-	for space, mark := range earlier {
-		former, present, _ := strings.Cut(m[space], " ")
-		if _, was, hasBoth := strings.Cut(mark, " "); hasBoth && was != present || !hasBoth && mark != former {
+	is, was := m.Rewrites, earlier.Rewrites
+	if was == nil {
+		is, was = m.States, earlier.States
+	}
+	for space := range earlier.States {
+		if is[space] != was[space] {
 			return true
 		}
 	}
@@ -99,9 +106,10 @@ func (r *round) run(ctx context.Context, client *admin.Client, info *model.Backu
 	if err != nil {
 		return nil, err
 	}
-	c := contents{Manifest: *m, Parts: make([][]string, len(m.Parts)), Files: r.files, FileObjects: map[string]string{}, Marks: erasureMarks{}}
+	c := contents{Manifest: *m, Parts: make([][]string, len(m.Parts)), Files: r.files, FileObjects: map[string]string{}, erasureMarks: newErasureMarks()}
 	for _, marks := range r.marks {
-		maps.Copy(c.Marks, marks)
+		maps.Copy(c.Rewrites, marks.Rewrites)
+		maps.Copy(c.States, marks.States)
 	}
 	for _, file := range r.files {
 		c.FileObjects[file.Hash], _ = r.find(file.Hash)
@@ -125,7 +133,7 @@ func (r *round) commit(ctx context.Context, c *contents) error {
 	}
 	m := &c.Manifest
 	p := Point{Number: r.point, Began: m.Began, Finished: m.Finished, Erasures: r.lastErasures}
-	if c.Marks.erasedSince(r.lastMarks) {
+	if c.erasedSince(r.lastMarks) {
 		p.Erasures++
 	}
 	if p.Contents, err = r.split(ctx, bytes.NewReader(encoded)); err != nil {
@@ -137,7 +145,7 @@ func (r *round) commit(ctx context.Context, c *contents) error {
 }
 
 func (r *round) takePart(part int, body io.Reader, each func(command.Item)) (Part, error) {
-	r.marks[part] = erasureMarks{}
+	r.marks[part] = newErasureMarks()
 	file := io.MultiWriter(io.NewOffsetWriter(r.parts[part], 0), progressWriter(r.archive.progress))
 	return inspect(io.TeeReader(body, file), func(item command.Item) {
 		r.marks[part].add(item)
