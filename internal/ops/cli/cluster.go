@@ -243,6 +243,12 @@ revoked or what was erased. Every token but yours is then revoked, and you must 
 	})
 	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "let tokens go on working, even if nothing says which were revoked")
 	cmd.Args = cobra.ArbitraryArgs
+	cmd.PostRun = func(cmd *cobra.Command, _ []string) {
+		if !keepTokens {
+			cmd.PrintErrln("Unless the cluster has a file store outside its data directories, every token but yours is now revoked, " +
+				"and you must repeat any recent erasures.")
+		}
+	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged edits may be lost")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
