@@ -1275,6 +1275,23 @@ A file says so if its bug is still open.
 - [An upsert stripped an item that moved to a row of another space](upsert-strips-an-item-that-moves-to-another-crews-row.md)
 - [An upsert that corrected an item's text deleted its hidden photo](upsert-that-corrects-a-steps-text-deletes-its-hidden-photo.md)
 - [An upsert blanked the fields that an array's items left out](upsert-wipes-fields-that-an-arrays-items-leave-out.md)
+- [`cluster abandon` signed everybody out, and did not say so](abandon-signs-everybody-out-and-does-not-say-so.md)
+- [An amendment cannot repair a merge whose edit has left the history](amendment-cannot-repair-what-has-expired.md)
+- [A change to an item that a pending keep had brought back had a needless doubt](change-on-top-of-a-pending-keep-is-doubted.md)
+- [A new device compiled the whole catalog again for each of its entries](device-compiles-the-catalog-for-each-entry.md)
+- [An erased photo was still served from a store that another cluster had adopted](erased-photo-is-still-served-from-a-store-that-another-cluster-adopted.md)
+- [An erased record was served long after a recovery had got its file store](erased-record-is-served-long-after-the-store-is-mounted.md)
+- [An erasure after a restore waits for a device that had left the space](erasure-waits-for-a-device-that-had-left-the-space.md)
+- [An export lost an item whose former job then moved](export-loses-an-item-whose-former-job-then-moves.md)
+- [An export silently lacked moved jobs during a rolling upgrade](export-silently-lacks-moved-jobs-during-a-rolling-upgrade.md)
+- [The mark of an untranslated value in an item named the wrong writer or array](mark-in-an-item-names-the-wrong-writer.md)
+- [One failed request put a healthy space behind all failing ones](one-blip-makes-a-healthy-space-queue-behind-all-failing-ones.md)
+- [A trigger's passing refusal deleted a row, or stopped the sink](passing-trigger-error-deletes-rows-or-stops-the-sink.md)
+- [In an overload, devices' pings make leaders change and verdicts nearly stop](pings-starve-an-overloaded-node.md)
+- [After a rejected first item, an old app read no value although the array had one](rejected-first-item-leaves-a-gap.md)
+- [After a restore, two equal items that were added in turn became one](restore-makes-one-item-of-two-equal-additions.md)
+- [Going back to a follower of release 0.2 removed every restore point](rolling-back-the-follower-wipes-every-restore-point.md)
+- [A trigger kept an erased item in PostgreSQL](trigger-keeps-an-erased-item-in-postgres.md)
 
 ## Limits
 
