@@ -184,3 +184,16 @@ story("racing additions to an array keep their order", async () => {
   await visit(bo, ana);
   assert.deepEqual((await w.get(1, "jobs", "j")).checks, [{ text: "Seal" }, { text: "Valve" }]);
 });
+
+story("a held edit is released although the backup has no edit at all", async () => {
+  const w = await World.start([JOBS]);
+  w.backup();
+  const [ana, bo] = [await w.device(1), await w.device(1)];
+  await ana.s.jobs.create({ id: "j" });
+  await visit(ana);
+  await change(bo, "j", { status: "done" });
+  await w.restore();
+  await visit(bo, ana);
+  await released(w, bo);
+  assert.equal((await w.get(1, "jobs", "j")).status, "done");
+});

@@ -213,7 +213,7 @@ func wake(tx *lead.Tx, record lens.Key) bool {
 type holding struct{ isKnown, hasAny bool }
 
 func (w *work) holdsAny() bool {
-	if !w.holding.isKnown && (w.tx.Translator().Catalog().Rules() != nil || w.tx.Layout().Converted != 0 || len(w.tx.Epochs()) > 1) { // an upgrade and a restore hold edits too
+	if !w.holding.isKnown {
 		w.holding.isKnown = true
 		for range w.tx.Rows(HeldRows, heldRow, "") {
 			w.holding.hasAny = true

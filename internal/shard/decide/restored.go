@@ -87,10 +87,10 @@ const skipSlack, maxSkip = 1 << 10, lens.PendingPosition >> 6
 // their places, which came from that history's positions, and an entry that is added from now on must stand after them.
 func (w *work) passLostPositions() {
 	var last uint64
-	for i := 0; len(w.tx.Epochs()) > 1 && i < len(w.edit.Ops); i++ {
+	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		places := func(s *lens.Slot) bool { return s.IsOrder() && (op.Create || op.Find(s.ID) != nil) }
-		if !slices.ContainsFunc(w.tx.Translator().Slots(op.Table), places) {
+		if op.Again == nil && op.Seen.Cursor.Epoch == w.tx.Epoch() || !slices.ContainsFunc(w.tx.Translator().Slots(op.Table), places) {
 			continue
 		}
 		cursors := []lens.Cursor{op.Seen.Cursor}
