@@ -22,7 +22,7 @@ var (
 	// citation is a page that a comment or a message names.
 	citation = regexp.MustCompile(`\b(?:docs|journal|spec)/[\w-]+\.md\b`)
 	// expectedFailure is how Vitest and node:test mark one.
-	expectedFailure = regexp.MustCompile(`\b(?:test|it)\.fails\b|\{ todo\b`)
+	expectedFailure = regexp.MustCompile(`\b(?:test|it)\.fails\b|\{ todo\b|\bknownBug\(`)
 )
 
 func TestLinksLeadSomewhere(t *testing.T) {

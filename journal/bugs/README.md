@@ -1292,6 +1292,8 @@ A file says so if its bug is still open.
 - [After a restore, two equal items that were added in turn became one](restore-makes-one-item-of-two-equal-additions.md)
 - [Going back to a follower of release 0.2 removed every restore point](rolling-back-the-follower-wipes-every-restore-point.md)
 - [A trigger kept an erased item in PostgreSQL](trigger-keeps-an-erased-item-in-postgres.md)
+- [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [A split that was rolled back still merges two texts by their parts](withdrawn-split-cuts-a-text.md)
 
 ## Limits
 
@@ -1311,7 +1313,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) al
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
-- [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
 - [An item that comes back undoes an order or a removal in silence](items-that-come-back.md)
