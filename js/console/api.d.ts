@@ -142,7 +142,8 @@ declare namespace Api {
   type Space = { name: string; shard: number; head: number; records: number };
   type Op = { op: string; collection: string; id: string; set?: Fields };
   type Origin = { time: string; version: number; author: string; subject?: string };
-  type Event = Origin & { position: number; written: Op; translated: Op | null };
+  type Keep = { conflict: string; side: "lost" | "won" };
+  type Event = Origin & { position: number; written: Op; translated: Op | null; keep?: Keep };
   type Written = { position: number; version: number; author: string; written: Op };
   type History = Page & {
     history: Event[];
@@ -164,6 +165,7 @@ declare namespace Api {
     reason: string;
     position?: number;
     ops?: unknown[];
+    keep?: Keep;
     reapplied?: number;
   };
   type Write = {

@@ -111,6 +111,7 @@ paths:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
+        - { name: children, in: query, description: Adds what happened to the record's children in other collections., schema: { type: boolean } }
       responses:
         "200":
           description: A page of the history.
@@ -1574,6 +1575,7 @@ components:
                 properties:
                   written: { $ref: "#/components/schemas/Op" }
                   translated: { $ref: "#/components/schemas/Translated" }
+                  keep: { $ref: "#/components/schemas/Keep" }
                   previous: { $ref: "#/components/schemas/Fields" }
                   overwritten: { $ref: "#/components/schemas/Written" }
         conflicts: { type: array, items: { $ref: "#/components/schemas/Conflict" } }

@@ -61,6 +61,7 @@ func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 	}
 	q.Deleted, q.Bases = form&deleted != 0 && c.query.Get("deleted") == "true", c.query.Get("bases") == "true"
 	q.Frames, q.Writer = c.query.Get("frames") == "true", c.query.Get("writer")
+	q.WithChildren = c.query.Get("children") == "true"
 	if form&afterKey != 0 {
 		q.AfterKey = c.after()
 	}

@@ -34,8 +34,8 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 	if record == nil {
 		return model.History{}, s.noRecord(record)
 	}
-	h := &chronicle{pasts: s.newPasts(), item: item, wanted: map[lens.Key]*lens.Record{}}
-	h.gather(s.table, s.ID, record)
+	h := &chronicle{pasts: s.newPasts(), item: item, wanted: map[lens.Key]*lens.Record{}, apart: map[lens.Key]bool{}}
+	h.gather(s.table, s.ID, record, false)
 	s.worked = 0 // the same records are loaded again
 	_, h.page.Untranslated = s.document(s.ID, record)
 	return h.read(), nil
@@ -48,7 +48,9 @@ type chronicle struct {
 	item string
 	// wanted has the records that the history is about, as they are now.
 	wanted map[lens.Key]*lens.Record
-	page   model.History
+	// apart says which of those the reader shows in other collections, and not within the record.
+	apart map[lens.Key]bool
+	page  model.History
 	// arrivals have the writes that records brought from other spaces.
 	arrivals []arrival
 }
@@ -58,12 +60,26 @@ type arrival struct {
 	written  []model.Written
 }
 
-// gather wants a record, and the items of the lists that the reader shows in it.
-func (h *chronicle) gather(table *schema.Table, id string, record *lens.Record) {
-	h.wanted[lens.Key{Table: table.Slot, ID: id}] = record
-	for _, list := range h.t.Catalog().Version(h.Version).ListsOf(table) {
+// gather wants a record, and the items of the lists that the reader shows in it. If asked to, it wants its other children too.
+func (h *chronicle) gather(table *schema.Table, id string, record *lens.Record, isApart bool) {
+	key, version := lens.Key{Table: table.Slot, ID: id}, h.t.Catalog().Version(h.Version)
+	if h.wanted[key] != nil {
+		return
+	}
+	h.wanted[key], h.apart[key] = record, isApart
+	for _, list := range version.ListsOf(table) {
 		for itemID, item := range h.Children(list.Slot, list.Link.Slot, id) {
-			h.gather(list, itemID, item)
+			h.gather(list, itemID, item, isApart)
+		}
+	}
+	if !h.WithChildren || h.item != "" {
+		return
+	}
+	for i := range version.Tables {
+		if below := &version.Tables[i]; below.List == nil && below.Link != nil && below.Link.Table == table.Slot {
+			for childID, child := range h.Children(below.Slot, below.Link.Slot, id) {
+				h.gather(below, childID, child, true)
+			}
 		}
 	}
 }
@@ -141,14 +157,18 @@ func (h *chronicle) event(at entry, step *lens.Step) model.Event {
 	before := record.Clone()
 	switch {
 	case step.Op != nil:
-		event.Written = h.t.Describe(at.change.Version, step.Op)
+		event.Written, event.Keep = h.t.Describe(at.change.Version, step.Op), keepOf([]lens.Op{*step.Op})
 	case at.change.IsOwn():
 		event.Written, _ = describeOwn(h.t, step.Effect)
 	default: // an op on another record has reached this one
 		event.Written = h.t.Describe(at.change.Version, &at.Ops[step.Effect.Op])
 	}
 	for _, seen := range h.translate(step).ops() {
-		if strings.HasPrefix(seen.Collection+".", h.table.Collection()+".") && isWanted(seen.ID) {
+		isOwn := strings.HasPrefix(seen.Collection+".", h.table.Collection()+".") && isWanted(seen.ID)
+		if h.apart[step.Key] {
+			isOwn = event.Translated == nil || seen.ID == step.Key.ID
+		}
+		if isOwn {
 			event.Translated = &seen
 		}
 	}

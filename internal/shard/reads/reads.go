@@ -60,6 +60,8 @@ type Question struct {
 	IDs []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.
 	Deleted, Bases bool
+	// WithChildren asks [History] for the record's children too, which the version shows in collections of their own.
+	WithChildren bool `json:",omitempty"`
 	// Frames asks for each entry of the log as a device is sent it.
 	Frames bool
 	// Search, in lower case, limits a list of records to those that have it in their id or in any value.

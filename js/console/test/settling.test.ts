@@ -12,7 +12,7 @@ async function start() {
   const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
   writeFileSync(
     join(dir, "001.yaml"),
-    "{version: 1, steps: [{create: jobs, fields: {depth: int}}]}",
+    "{version: 1, steps: [{create: jobs, fields: {depth: int, width: int}}]}",
   );
   const [cluster, browser] = await Promise.all([
     startCluster("--migrations", dir),
@@ -23,17 +23,18 @@ async function start() {
     rmSync(dir, { recursive: true });
   });
   const space = `${cluster.url}/v1/spaces/${SPACE}`;
-  const post = (writer: string, seen: string, op: object) => {
-    const edits = [{ seq: 1, seen, ops: [{ collection: "jobs", id: "j", ...op }] }];
-    return fetch(`${space}/edits`, {
+  const send = (writer: string, edit: object) =>
+    fetch(`${space}/edits`, {
       method: "POST",
-      body: JSON.stringify({ version: 1, writer, edits }),
+      body: JSON.stringify({ version: 1, writer, edits: [{ seq: 1, ...edit }] }),
     });
-  };
+  const post = (writer: string, seen: string, op: object) =>
+    send(writer, { seen, ops: [{ collection: "jobs", id: "j", ...op }] });
   await post("office", "0", { op: "create", set: { depth: 1 } });
   const page = await browser.newPage();
   return {
     page,
+    send,
     post,
     open: (path: string) =>
       page.goto(`${cluster.url}/console/#/spaces/${path}&space=${SPACE}&version=1&collection=jobs`),
@@ -60,4 +61,32 @@ test("a side that gives way to later work is not called kept", async () => {
   expect(await page.getByText(/^Kept$|has written it since/).textContent()).toMatch(/new conflict/);
   await page.reload();
   expect(await page.getByText(/#5 (came after|gave way)/).textContent()).not.toMatch(/delete/);
+});
+
+test("a side is called kept although another field has a new conflict", async () => {
+  const { page, post, open } = await start();
+  await post("cleo", "1", { op: "update", set: { depth: 200 } });
+  await post("ana", "1", { op: "update", set: { depth: 100 } });
+  await open("record?id=j");
+  await page.route("**/edits", async (route) => {
+    await post("dev", "3", { op: "update", set: { width: 1 } });
+    await post("eve", "3", { op: "update", set: { width: 2 } });
+    await route.continue();
+  });
+  await page.getByRole("button", { name: "Keep" }).first().click();
+  expect(await page.getByText(/^Kept$|has written it since/).textContent()).toBe("Kept");
+});
+
+test("the history names a keep, and does not offer to apply one that came too late", async () => {
+  const { page, send, post, open, conflicts } = await start();
+  await post("cleo", "1", { op: "update", set: { depth: 200 } });
+  await post("ana", "1", { op: "update", set: { depth: 100 } });
+  const [{ conflict }] = await conflicts();
+  await send("dev", { keep: { conflict, side: "won" } });
+  await send("eve", { keep: { conflict, side: "lost" } });
+  await open("record?id=j");
+  const row = (edit: string) => page.locator(".history tr", { hasText: edit }).textContent();
+  expect(await row("#4")).toContain("the side that won");
+  expect(await row("#5")).toMatch(/the side that lost.*rejected/);
+  expect(await row("#5")).not.toContain("Apply again");
 });

@@ -50,7 +50,7 @@ interface Card {
 }
 
 function deletion(conflict: Conflict, live?: object): Card {
-  const what = describe(conflict.work ?? []);
+  const what = describe(conflict.work ?? [], "a change");
   if (live) return { what, since: "It has been brought back." };
   const choices = {
     "Bring back": () => conflict.keep("lost"),

@@ -1,7 +1,14 @@
 // What has become of this tablet's edits: waiting, rejected, or in conflict with another's.
 
-import type { RejectedEdit, SetAsideEdit } from "@shapeshift-sync/client";
-import { useConflicts, usePending, useRejected, useSetAside } from "@shapeshift-sync/react";
+import type { PendingEdit, RejectedEdit, SetAsideEdit } from "@shapeshift-sync/client";
+import {
+  useConflicts,
+  useDatabase,
+  usePending,
+  useRejected,
+  useSetAside,
+  useStatus,
+} from "@shapeshift-sync/react";
 import { Check, CircleX, Clock } from "lucide-react";
 import { Clash } from "./Clash";
 import { describe } from "./words";
@@ -20,12 +27,8 @@ export function Outbox() {
       {conflicts.map((conflict) => (
         <Clash key={conflict.key} conflict={conflict} />
       ))}
-      {pending.map(({ key, version, ops }) => (
-        <li key={key} className="pending">
-          <Clock />
-          <p>{describe(ops)}</p>
-          <small>pending, as v{version}</small>
-        </li>
+      {pending.map((edit) => (
+        <Pending key={edit.key} edit={edit} />
       ))}
       {pending.length === 0 && (
         <li className="clear">
@@ -36,10 +39,25 @@ export function Outbox() {
   );
 }
 
+function Pending({ edit }: { edit: PendingEdit }) {
+  const [status, { version }] = [useStatus(), useDatabase()];
+  // Edits are sent in order, so one that an unpublished build left behind holds up all the rest.
+  const blocks = status === "held" && edit.unpublished && edit.version !== version;
+  return (
+    <li className="pending">
+      <Clock />
+      <p>{describe(edit.ops)}</p>
+      <small>pending, as v{edit.version}</small>
+      {blocks && <button onClick={() => edit.setAside()}>Set aside</button>}
+    </li>
+  );
+}
+
 function Rejection({ edit }: { edit: RejectedEdit }) {
   // The server has kept such an edit, and applies it once the office has mended a rule.
   const held = edit.code === "rule_undecided";
   const state = held ? "Saved, and waiting for the office" : `Rejected: ${edit.reason}`;
+  const mayRetry = !held && !edit.reapplied && edit.code !== "conflict_closed";
   return (
     <li className="rejected">
       <CircleX />
@@ -47,7 +65,7 @@ function Rejection({ edit }: { edit: RejectedEdit }) {
         <b>{edit.reapplied ? "The office has applied this after all" : state}</b>
         {describe(edit.ops)}
       </p>
-      {!held && !edit.reapplied && <button onClick={() => edit.retry()}>Retry</button>}
+      {mayRetry && <button onClick={() => edit.retry()}>Retry</button>}
       <button onClick={() => edit.dismiss()}>Dismiss</button>
     </li>
   );

@@ -23,7 +23,6 @@ const LABELS: Record<Status, string> = {
 
 const ADVICE: Partial<Record<Status, string>> = {
   "needs-auth": "Edits are kept. If this lasts, sign out and sign in again to send them.",
-  held: "This version is not published yet. Its edits wait here until it is.",
   withdrawn: "This version was rolled back. It keeps syncing until it is retired.",
   "upgrade-required": "This version is retired. Edits are kept, and sent after an upgrade.",
   "different-cluster":
@@ -104,7 +103,10 @@ function Connection() {
 }
 
 function Advice() {
-  const [status, { storage }] = [useStatus(), useDetails()];
-  const advice = storage?.message ?? ADVICE[status];
+  const [status, { storage, reason }] = [useStatus(), useDetails()];
+  // A tablet can be held for several reasons, and its own version is only one of them.
+  const advice =
+    storage?.message ??
+    (status === "held" ? `Edits are kept here for now: ${reason}.` : ADVICE[status]);
   return advice && <p className="advice">{advice}</p>;
 }

@@ -13,23 +13,30 @@ export function labelOf(path: string): string {
   return words.join(" ").replace(/^./, (first) => first.toUpperCase());
 }
 
-export const rounded = (amount: number) => String(Number(amount.toFixed(2)));
+/** Only a measurement is rounded, since a change of units gives it digits that mean nothing. */
+export const figure = (amount: number, unit?: string) =>
+  String(unit ? Number(amount.toFixed(2)) : amount);
 
 /** Lists what a record, or a part of one, has at some dotted paths. */
 export function valuesOf(record: object, paths: readonly string[]): string {
   const words = (path: string) => {
     const value = path.split(".").reduce((outer: any, name) => outer?.[name], record) ?? null;
-    if (typeof value === "number") return `${rounded(value)} ${unitOf(path) ?? ""}`.trim();
+    const unit = unitOf(path);
+    if (typeof value === "number") return `${figure(value, unit)} ${unit ?? ""}`.trim();
     return value === null ? "nothing" : JSON.stringify(value);
   };
   return paths.map(words).join(", ");
 }
 
-/** Says what an edit does, in the words of the version that wrote it. */
-export function describe(ops: readonly NamedOp[]): string {
+/** Says what an edit does, in the words of the version that wrote it. A keep sets nothing. */
+export function describe(
+  ops: readonly NamedOp[],
+  ifNothing = "keep one side of a conflict",
+): string {
   const words = ({ op, collection, set = {} }: NamedOp) =>
     op === "update"
       ? Object.entries(set).map(([field, value]) => `${field} = ${JSON.stringify(value)}`)
       : `${op} in ${collection}`;
-  return ops.flatMap(words).join(", ");
+  if (ops.length === 0) return "an edit that this version cannot show";
+  return ops.flatMap(words).join(", ") || `${ifNothing} in ${ops[0].collection}`;
 }

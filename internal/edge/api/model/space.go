@@ -140,6 +140,8 @@ type Event struct {
 	Origin
 	Written    lens.NamedOp `json:"written"`
 	Translated *Translated  `json:"translated"` // nil if the reader's version sees nothing of it
+	// Keep is set if the op settles a conflict. Written is then an update that sets nothing.
+	Keep *Keep `json:"keep,omitempty"`
 	// Previous is what the fields that it set at the reader's version held before.
 	Previous Document `json:"previous,omitempty"`
 	// Overwritten has the writes that it left with no effect at any version.

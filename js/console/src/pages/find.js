@@ -85,13 +85,17 @@ export async function findPage({ params, signal }) {
     .map(({ name }) => name)
     .filter((name) => name.toLowerCase().includes(within.toLowerCase()));
   const total = `${plural(left.length, "space")}${complete ? "" : ", which are not all"}`;
+  const scope =
+    catalog.versions.length > 1
+      ? `, as version ${version} shows them. Another version may show other fields.`
+      : "";
   let searched = 0;
   const report = () =>
     fill(
       progress,
       hasMore
         ? `More than ${count(MAX_FOUND)} match, and only ${count(MAX_FOUND)} are shown. Narrow the search.`
-        : `${count(body.childElementCount)} found in ${count(searched)} of ${total}`,
+        : `${count(body.childElementCount)} found in ${count(searched)} of ${total}${scope}`,
     );
   async function work() {
     for (let space; !isOver() && (space = left.shift()); report()) {

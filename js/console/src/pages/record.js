@@ -16,6 +16,7 @@ import {
   chip,
   field,
   fields,
+  settlement,
   spaceLink,
   standing,
   tint,
@@ -28,7 +29,7 @@ import {
 /**
  * @typedef {{ space: string, tables: number[], id: string }} Key a table's slot outlasts its names
  * @typedef {{ path: string, value?: unknown, untranslated?: boolean, collection?: string }} Item
- * @typedef {{ version: Api.Version, name?: string, shownIn?: string, cells: Map<number, Item[]> }} Column
+ * @typedef {{ version: Api.Version, name?: string, shownIn?: string, absence?: string, cells: Map<number, Item[]> }} Column
  */
 
 /** @param {Visit} visit */
@@ -63,14 +64,13 @@ export async function recordPage({ params }) {
     return [top, h("div.card", empty("This record has moved", link))];
   }
   const exists = columns.some(({ cells }) => cells.size > 0);
+  const absence = columns.find(({ version }) => version.version === reader)?.absence;
   return [
     top,
     card(
       "In every version",
       exists && "Tinted where a version differs from its parent",
-      exists
-        ? comparison(catalog, space, columns)
-        : empty("No version shows this record", "It is deleted or erased, or never existed."),
+      exists ? comparison(catalog, space, columns) : empty("No version shows this record", absence),
     ),
     historyCard(catalog, key, columns, reader),
   ];
@@ -91,11 +91,13 @@ async function read(catalog, version, key, lineage) {
   const cells = new Map();
   /** @type {string[]} */
   const found = [];
+  let absence;
   for (const { name, fields } of showing) {
     const url = inSpace(key.space, "records", name, key.id);
     const response =
       !found.includes(name) && (await call(url, at(version.version)).catch(unlessMissing));
-    if (!response) continue;
+    if (response instanceof Problem) absence ??= response.message;
+    if (!(response instanceof Response)) continue;
     found.push(name);
     const record = await response.json();
     const flagged = response.headers.get("Shapeshift-Untranslated")?.split(", ") ?? [];
@@ -113,12 +115,12 @@ async function read(catalog, version, key, lineage) {
     }
   }
   const shownIn = found[0] ?? showing[0]?.name;
-  return { version, name: found.join(", ") || shownIn, shownIn, cells };
+  return { version, name: found.join(", ") || shownIn, shownIn, absence, cells };
 }
 
 /** @param {unknown} error */
 function unlessMissing(error) {
-  if (error instanceof Problem && error.code === "no_record" && !error.movedTo) return undefined;
+  if (error instanceof Problem && error.code === "no_record" && !error.movedTo) return error;
   throw error;
 }
 
@@ -232,8 +234,8 @@ function events(catalog, { space, id }, collection, version) {
     fields(op.set),
   ];
   /** @param {Api.History["history"][number]} event */
-  const effect = ({ written, translated }) => [
-    change(written),
+  const effect = ({ written, translated, keep }) => [
+    [keep && settlement(keep), change(written)],
     translated ? change(translated) : h("span.muted", "It sees nothing of this"),
   ];
   /** @param {Api.Rejection} rejection */
@@ -263,7 +265,7 @@ function events(catalog, { space, id }, collection, version) {
   let pages = 0; // writes that are older than the log belong at the top only
   return paged({
     path: inSpace(space, "records", collection, id, "history"),
-    query: at(version),
+    query: { ...at(version), children: true },
     columns: ["Edit", "Writer", "As written", `As version ${version} reads it`],
     rows: (/** @type {Api.History} */ { history, earlier = [], rejected = [], conflicts = [] }) => [
       ...(pages++ === 0 ? earlier : []).map((write) => [

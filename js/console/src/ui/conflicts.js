@@ -7,6 +7,7 @@ import { rejectedOps } from "./rejected.js";
 import { field, writer } from "./values.js";
 
 /** @typedef {{ space: string, catalog: Api.Catalog, version: number }} Place where the page reads */
+/** @typedef {{ author: string, after: string }} Sent an edit's writer, and the cursor from before it */
 
 /**
  * Returns what each side of a conflict did, the loser first.
@@ -22,11 +23,11 @@ export function sides(place, conflict) {
    * @returns {HTMLElement}
    */
   function keeping(side, label) {
-    /** @param {string} before */
-    async function result(before) {
+    /** @param {Sent} sent */
+    async function result(sent) {
       offers[side === "lost" ? "won" : "lost"].remove();
       if (side === "won") return badge("good", "Kept");
-      return isDelete ? restored(place, conflict) : kept(place, conflict, before);
+      return isDelete ? restored(place, conflict) : kept(place, sent);
     }
     return editing(place, label, result, { keep: { conflict: conflict.conflict, side } });
   }
@@ -75,13 +76,12 @@ async function restored({ space, version }, { collection, id }) {
 /**
  * Says whether a lost side has come back. It gives way to anything that was written after its conflict.
  * @param {Place} place
- * @param {Api.Conflict} conflict
- * @param {string} after the cursor from before the keep
+ * @param {Sent} keep
  */
-async function kept({ space, version }, { collection, id }, after) {
+async function kept({ space, version }, { author, after }) {
   /** @type {{ conflicts: Api.Conflict[] }} */
   const { conflicts } = await get(inSpace(space, "conflicts"), { ...at(version), after });
-  return conflicts.some((other) => other.collection === collection && other.id === id)
+  return conflicts.some(({ lost }) => lost.author === author)
     ? notice("warn", "Somebody has written it since. That stays, and there is a new conflict.")
     : badge("good", "Kept");
 }
@@ -90,7 +90,7 @@ async function kept({ space, version }, { collection, id }, after) {
  * Returns a button that makes one edit. It has a writer of its own, so it is safe to press again.
  * @param {Place} place
  * @param {string} label
- * @param {(before: string) => Promise<HTMLElement>} done says what came of it, given the cursor from before it
+ * @param {(sent: Sent) => Promise<HTMLElement>} done says what came of it
  * @param {object} edit in the page's version
  */
 function editing({ space, catalog, version }, label, done, edit) {
@@ -108,7 +108,7 @@ function editing({ space, catalog, version }, label, done, edit) {
       edits,
     });
     const [{ status, reason }] = answer.verdicts;
-    if (status === "applied") return done(seen);
+    if (status === "applied") return done({ author, after: seen });
     author = name(); // a verdict never changes, so another try must be another edit
     throw new Error(reason);
   });

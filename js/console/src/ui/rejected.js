@@ -3,16 +3,17 @@
 import { get, inSpace, post } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { action, badge } from "./parts.js";
-import { fields, value } from "./values.js";
+import { fields, settlement, value } from "./values.js";
 
 /** Edits that were rejected on these grounds would be rejected again, whatever has changed since. */
-const FINAL = ["invalid", "too_large"];
+const FINAL = ["invalid", "too_large", "conflict_closed"];
 
 /**
  * Shows the ops of a rejected edit, which need not be valid ops.
- * @param {Pick<Api.Rejection, "ops">} rejection
+ * @param {Pick<Api.Rejection, "ops" | "keep">} rejection
  */
-export function rejectedOps({ ops }) {
+export function rejectedOps({ ops, keep }) {
+  if (keep) return settlement(keep);
   if (!ops) return h("span.muted", "Not kept");
   return ops.map((each) => {
     const { op, collection, id, set } = Object(each);

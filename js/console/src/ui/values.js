@@ -64,6 +64,10 @@ export const fields = (set = {}) =>
     flatten(set).map(([name, content]) => field(name, content)),
   );
 
+/** @param {Api.Keep} keep */
+export const settlement = ({ side }) =>
+  h("div.op", badge("accent", "keep"), `the side that ${side} a conflict`);
+
 /** @param {{ version: number, author?: string, subject?: string }} origin */
 export const writer = ({ version, author, subject }) =>
   h("span.writer", chip(version), h("span", { title: author }, subject || author));

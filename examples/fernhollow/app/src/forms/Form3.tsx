@@ -17,7 +17,7 @@ export function Form3({ id }: { id: string }) {
       <Text label="Postcode" {...field("postcode")} />
       <Choice label="Status" options={STATUSES} {...field("status")} />
       <Text label="Inspector" {...field("inspector")} />
-      <Amount label="Priority" {...field("priority")} />
+      <Amount label="Priority" whole {...field("priority")} />
       <Amount label="Pressure" unit="psi" {...field("pressure_psi")} />
       <Amount label="Depth" unit="cm" {...field("depth_cm")} />
       <Text label="Location" {...field("location")} />

@@ -55,7 +55,7 @@ function Since5({ id, children }: { id: string; children: ReactNode }) {
         value={record.inspectors?.join(", ") ?? null}
         save={saveInspectors}
       />
-      <Amount label="Priority" {...field("priority")} />
+      <Amount label="Priority" whole {...field("priority")} />
       <Amount label="Pressure" unit="kPa" {...field("pressure_kpa")} />
       {children}
       <Text label="Notes" span={6} {...field("notes")} />

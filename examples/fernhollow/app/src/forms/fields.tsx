@@ -1,7 +1,7 @@
 // Inputs that show a record's value, and save one edit when the user has finished with them.
 
 import { useEffect, useState } from "react";
-import { rounded } from "../words";
+import { figure } from "../words";
 
 interface Props<T> {
   label: string;
@@ -64,11 +64,20 @@ function unlessNumber(text: string) {
   return isNumber ? undefined : `“${text}” is not a number like 12.5, so it was not saved.`;
 }
 
+function unlessWhole(text: string) {
+  const isWhole = !unlessNumber(text) && Number.isSafeInteger(Number(text));
+  return isWhole ? undefined : `“${text}” is not a whole number like 2, so it was not saved.`;
+}
+
+type AmountProps = Props<number> & { unit?: string; whole?: boolean };
+
 /** It takes text, because an input of type number reports "53-" as empty and "1,5" as 15. */
-export function Amount({ value, save, ...props }: Props<number> & { unit?: string }) {
+export function Amount({ value, save, whole, ...props }: AmountProps) {
   const saveText = (text: string | null) => save(text?.trim() ? Number(text) : null);
-  const text = value === null ? null : rounded(value);
-  return <Text {...props} value={text} save={saveText} objection={unlessNumber} />;
+  const text = value === null ? null : figure(value, props.unit);
+  return (
+    <Text {...props} value={text} save={saveText} objection={whole ? unlessWhole : unlessNumber} />
+  );
 }
 
 export function Choice<T extends string>(props: Props<T> & { options: readonly NoInfer<T>[] }) {
