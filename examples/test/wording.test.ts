@@ -2,15 +2,18 @@
 
 import { expect, test } from "vitest";
 import { crew, start } from "./stage";
+import { PATIENCE } from "./tablet";
 
 async function signedIn() {
-  const page = await (await start()).visit();
+  const { app, visit } = await start();
+  const page = await visit();
   const [ana, ben, cleo] = await crew(page);
-  return { page, ana, ben, cleo };
+  return { app, page, ana, ben, cleo };
 }
 
-test("an edit of an unpublished version is named as the hold-up, and can wait aside", async () => {
-  const { page, ben, cleo } = await signedIn();
+/** An edit that Cleo made on the unpublished version 6 holds up one of version 5. */
+async function heldUp() {
+  const { app, page, ben, cleo } = await signedIn();
   await cleo.press("Upgrade to v6");
   await cleo.is("Held");
   await cleo.type("Notes", "Seized");
@@ -19,6 +22,18 @@ test("an edit of an unpublished version is named as the hold-up, and can wait as
   await cleo.shows({ Depth: "120" });
   await cleo.type("Priority", "1");
   await cleo.is("Held");
+  return { app, page, ben, cleo };
+}
+
+test.fails("a tablet that waits for an unpublished version is not listed as syncing", async () => {
+  const { app } = await heldUp();
+  const listed = async () => (await app.command("devices", "--subject", "cleo")).stdout;
+  await expect.poll(listed, PATIENCE).toMatch(/version 5,.*pending +[12] edit/s);
+  expect(await listed()).not.toContain(": syncing");
+});
+
+test("an edit of an unpublished version is named as the hold-up, and can wait aside", async () => {
+  const { page, ben, cleo } = await heldUp();
   const advice = cleo.screen.locator(".advice");
   expect(await advice.textContent()).toContain("an edit waits for the version 6");
   await cleo.press("Set aside");

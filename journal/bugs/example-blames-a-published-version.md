@@ -10,4 +10,4 @@
 
 **Test.** `examples/test/wording.test.ts`, which failed without the fix.
 
-**Cost.** None. The console's list of devices is unchanged, and does not say why such a tablet waits.
+**Cost.** None. The list of devices still calls such a tablet `syncing`, which a test in that file expects to fail.
