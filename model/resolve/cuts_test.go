@@ -148,9 +148,6 @@ func TestAWriteOfAPartAndOneOfItsWholeDropNoPieceInSilence(t *testing.T) {
 
 func TestACutWholeOnTopOfARejectedOneDropsNoPiece(t *testing.T) {
 	forEachCut(t, func(t *testing.T, f cutField, base, rejected []string) {
-		if f.isText && sameMembers(base, rejected) {
-			return // see TestARejectedSwapOfPartsLeavesNoTrace
-		}
 		for _, second := range smallChanges(rejected, "y") {
 			r := f.start(base)
 			r.save(r.ana, f.whole, f.spell(rejected))
