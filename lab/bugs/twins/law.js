@@ -1,5 +1,5 @@
 // The law of twin stories. A disturbed story ends with the values of the undisturbed one, and its lists in the same order.
-// A field may differ only if a conflict that the undisturbed story lacks is about it. No edit stays rejected, and every loser is still told.
+// A field may differ only if a conflict that the undisturbed story lacks is about it. No edit stays rejected, and every loser is still told of each field.
 import { show } from "../world.js";
 import { JOBS } from "./stories.js";
 
@@ -49,6 +49,8 @@ function isOrdered({ deeds, kind }, job, a, b) {
 const nameOf = ({ id, kind, fields, lost, won }) =>
   [id, kind, fields, lost.subject, won.subject].join(" ");
 
+const fieldsOf = ({ fields }) => fields.map((path) => path.split(".")[0]);
+
 /** Returns the conflicts of one end that have no counterpart in another. */
 function onlyIn(end, other) {
   const known = other.conflicts.map(nameOf);
@@ -78,7 +80,7 @@ function* untold(before, after, counts) {
     const [wanted, found] = [valuesOf(before, job, counts), valuesOf(after, job, counts)];
     if (!wanted !== !found) yield `${job} is deleted in only one story`;
     for (const field of wanted && found ? Object.keys(wanted) : []) {
-      const isTold = news.some(({ fields }) => fields.some((path) => path.split(".")[0] === field));
+      const isTold = news.flatMap(fieldsOf).includes(field);
       if (found[field] !== wanted[field] && !isTold)
         yield `${job}.${field} is ${found[field]}, not ${wanted[field]}`;
     }
@@ -97,9 +99,11 @@ export function breachesOf([plain, disturbed]) {
   if (disturbed.around.length > 0) breaches.push(...untold(...disturbed.around, () => true));
   for (const conflict of onlyIn(plain, disturbed)) {
     const { id, lost } = conflict;
-    const isTold = disturbed.conflicts.some(
+    const told = disturbed.conflicts.filter(
       (other) => other.id === id && other.lost.subject === lost.subject,
     );
+    const named = told.flatMap(fieldsOf);
+    const isTold = told.length > 0 && fieldsOf(conflict).every((field) => named.includes(field));
     if (!isTold && !isAboutRemovedItem(plain, conflict))
       breaches.push(`${lost.subject} is not told of ${show(conflict)}`);
   }
