@@ -265,6 +265,13 @@ for (const d of devices) d.tell({ writing: false, mortal: false, online: true })
 await sleep(2000);
 for (const d of devices) await d.up.then(() => d.tell({}));
 for (let pass = 0; pass < 4; pass++) await Promise.all(devices.map((d) => d.ask("repeat")));
+// The last retries may have brought back records that held edits await. The server releases those at its next poll, which comes each second.
+for (let known, released; known === undefined || released !== known;) {
+  if ((known = released) !== undefined) await sleep(3000);
+  const kept = await Promise.all(SPACES.map((space) => c.all(space, "rejections", "rejections")));
+  released = kept.flat().filter((x) => x.reapplied).length;
+  say("released", released);
+}
 devices.push(...["new1", "new2"].map((a) => device(a, { online: true })));
 await Promise.all([...devices.map((d) => d.ask("final")), ...others.map((x) => x.final?.())]);
 
