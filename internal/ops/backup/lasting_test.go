@@ -256,6 +256,10 @@ func TestADamagedNoteDoesNotCloseARecoveredCluster(t *testing.T) {
 		if s.isRevokedAt(s.URLs[0], earlier) != mayRevoke {
 			t.Errorf("with %s damaged, an earlier token is revoked: %v", name, !mayRevoke)
 		}
+		// A revocation covers the whole of its second.
+		for end := time.Now().Add(patience); s.isRevokedAt(s.URLs[0], key.sign(auth.Grant{Subject: "ana"})) && time.Now().Before(end); {
+			time.Sleep(100 * time.Millisecond)
+		}
 		must.Get((&admin.Client{URLs: s.URLs, Token: key.sign(auth.Grant{Subject: "ana"}), Patience: patience}).Catalog(s.ctx))
 	}
 }

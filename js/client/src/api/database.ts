@@ -20,7 +20,7 @@ import type { Layer } from "../replica/pending.js";
 import type { RowWrite } from "../storage/storage.js";
 import { changeEpoch, forget, keep, markDamaged, unmarkedDamage } from "../store/copies.js";
 import { DEVICE, device, QUEUE, updateDevice } from "../store/layout.js";
-import { READERS, SENT, SIGN_OUTS } from "../store/layout.js";
+import { READERS, REJECTED, SENT, SIGN_OUTS } from "../store/layout.js";
 import { lastOfEditsSoFar, undecided } from "../store/queue.js";
 import { removeReader, signIn } from "../store/readers.js";
 import type { Store } from "../store/store.js";
@@ -389,16 +389,29 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private async milestones(): Promise<Milestones> {
     let { user } = this; // if they sign out, it waits until they are back and their edits have gone
     await this.editor.saved();
-    const passed = this.link.sync(); // beside the edits, and not a round trip after them
+    let passed = this.link.sync(); // beside the edits, and not a round trip after them
+    const metErasures = () =>
+      [...this.store.rows.all(REJECTED)].filter(([, { code }]) => code === "record_erased").length;
+    let met = metErasures();
     await this.store.refresh();
     const last = lastOfEditsSoFar(this.store.rows);
+    const hasVerdicts = () => {
+      const [front] = undecided(this.store.rows, (user ||= this.user));
+      return !front || front[0] > last();
+    };
     return {
-      hasVerdicts: () => {
-        const [front] = undecided(this.store.rows, (user ||= this.user));
-        return !front || front[0] > last();
-      },
+      hasVerdicts,
       // The feed brings an applied edit by itself, with its conflicts.
       hasReceived: () => {
+        if (met < Infinity && hasVerdicts()) {
+          // Only a barrier that follows such a verdict has the device ask which records are erased.
+          const isDue = metErasures() > met;
+          met = Infinity;
+          if (isDue) {
+            passed = () => false; // since asking may check this again
+            passed = this.link.sync();
+          }
+        }
         const { situation } = this;
         const holdsAll =
           (passed("passed") && isCaughtUp(situation)) || (passed("reached") && isSound(situation));
