@@ -17,6 +17,8 @@ CI ran only `make test`. So we ran each long check once on 677779cf, with seed 1
 - The drill of `cluster abandon` has no file store and goes on with a device's token, so it gives `--keep-tokens`.
 - The probe of churn erases in a restored cluster to which no device comes, so it gives `now` there.
 
+`TestADamagedNoteDoesNotCloseARecoveredCluster` failed once in CI, since a fresh token was refused as revoked. It passed 192 further runs. We infer that the token was signed in the second that the revocation covers, so the test now signs anew until that has passed. Nobody else has read this change.
+
 One probe of the first audit also gave up waiting for a request of 40 MB, with a load of over 100 on 32 cores. That was not traced.
 
 ## Checks that were made stricter

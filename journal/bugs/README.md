@@ -1294,6 +1294,14 @@ A file says so if its bug is still open.
 - [A trigger kept an erased item in PostgreSQL](trigger-keeps-an-erased-item-in-postgres.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A split that was rolled back still merges two texts by their parts](withdrawn-split-cuts-a-text.md)
+- [The console did not say why it showed no record](console-does-not-say-why-a-record-is-absent.md)
+- [An inspection's history lost its photos once they had their own collection](console-history-lacks-extracted-children.md)
+- [The console said that a kept value had been overwritten, when it had not](console-keep-warns-of-an-unrelated-conflict.md)
+- [The example app blamed a published version, and offered no way out](example-blames-a-published-version.md)
+- [A photo that raced with a delete gave a card with no description](example-card-of-a-photo-is-blank.md)
+- [The example app rounded a latitude, and refused a priority in a programmer's words](example-rounds-a-latitude.md)
+- [A keep was shown as a blank](keep-shows-as-a-blank.md)
+- [`synced()` resolved while a rejected edit still had erased values](synced-before-a-rejected-edit-loses-erased-values.md)
 
 ## Limits
 
