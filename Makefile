@@ -159,6 +159,7 @@ test-upgrade: test-upgrade-records test-upgrade-stories test-upgrade-devices
 test-upgrade-devices: export SHAPESHIFT_OLD := $(RELEASE_01)
 test-upgrade-devices: build lab-godevice $(SDK) $(RELEASE_01)/$(SDK)
 	cd lab/bugs && node --test --test-reporter=spec --test-name-pattern='release 0\.1' twins.test.js upgraded-*.test.js
+	cd lab/bugs && node --test --test-reporter=spec restores-and-upgrades-still-open.test.js
 
 test-upgrade-records: $(RELEASE_01)/$(BIN)
 	cp internal/ops/upgrade/testdata/record.go $(RELEASE_01) && go run -C $(RELEASE_01) record.go 400 histories.zst

@@ -1302,6 +1302,7 @@ A file says so if its bug is still open.
 - [The example app rounded a latitude, and refused a priority in a programmer's words](example-rounds-a-latitude.md)
 - [A keep was shown as a blank](keep-shows-as-a-blank.md)
 - [`synced()` resolved while a rejected edit still had erased values](synced-before-a-rejected-edit-loses-erased-values.md)
+- [After a restore, a pending edit lands on a new job with the lost id](pending-edit-lands-on-a-job-that-took-the-lost-id.md)
 
 ## Limits
 

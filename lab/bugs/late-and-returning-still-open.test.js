@@ -50,3 +50,16 @@ knownBug("a job stays on show while its new space cannot be read", /neither spac
   await ana.catchUp();
   assert.ok(ana.s.jobs.get("j") ?? ana.db.space(to).jobs.get("j"), "it shows in neither space");
 });
+
+knownBug("a pending edit spares a new job with the lost one's id", /has landed/, async () => {
+  const w = await World.start([JOBS]);
+  await w.post(1, { ...job("create"), id: "older" });
+  w.backup();
+  await w.post(1, job("create"));
+  const bo = (await w.device(1)).off();
+  await bo.s.jobs.update("j", { title: "Pump" });
+  await w.restore();
+  await w.post(1, job("create"), { writer: "again" });
+  await bo.sync();
+  assert.equal((await w.get(1, "jobs", "j")).title, null, "the edit has landed on the new job");
+});
