@@ -1303,6 +1303,7 @@ A file says so if its bug is still open.
 - [A keep was shown as a blank](keep-shows-as-a-blank.md)
 - [`synced()` resolved while a rejected edit still had erased values](synced-before-a-rejected-edit-loses-erased-values.md)
 - [After a restore, a pending edit lands on a new job with the lost id](pending-edit-lands-on-a-job-that-took-the-lost-id.md)
+- [A backup from the middle of an upgrade failed to restore](backup-made-during-the-upgrade-fails-to-restore.md)
 
 ## Limits
 

@@ -4,10 +4,10 @@
 
 **How it showed.** Bo closed a job offline. A restore lost the job, and the office gave its number to another. His edit closed that one, and nobody was told.
 
-**Cause.** The leader's shortcut skips [the check that rejects a returning edit](returning-edit-lands-on-a-job-that-took-the-id-first.md).
+**Cause.** The leader's shortcut skipped [the check that rejects a returning edit](returning-edit-lands-on-a-job-that-took-the-id-first.md).
 
-**Fix.** There is none yet. Commit c64f3504 had such edits take the full steps, and was taken back. A rebuild by `shapeshift dev` also creates every record anew, so it then rejected an ordinary increment. It also made a pending edit show on a record to which it was then not applied, which an existing test forbids. By reasoning, an edit that takes the full steps for another reason is still rejected after such a rebuild.
+**Fix.** Such edits take the full steps. **The bug is still open in a space that the backup lacks,** for returning edits too, since the check passes the records of a space's first epoch. Commit 47dea5e4 ended that exception, and we took that back. A rebuild by `shapeshift dev` also creates every record anew, and an ordinary increment was then not applied. We first took back the wrong one of the two changes.
 
-**Test.** It is in `lab/bugs/late-and-returning-still-open.test.js`, and is expected to fail.
+**Test.** `lab/bugs/returning-edits.test.js`. The open case is in `lab/bugs/late-and-returning-still-open.test.js`.
 
-**Cost.** None.
+**Cost.** Every edit that was pending across a restore takes the full steps.

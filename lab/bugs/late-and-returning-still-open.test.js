@@ -51,9 +51,8 @@ knownBug("a job stays on show while its new space cannot be read", /neither spac
   assert.ok(ana.s.jobs.get("j") ?? ana.db.space(to).jobs.get("j"), "it shows in neither space");
 });
 
-knownBug("a pending edit spares a new job with the lost one's id", /has landed/, async () => {
+knownBug("an edit spares a namesake in a space that the backup lacks", /has landed/, async () => {
   const w = await World.start([JOBS]);
-  await w.post(1, { ...job("create"), id: "older" });
   w.backup();
   await w.post(1, job("create"));
   const bo = (await w.device(1)).off();

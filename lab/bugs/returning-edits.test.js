@@ -197,3 +197,15 @@ story("a held edit is released although the backup has no edit at all", async ()
   await released(w, bo);
   assert.equal((await w.get(1, "jobs", "j")).status, "done");
 });
+
+story("a pending edit does not land on a new job with the lost one's id", async () => {
+  const [w, , bo] = await start();
+  const create = { op: "create", collection: "jobs", id: "k" };
+  await w.post(1, create);
+  await visit(bo);
+  await bo.s.jobs.update("k", { status: "done", used: 3 });
+  await w.restore();
+  await w.post(1, create, { writer: "again" });
+  await bo.sync();
+  assert.deepEqual(codes(bo), ["record_missing"]);
+});

@@ -49,7 +49,7 @@ func (d *decision) checkSuccessors() *lens.Error {
 	isNew := func(create *field.Actor) bool {
 		hasReturned := create.Repeats || create.Seen.Cursor.Epoch != 0 && create.Seen.Cursor.Epoch != create.Epoch && !create.Program
 		// Two devices that create one id mean one record, but a held op's author may have entered her work again.
-		return !hasReturned && (isHeld || create.Program) && !create.Op.IsZero() && (create.Epoch == d.by.Epoch || lens.CompareEpochs(create.Epoch, read) > 0)
+		return !hasReturned && (isHeld || create.Program) && create.Epoch != d.lineage[0] && (create.Epoch == d.by.Epoch || lens.CompareEpochs(create.Epoch, read) > 0)
 	}
 	named := d.parentsByID()
 	if !op.Create && op.Needs.IsZero() {

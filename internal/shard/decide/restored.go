@@ -120,11 +120,16 @@ func (w *work) awaitsReturn(e *edit, problem *lens.Error) *lens.Error {
 	hadIt := func(op lens.Op) bool {
 		isOwn := !op.Needs.IsZero() && op.Key == e.missing ||
 			slices.ContainsFunc(op.Parents, func(p lens.Parent) bool { return !p.Needs.IsZero() && p.Key == e.missing })
-		return !isOwn && !op.Program && op.Seen.Cursor.Epoch != 0 && op.Seen.Cursor.Epoch != w.tx.Epoch()
+		return !isOwn && w.predatesRestore(&op)
 	}
 	if e.missing.ID == "" || e.isSetAside || !w.hasReturned() && slices.ContainsFunc(w.edit.Ops, func(op lens.Op) bool { return !hadIt(op) }) ||
 		w.config.MayAwaitReturns != nil && !w.config.MayAwaitReturns() {
 		return problem
 	}
 	return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
+}
+
+// predatesRestore reports whether a device made an op on a copy from an earlier epoch, whose records may have been lost.
+func (w *work) predatesRestore(op *lens.Op) bool {
+	return !op.Program && op.Seen.Cursor.Epoch != 0 && op.Seen.Cursor.Epoch != w.tx.Epoch()
 }
