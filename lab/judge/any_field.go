@@ -24,6 +24,11 @@ func (r *record) judgeAnyField(field []*lens.Slot, writes []change) {
 			continue
 		}
 		owed := without(leavesOf(w.value), w.base, r.read(w.slot))
+		for _, c := range r.conflicts[r.key] { // a conflict over an array may name her earlier edit, and then has her later values too
+			if len(owed) > 0 && c.Lost.Author == w.by.author && slices.ContainsFunc(c.Lost.Sets, isAboutField) {
+				owed = without(owed, r.read(w.slot, c.Lost.Sets...))
+			}
+		}
 		for _, later := range writes[i+1:] {
 			if len(owed) == 0 || later.by.saw(w.by, later.slot) {
 				owed = nil
