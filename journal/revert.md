@@ -29,7 +29,7 @@ A revert's writer has a name that spells its selection. The replay leaves out su
 - Two scripts can be reverted in either order.
 - A revert can be reverted, and then made again.
 - If the revert overwrites a colleague's racing edit, the next pass puts her value back. If it deletes a record on which she was working, the next pass restores that.
-- Two reverts that race both subtract from a sum, and the next pass adds one back.
+- Two reverts that raced both subtracted from a sum, and the next pass added one back. An interrupted run makes no next pass, so [the leader now drops the second write](bugs/interrupted-revert-undoes-a-sum-twice.md).
 
 Nothing stops another writer from taking such a name. That affects only the fields which it writes, and only when somebody reverts other work on them.
 

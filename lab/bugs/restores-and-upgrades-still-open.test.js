@@ -1,10 +1,8 @@
 // Open bugs of devices' edits across a restore or the upgrade, and of reverts. docs/known-issues.md describes them.
 // Those of the upgrade are skipped unless SHAPESHIFT_OLD names a built checkout of release 0.1.
 import assert from "node:assert/strict";
-import { execFileSync, spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
+import { execFileSync, spawnSync } from "node:child_process";
 import fs from "node:fs";
-import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath, pathToFileURL } from "node:url";
@@ -20,40 +18,6 @@ const VISITS = [{ who: "Al" }, { who: "Bo" }];
 const job = (op, set, id = "j") => ({ op, collection: "jobs", id, set });
 const rule = (allow) => ({ name: "gate", collection: "jobs", on: "update", allow });
 const load = (...path) => import(pathToFileURL(join(...path)));
-
-/** Runs a command until it sends edits, and interrupts it. Returns that request's body, which has yet to reach the node. */
-async function interruptAtEdits(w, args) {
-  let command, delayed;
-  const proxy = createServer(async (request, response) => {
-    const body = Buffer.concat(await request.toArray()).toString() || undefined;
-    if (request.url.endsWith("/edits")) {
-      delayed = body;
-      command.kill("SIGINT");
-      return;
-    }
-    const reply = await fetch(w.url + request.url, { method: request.method, body });
-    response
-      .writeHead(reply.status, { "content-type": "application/json" })
-      .end(await reply.text());
-  });
-  await once(proxy.listen(0, "127.0.0.1"), "listening");
-  const url = `http://127.0.0.1:${proxy.address().port}`;
-  command = spawn(join(NEW, "bin/shapeshift"), [...args, "--url", url], { stdio: "ignore" });
-  await once(command, "exit");
-  proxy.close();
-  return JSON.parse(delayed);
-}
-
-knownBug("a revert that is run again undoes a sum once", /undone twice/, async () => {
-  const w = await World.start(["{create: jobs, fields: {parts: {type: int, merge: sum}}}"]);
-  await w.post(1, job("create", { parts: 10 }));
-  await w.post(1, { ...job("update", { parts: 500 }), base: { parts: 10 } }, { writer: "script" });
-  const delayed = await interruptAtEdits(w, REVERT);
-  w.cli(...REVERT);
-  assert.equal((await w.get(1, "jobs", "j")).parts, 10);
-  await w.http("edits", delayed);
-  assert.equal((await w.get(1, "jobs", "j")).parts, 10, "the sum is undone twice");
-});
 
 /** A world that begins in release 0.1, with one device on SQLite. */
 class Releases {

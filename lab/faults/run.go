@@ -64,6 +64,7 @@ const (
 	readerStreams
 	splitStream
 	dispatchStreams
+	revertStream
 )
 
 // Config describes one run.
@@ -89,6 +90,8 @@ type Config struct {
 	Splits bool
 	// Moves has records move between the spaces throughout, and adds faults that strike at each step of a move.
 	Moves bool
+	// Reverts has bad scripts undone throughout, by runs that are interrupted and repeated.
+	Reverts bool
 }
 
 // A Result is how one run went.
@@ -99,6 +102,7 @@ type Result struct {
 	Faults  []Outcome       `json:"faults"`
 	Mishaps int             `json:"deviceFaults"`
 	Splits  int             `json:"splits,omitempty"`
+	Reverts int             `json:"reverts,omitempty"`
 	Report  *history.Report `json:"report"`
 	// Failure is what stopped the run, if something did.
 	Failure string `json:"failure,omitempty"`
@@ -117,6 +121,7 @@ type run struct {
 	offices  []*office
 	devices  []*device
 	mishaps  atomic.Int64
+	reverts  int
 
 	signer     *auth.Signer
 	adminToken string
@@ -164,7 +169,7 @@ func (r *run) run(ctx context.Context, result *Result) error {
 	witness.Go(func() error { r.witness.Follow(following); return nil })
 
 	err = r.load(ctx, n)
-	result.Faults = n.outcomes
+	result.Faults, result.Reverts = n.outcomes, r.reverts
 	if err == nil && r.config.Splits {
 		result.Splits, err = n.awaitSplits(ctx)
 	}
@@ -277,6 +282,9 @@ func (r *run) load(ctx context.Context, n *nemesis) error {
 	}
 	if r.config.Splits {
 		group.Go(func() error { return r.split(load) })
+	}
+	if r.config.Reverts {
+		group.Go(func() error { return r.undoScripts(ctx, load) })
 	}
 	group.Go(func() error {
 		if err := n.work(ctx); err != nil {

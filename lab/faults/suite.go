@@ -73,6 +73,9 @@ func (r *Result) String() string {
 	if r.Splits > 0 {
 		line += fmt.Sprintf("%d splits, ", r.Splits)
 	}
+	if r.Reverts > 0 {
+		line += fmt.Sprintf("%d reverts, ", r.Reverts)
+	}
 	if r.Report.Moves > 0 {
 		line += fmt.Sprintf("%d moves, %d forwarded edits, ", r.Report.Moves, r.Report.Forwarded)
 	}

@@ -236,16 +236,13 @@ func TestExpiredHistoryIsListed(t *testing.T) {
 
 func TestARefusedEditIsListedAndSentOnce(t *testing.T) {
 	s := start(t)
-	publish := func(rules string) {
-		must.Get(s.as("admin").PublishRules(t.Context(), model.File{Name: "rules.yaml", Source: "{version: 1, rules: [" + rules + "]}"}))
-	}
 	s.do(spoiled)
-	publish(`{name: short, collection: jobs, valid: 'title != "Valve"'}`)
+	s.publishRules(`{name: short, collection: jobs, valid: 'title != "Valve"'}`)
 	s.run(s.job("bot"), "j:rejected")
 	if kept := must.Get(s.as("admin").Rejections(t.Context(), s.space, "")).Rejections; len(kept) != 1 {
 		t.Errorf("want one rejected edit, got %+v", kept)
 	}
-	publish("")
+	s.publishRules("")
 	s.do("revert bot\n" + `ana v1 sees jobs/j {"title": "Valve", "parts": 29}`)
 }
 

@@ -226,3 +226,7 @@ func (s *site) racing(subject string, race func()) *revert.Job {
 	})}
 	return job
 }
+
+func (s *site) publishRules(rules string) {
+	must.Get(s.as("admin").PublishRules(s.Context(), model.File{Name: "rules.yaml", Source: "{version: 1, rules: [" + rules + "]}"}))
+}

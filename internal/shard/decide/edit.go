@@ -187,6 +187,9 @@ func (w *work) apply(e *edit) *lens.Error {
 	}
 	isJudged := w.isJudged()
 	w.repair(isJudged)
+	if strings.HasPrefix(w.request.Author, lens.RevertPrefix) {
+		w.dropOutdatedReversals(e)
+	}
 	w.findItems(e)
 	w.doubtCreates(e)
 	w.passLostPositions()
