@@ -222,7 +222,7 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 		if err != nil {
 			return err
 		} else if locked(c, &c.requeues) == requeues {
-			return cmp.Or(c.askAboutErasures(ctx), finish())
+			return cmp.Or(c.awaitHeld(ctx), c.askAboutErasures(ctx), finish())
 		}
 	}
 }

@@ -224,6 +224,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
 		c.findReapplied(s)
+		c.askAboutHeldNow() // a page does not say which edits it holds
 		s.showCopy()
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()
@@ -240,7 +241,7 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 		for v := range outcome.Each {
 			if e := c.edits[stamp{run.Space, run.Writer, v.Seq}]; e != nil && outcome.Status == wire.Decided {
 				c.held, rejects = slices.DeleteFunc(c.held, func(held *Edit) bool { return held == e }), rejects || v.Code != ""
-				c.decide(e, v)
+				c.decide(e, c.unlessReleased(e, v))
 			}
 		}
 		return nil

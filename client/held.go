@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // The server decides held edits anew soon after its catalog has changed. But the feeds bring no refusal, and nothing of a space that
@@ -16,18 +19,55 @@ func (c *Client) heldEdits() []*Edit {
 	})
 }
 
-// askAboutHeld does so for as long as the catalog has a revision, and some edit is held.
+// askAboutHeld does so for as long as the catalog has a revision, and some edit is held or may yet be.
 func (c *Client) askAboutHeld(revision uint64, wait time.Duration) {
 	time.AfterFunc(wait, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.closed.Err() != nil || c.catalog.Revision() != revision {
 			return
-		} else if c.held = c.heldEdits(); len(c.held) == 0 {
-			return
-		}
-		if c.session.Wake(); 4*wait <= longestHeldWait {
+		} else if c.askAboutHeldNow(); 4*wait <= longestHeldWait && len(c.held)+len(c.queue) > 0 {
 			c.askAboutHeld(revision, 4*wait)
 		}
 	})
+}
+
+func (c *Client) askAboutHeldNow() {
+	if c.held = c.heldEdits(); len(c.held) > 0 {
+		c.session.Wake()
+	}
+}
+
+// awaitHeld waits until the client has heard about each held edit that it is asking about.
+func (c *Client) awaitHeld(ctx context.Context) error {
+	c.mu.Lock()
+	for asked := slices.Clone(c.held); ; {
+		changed, isOpen := c.changed, lens.SetOf(c.held)
+		asked = slices.DeleteFunc(asked, func(e *Edit) bool { return !isOpen[e] || !c.has(e) || !c.isSendable(e) })
+		if c.mu.Unlock(); len(asked) == 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+			c.mu.Lock()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// unlessReleased returns a verdict, unless it is a hold that a download has overtaken. The edit was then applied by that copy's cursor.
+func (c *Client) unlessReleased(e *Edit, v wire.Verdict) wire.Verdict {
+	if !lens.IsHold(v.Code, v.Reason) {
+		return v
+	}
+	for _, s := range c.spaces {
+		if n := s.repeatedOps(e); n > 0 && n == len(e.edit.Ops) {
+			if v = (wire.Verdict{At: s.cursor(), Inexact: true}); s.name != e.Space {
+				v.Space = s.name
+			}
+			break
+		}
+	}
+	return v
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"testing"
 	"time"
@@ -20,5 +21,35 @@ func TestAChangeOfTheCatalogHasHeldEditsAskedAbout(t *testing.T) {
 		if time.Now().After(limit) {
 			t.Fatal("the held edit is not due to be sent again")
 		}
+	}
+}
+
+func TestADownloadHasHeldEditsAskedAbout(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), here)
+	e := create(t, c.Space(here), fields{"title": "Valve"})
+	must.Do(t, answer(c, e, wire.Verdict{Code: lens.RecordMissing, Reason: lens.AwaitsReturn}))
+	must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: here, First: true, Cursor: 3}))
+	over, cancel := context.WithCancel(t.Context())
+	if cancel(); c.awaitHeld(over) == nil {
+		t.Fatal("a sync would not wait for news of the held edit")
+	}
+	must.Do(t, answer(c, e, wire.Verdict{At: lens.Cursor{Epoch: firstEpoch, Position: 3}}))
+	if err := c.awaitHeld(over); err != nil || len(c.Rejected()) > 0 {
+		t.Fatalf("the released edit is still awaited or listed: %v", err)
+	}
+}
+
+func TestAHoldThatADownloadHasOvertakenIsNotListed(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), here)
+	e := create(t, c.Space(here), fields{"title": "Valve"})
+	must.Do(t, answer(c, e, wire.Verdict{Code: lens.RuleUndecided}))
+	retry := must.Get(c.Retry(e))
+	// The release is logged under the first number, so only the record's list of writers ties it to the retry, as in a page.
+	released := logged(c, here, retry)
+	released.Seq--
+	must.Do(t, (*device)(c).Change(released))
+	must.Do(t, answer(c, retry, wire.Verdict{Code: lens.RuleUndecided}))
+	if len(c.Rejected())+len(c.Pending()) > 0 {
+		t.Fatalf("%d edits are rejected, and %d pending", len(c.Rejected()), len(c.Pending()))
 	}
 }

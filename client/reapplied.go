@@ -31,13 +31,21 @@ func (c *Client) findReapplied(s *Space) {
 	}
 }
 
-// markIfApplied marks a rejected edit if a space has one of its ops. A copy from before a restore proves nothing.
+// markIfApplied marks a rejected edit if a space has one of its ops.
 func (c *Client) markIfApplied(e *Edit, s *Space) {
-	for i := 0; i < len(e.edit.Ops) && e.isFinallyRejected() && s.former == nil; i++ {
+	if e.isFinallyRejected() && s.repeatedOps(e) > 0 {
+		c.setReapplied(e, true)
+	}
+}
+
+// repeatedOps counts the ops of an edit that the space's records hold as repeats. A copy from before a restore proves nothing.
+func (s *Space) repeatedOps(e *Edit) (count int) {
+	for i := 0; i < len(e.edit.Ops) && s.former == nil; i++ {
 		if r := s.replica.Record(e.edit.Ops[i].Table, e.edit.Ops[i].ID); r != nil && r.Writers.HasRepeated(e.edit.Key(i)) {
-			c.setReapplied(e, true)
+			count++
 		}
 	}
+	return count
 }
 
 // dismissReapplied leaves an edit that is no longer rejected in the queue or the history, if it is there, in case of a restore.

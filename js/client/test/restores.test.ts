@@ -169,3 +169,39 @@ test("after a restore, the cells of a lost version are not read as those of its 
   await line.say(logged(successor, 1, [job(successor, CREATE, "b", "due", due)]));
   expect(jobs.list()).toMatchObject([{ id: "b", due }]);
 });
+
+const HELD = {
+  seq: 1,
+  count: 1,
+  code: "record_missing",
+  reason: "it is held until what it needs returns after the restore: the job does not exist",
+} as const;
+
+test("a hold is not listed if a download that has the edit has overtaken it", async () => {
+  const { db, jobs, created, restore, download } = await withAddition();
+  const next = await restore();
+  await next.say(...download(created, { ...next.echo(next.runs[0], 2), revision: 1 }));
+  await next.say(verdicts([{ through: 1, rejections: [HELD] }]));
+  expect([db.rejected, db.pending, jobs.get("a").hours]).toEqual([[], [], 15]);
+});
+
+test("a held edit and its retry are listed as one, once both are applied", async () => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { db, jobs, line } = await connected(server, schema, memory());
+  const restore = async (from, epoch: number) => {
+    await from.say(close("restored", { epoch }));
+    const next = await server.accept();
+    await next.welcome({ epoch, schema });
+    return next;
+  };
+  await line.say(logged(schema, 1, [job(schema, CREATE, "a", "hours", 10)]));
+  await jobs.increment("a", "hours", 5);
+  const second = await restore(line, 2);
+  await second.say(verdicts([{ through: 1, rejections: [HELD] }]));
+  await second.say(step({ cursor: 1 }));
+  await db.rejected[0].retry();
+  const third = await restore(second, 3);
+  expect(third.runs).toHaveLength(2);
+  await third.say(verdicts([{ through: 5 }, { through: 6 }]));
+  expect(db.pending).toHaveLength(1);
+});

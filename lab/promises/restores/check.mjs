@@ -69,6 +69,7 @@ export function check(record) {
     backup: of("backup").find((y) => y.name === x.name).t,
     wipe: x.t,
     emptied: of("emptied")[i].t,
+    founded: of("founded")[i].t,
     restored: of("restored")[i].t,
   }));
   const lostIn = (key) => (x) => edits.get(key).t < x.emptied && !(appliedAt.get(key) < x.backup),
@@ -138,8 +139,9 @@ export function check(record) {
   const wholes = of("edit").filter((e) => e.c === "jobs" && (e.values.notes || e.values.address)),
     syncs = of("synced");
   // Returns when a device's last sync before a read began, or 0 if it has finished none since the cluster was lost.
+  // The lost cluster's last answer can be heard a moment after its end, and the new one gives none until it is founded.
   function lastSync(read) {
-    const lostAt = losses.findLast((x) => x.wipe < read.t)?.emptied ?? 0;
+    const lostAt = losses.findLast((x) => x.wipe < read.t)?.founded ?? 0;
     return syncs.findLast((x) => x.a === read.a && x.t < read.t && x.t > lostAt)?.since ?? 0;
   }
   function asWritten(read, name, { notes, street, city }) {

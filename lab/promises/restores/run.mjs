@@ -250,6 +250,7 @@ for (let round = 0; round < Number(opt.rounds); round++) {
   log("emptied");
   c.heal();
   await settle();
+  log("founded");
   await beside(
     ["kill-one", "kill-all", "pause-one", "cut-off"],
     "restore",

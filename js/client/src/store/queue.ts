@@ -130,8 +130,9 @@ export function asWritten(edit: WrittenEdit): WrittenEdit {
 export function acknowledge(tx: Transaction, key: string, verdict: Applied): void {
   const applied = { ...verdict, revision: tx.before.all(CATALOG).size };
   const edit = tx.get(QUEUE, key)!;
-  tx.put(QUEUE, key, extended(edit, edit.quiet ? { applied, quiet: false } : { applied }));
   const rejected = edit.quiet ? tx.get(REJECTED, key) : undefined;
+  // One that has been retried stays quiet, since its retry speaks for it.
+  tx.put(QUEUE, key, extended(edit, rejected ? { applied, quiet: false } : { applied }));
   if (rejected && isHold(rejected)) tx.delete(REJECTED, key);
   else if (rejected) markReapplied(tx, key, rejected);
   if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
@@ -147,9 +148,21 @@ export function findReapplied(tx: Transaction, space: string): void {
 }
 
 function markIfApplied(tx: Transaction, key: string, edit: StoredRejection, space: string): void {
-  const isListed = (op: Op, i: number) =>
-    hasRepeated(decodeHead(tx.records.peek(space, op)), keyOfOp(edit, op, i));
-  if (!edit.reapplied && !isHold(edit) && edit.ops.some(isListed)) markReapplied(tx, key, edit);
+  if (!edit.reapplied && !isHold(edit) && edit.ops.some(isRepeatedIn(tx, space, edit)))
+    markReapplied(tx, key, edit);
+}
+
+const isRepeatedIn = (tx: Transaction, space: string, edit: WrittenEdit) => (op: Op, i: number) =>
+  hasRepeated(decodeHead(tx.records.peek(space, op)), keyOfOp(edit, op, i));
+
+/** Says by when a held edit was applied, if a download that has it has overtaken its verdict. */
+export function releaseOf(tx: Transaction, edit: WrittenEdit): Applied | undefined {
+  for (const [space, { epoch, cursor: position }] of tx.all(SPACES))
+    if (epoch === device(tx).epoch && edit.ops.every(isRepeatedIn(tx, space, edit))) {
+      const at = edit.ops.map(() => ({ epoch, position }));
+      return { at, inexact: true, ...(space !== edit.space && { space }) };
+    }
+  return undefined;
 }
 
 /** How the reason begins when an edit lacks something that a restore has lost, and that a colleague may yet send again. */

@@ -3,7 +3,7 @@
 import type { Cursor } from "../lens/index.js";
 import type { DecidedEdit } from "../store/history.js";
 import { QUEUE, type Applied } from "../store/layout.js";
-import { acknowledge, reject } from "../store/queue.js";
+import { acknowledge, isHold, reject, releaseOf } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, type Outcome, type Run, type Verdicts } from "../wire/frames.js";
@@ -64,9 +64,11 @@ export function applyOutcome(
     // The feed, or another process, may have dealt with it since it was sent.
     if (!edit || edit.applied || edit.writer !== run.writer) return [];
     const { code, reason = "", at } = verdict;
-    const rejected = code
-      ? reject(tx, key, { code, reason }, at)
-      : acknowledge(tx, key, appliedBy(verdict, edit.ops));
+    const released = code && isHold({ code, reason }) ? releaseOf(tx, edit) : undefined;
+    const rejected =
+      code && !released
+        ? reject(tx, key, { code, reason }, at)
+        : acknowledge(tx, key, released ?? appliedBy(verdict, edit.ops));
     return rejected ? [[key, rejected]] : [];
   });
 }
