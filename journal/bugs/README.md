@@ -1304,6 +1304,7 @@ A file says so if its bug is still open.
 - [`synced()` resolved while a rejected edit still had erased values](synced-before-a-rejected-edit-loses-erased-values.md)
 - [After a restore, a pending edit lands on a new job with the lost id](pending-edit-lands-on-a-job-that-took-the-lost-id.md)
 - [A backup from the middle of an upgrade failed to restore](backup-made-during-the-upgrade-fails-to-restore.md)
+- [After the upgrade from 0.1, a held HTTP edit was called applied, and was not](held-edit-taken-for-another-spaces.md)
 
 ## Limits
 

@@ -5,7 +5,15 @@ import { BIN, takePorts, until } from "../released/drive.mjs";
 import { A, op, read, unpack, upgraded } from "../released/fixture.mjs";
 import { canonical, NODES } from "../released/observe.mjs";
 import story from "../released/story.mjs";
-import { OLD } from "./world.mjs";
+import {
+  add,
+  newWorld,
+  OLD,
+  publish,
+  publishRules,
+  recordAt,
+  SPACES,
+} from "./world.mjs";
 
 before(() => takePorts(story.port));
 
@@ -130,3 +138,38 @@ test("an edit that release 0.1 has applied again is not applied a third time, an
   assert.equal((await read(w, "refused")).bolts, 12);
   assert.deepEqual(canonical(await records()), expected);
 });
+
+for (const when of ["before", "after"])
+  test(`an edit held ${when} the upgrade is not taken for its program's edit of that number to another space`, async (t) => {
+    const w = Object.assign(await newWorld(), { bin: OLD }),
+      [from, to] = SPACES;
+    t.after(() => w.stop(["SIGKILL"]));
+    await w.start(["node"]);
+    publish(w);
+    const address = "1 Elm St, Leeds, LS1";
+    await w.write("office", from, 1, [
+      op("create", "job", { title: "job", bolts: 0, address }),
+    ]);
+    const seen = (await w.http(recordAt(from, "job"))).cursor;
+    // Racing writes to a split field stay in the record with their numbers.
+    await w.write("ana", from, 3, [add("job", 1, { city: "York" })], { seen });
+    const moved = { address: "2 Elm St, Leeds, LS1" };
+    await w.write("cy", from, 1, [add("job", 1, moved, { address })], { seen });
+    await w.must(recordAt(from, "job", "/move"), { body: { to } });
+    const hold = async () =>
+      assert.deepEqual(
+        await w.send("cy", to, 3, [add("job", 1000, { priority: 0 })]),
+        ["rule_undecided"],
+      );
+    if (when === "before") await hold();
+    await w.stop();
+    Object.assign(w, { bin: BIN }).offline("upgrade", w.at("node"));
+    await w.start(["node"]);
+    if (when === "after") await hold();
+    publishRules(w, true);
+    await until("its release", async () => {
+      const [held] = await w.pages(`spaces/${to}/rejections`, "rejections");
+      return held.reapplied;
+    });
+    assert.equal((await w.must(recordAt(to, "job"))).bolts, 1002);
+  });

@@ -18,7 +18,7 @@ func (d *decision) isRepeated() bool {
 	if r.Public() == nil || d.op.Again == nil && d.edit.First == 0 && !mayHaveOutlived {
 		return false
 	}
-	e := r.find(d.by.Subject, d.by.Op, d.by.Position)
+	e := r.findRepeated(d.by.Subject, d.by.Op, d.op.Program, d.by.Position)
 	if key := d.by.Op; e == nil && (d.op.Provisional || key.Index == 0) {
 		e = r.find(bySettlement, lens.OpKey{Writer: key.Writer, Seq: key.Seq}, d.by.Position)
 	}

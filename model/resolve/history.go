@@ -251,7 +251,12 @@ func (r *Record) find(subject string, key lens.OpKey, position uint64) *entry {
 	if !ok {
 		offset, ok = index.findByTicket(key)
 	}
-	if ok {
+	return r.entryAt(offset, ok)
+}
+
+// entryAt returns the entry at an offset, if one has been found.
+func (r *Record) entryAt(offset int, isFound bool) *entry {
+	if isFound {
 		for _, raw := range r.entries(offset) {
 			return raw.decode()
 		}
@@ -259,9 +264,21 @@ func (r *Record) find(subject string, key lens.OpKey, position uint64) *entry {
 	return nil
 }
 
+// findRepeated is find for an op that has come again, which is a program's or else a device's.
+//
+// An upgrade makes entries from the cells of release 0.1, and none of those is marked as a program's. Such a cell has its program's
+// number, but not the space in which that was counted. So the entry's key can be that of another edit, and proves nothing.
+func (r *Record) findRepeated(subject string, key lens.OpKey, isProgram bool, position uint64) *entry {
+	e := r.find(subject, key, position)
+	if e != nil && isProgram && !e.op.Program {
+		return r.entryAt(r.index.findByTicket(key))
+	}
+	return e
+}
+
 // Applied returns where the record had an op with a key, or zero if its history has no such op.
-func (r *Record) Applied(subject string, key lens.OpKey) lens.Cursor {
-	if e := r.find(subject, key, r.last+1); e != nil {
+func (r *Record) Applied(subject string, key lens.OpKey, isProgram bool) lens.Cursor {
+	if e := r.findRepeated(subject, key, isProgram, r.last+1); e != nil {
 		return lens.Cursor{Epoch: e.stamp.Epoch, Position: e.stamp.Position}
 	}
 	return lens.Cursor{}

@@ -19,6 +19,7 @@ import (
 type traceQuestion struct {
 	Space, Subject string
 	Writer, Seq    uint64
+	IsProgram      bool `json:",omitempty"`
 	// Addresses are as in a seatQuestion. Each has the key of the op that writes it.
 	Addresses []byte
 	Keys      []lens.OpKey
@@ -43,7 +44,7 @@ var readTraces = query.Read[traceQuestion, []trace]{
 			traces[i].HasLeft = seat.Read(v, a.Key).Of(a.Home).Pointer != ""
 			if receipt, found := seat.Next(v, a, q.Subject, q.Writer, q.Seq); found && receipt.Seq == q.Seq && receipt.Code == "" {
 				traces[i].Applied = &receipt.Verdict
-			} else if at := v.Whole(a.Key).Applied(q.Subject, key); at.Position != 0 && at.Epoch != r.Epoch() {
+			} else if at := v.Whole(a.Key).Applied(q.Subject, key, q.IsProgram); at.Position != 0 && at.Epoch != r.Epoch() {
 				traces[i].Applied = &wire.Verdict{Seq: q.Seq, Count: 1, At: at, Space: q.Space}
 			}
 		}
@@ -58,7 +59,7 @@ func (k *carrier) trace(ctx context.Context, run *Run, found *finding, targets [
 		bySpace[found.places[t.Address].Space] = append(bySpace[found.places[t.Address].Space], i)
 	}
 	for name, asked := range bySpace {
-		q := traceQuestion{Space: name, Subject: k.Subject, Writer: run.Writer, Seq: run.Seq}
+		q := traceQuestion{Space: name, Subject: k.Subject, Writer: run.Writer, Seq: run.Seq, IsProgram: len(run.Drafts) > 0}
 		for _, i := range asked {
 			q.Addresses, q.Keys = wire.AppendAddress(&targets[i].Address, q.Addresses), append(q.Keys, targets[i].Key)
 		}
