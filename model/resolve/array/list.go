@@ -67,6 +67,8 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		}
 		if c.Reordered && l.item(c.ID) != nil {
 			l.reordered, l.isRelisted = append(l.reordered, c.ID), true
+		} else if c.Reordered && l.isPlain() && l.hasGhost(l.path(c.ID)) {
+			l.placeGhost(c.ID)
 		}
 		l.make(c.ID, orNil(c.Old), orNil(c.New))
 	}
@@ -286,11 +288,15 @@ func beside(order []string, id string, among []string) []string {
 }
 
 func (l *listing) around(key string) []string {
-	i := l.index(list(l.present), key)
+	return neighbourhood(l.earlier, l.index(list(l.present), key))
+}
+
+// neighbourhood returns the id at an index with its neighbours, or nil if the index is negative.
+func neighbourhood(order []string, i int) []string {
 	if i < 0 {
 		return nil
 	}
-	return slices.Clone(l.earlier[max(i-neighbours, 0):min(i+neighbours+1, len(l.earlier))])
+	return slices.Clone(order[max(i-neighbours, 0):min(i+neighbours+1, len(order))])
 }
 
 // arrange returns the order once the items that the author has added, put back or reordered are placed.

@@ -126,6 +126,15 @@ func (l *listing) overrule(order []string) []string {
 	return items.Place(slices.DeleteFunc(slices.Clone(order), isGone), slices.DeleteFunc(slices.Clone(placing), isGone), l.wanted)
 }
 
+// placeGhost notes the place that the author has given an item which is removed, since another list may yet bring that back.
+func (l *listing) placeGhost(id string) {
+	n := l.node(l.form, l.path(id))
+	if !slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == placed && l.isLater(&c) }) {
+		n.among = neighbourhood(l.wanted, slices.Index(l.wanted, id))
+		n.add(claim{by: l.by, kind: placed})
+	}
+}
+
 // displace remembers each reordering that an order undoes with a conflict. A colleague's list may bring that back,
 // and its author may then dismiss the conflict. So she is told again unless it is next undone on purpose.
 func (l *listing) displace(order []string) {
