@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,9 +31,9 @@ func (n *Node) Ready() error {
 		return errors.New("the node is publishing its migrations")
 	}
 	if _, hasNoAuth := n.api.Verifier.(auth.Open); !hasNoAuth {
-		return n.api.Lasting.Ready()
+		return cmp.Or(n.api.Lasting.Ready(), n.Shards.Ready())
 	}
-	return nil
+	return n.Shards.Ready()
 }
 
 // Failed delivers the reason when the node cannot go on. Its process should then end.

@@ -90,6 +90,16 @@ func TestANodeIsNotReadyUntilItKnowsWhichTokensAreRevoked(t *testing.T) {
 	t.Parallel()
 	key := newIssuer(t)
 	s := key.admit(start(t, local.Config{Nodes: 3, Shards: 3, Replicas: 1, Migrations: migrations, AuthKey: string(key)}))
+	restartWithoutTheDirectory(t, s, "revoked")
+}
+
+func TestANodeWithNoAuthIsNotReadyUntilItHasReadTheDirectory(t *testing.T) {
+	t.Parallel()
+	restartWithoutTheDirectory(t, start(t, local.Config{Nodes: 3, Shards: 3, Replicas: 1, Migrations: migrations}), "read the catalog")
+}
+
+// restartWithoutTheDirectory fails unless the node then gives a reason why it is not ready.
+func restartWithoutTheDirectory(t *testing.T, s *site, reason string) {
 	holder := must.Get(s.Cluster(s.ctx)).Directory.Replicas[0].Address
 	at := slices.IndexFunc(s.cluster.Nodes, func(n *local.Node) bool { return n.Peer == holder })
 	other := s.cluster.Nodes[(at+1)%3]
@@ -98,9 +108,9 @@ func TestANodeIsNotReadyUntilItKnowsWhichTokensAreRevoked(t *testing.T) {
 	for pause.For(s.ctx, 10*time.Millisecond) {
 		if err := admin.New(other.URL, "").Ready(s.ctx); err == nil {
 			break
-		} else if strings.Contains(err.Error(), "revoked") {
+		} else if strings.Contains(err.Error(), reason) {
 			return
 		}
 	}
-	t.Error("the node does not say that it cannot judge tokens")
+	t.Errorf("the node does not say that it is unready, with %q", reason)
 }

@@ -43,11 +43,12 @@ type Client struct {
 	node   Node
 	leader *lead.Leader
 
-	informing singleflight.Group
-	meeting   singleflight.Group
-	informed  sync.Map                // shardInEpoch -> a revision that it is known to have
-	gathered  atomic.Uint64           // the last epoch in which the directory was given the shards' catalog
-	restored  atomic.Pointer[Restore] // nil until it is known to be final
+	informing  singleflight.Group
+	meeting    singleflight.Group
+	informed   sync.Map                // shardInEpoch -> a revision that it is known to have
+	gathered   atomic.Uint64           // the last epoch in which the directory was given the shards' catalog
+	restored   atomic.Pointer[Restore] // nil until it is known to be final
+	hasChecked atomic.Bool             // see [Client.Ready]
 }
 
 // New returns a client that keeps catalog up to date with what it hears.

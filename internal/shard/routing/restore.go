@@ -136,11 +136,23 @@ func (c *Client) CheckOpen(ctx context.Context) error {
 
 // LearnRestored returns once [Client.CheckOpen] no longer needs the directory, so that the node can go on serving without that.
 func (c *Client) LearnRestored(ctx context.Context) {
-	for more := true; more && c.restored.Load() == nil; more = pause.For(ctx, restorePoll) {
-		if c.Revision() > 0 {
-			_, _ = c.Restored(ctx) // it is tried again
+	for more := true; more && (!c.hasChecked.Load() || c.restored.Load() == nil); more = pause.For(ctx, restorePoll) {
+		if c.Revision() > 0 || !c.hasChecked.Load() {
+			checking, cancel := context.WithTimeout(ctx, stepTimeout)
+			if err := c.CheckOpen(checking); err == nil || errors.Is(err, space.ErrRestoring) {
+				c.hasChecked.Store(true)
+			}
+			cancel()
 		}
 	}
+}
+
+// Ready returns an error until the directory has answered [Client.CheckOpen] once. The node serves nobody before that.
+func (c *Client) Ready() error {
+	if !c.hasChecked.Load() {
+		return errors.New("the node has yet to read the catalog from the directory")
+	}
+	return nil
 }
 
 // refuseWhileRestoring keeps migrations out of a catalog whose place is kept for a backup's.
