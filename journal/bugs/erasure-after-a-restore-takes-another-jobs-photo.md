@@ -8,8 +8,10 @@
 
 **Fix.** The erasure is refused as `devices_absent` until the devices that the backup lists for the space have synced, unless it says `now`. Two other designs were weighed, and not built. To keep the child hidden until everybody is back would report an erasure as done while its values stay for weeks. To bring the child back from Bo's copy would need an erased id to be usable again on every device, and could not bring back a file that he had not downloaded. The first form of the fix took an upgrade from release 0.1 for a restore, so erasures failed after one. `lab/released` showed that. It also missed devices that had first synced just before the backup, so a backup now has the nodes store what they have seen.
 
-**One case is still open.** A device that first followed the space after the backup is on no list, so nothing waits for it.
+**One case is left, and no server that has only the backup can close it.** A device that began to work in the space after the backup is on no list. This is reasoned. Take two stories in which the cluster and its file store are lost, and Ana has returned. In the first, Bo got a new tablet after the backup, gave the photo to the right job after Ana's last sync, and stays away for a month. In the second there is no Bo. The backup, Ana's tablet and every message are the same in both, whatever they are made to carry, since all that Bo did touched only his tablet and what was lost. In the second story the photo must be gone from the server and from Ana's tablet an hour after the erasure, so it is in the first too. The only way out is to refuse every such erasure for the whole retention, and an admin would then pass `now` each time and lose the wait for the devices that are known.
 
-**Test.** [erasure-after-a-restore.test.js](../../lab/bugs/erasure-after-a-restore.test.js). The open case is expected to fail in [late-and-still-open.test.js](../../lab/bugs/late-and-still-open.test.js).
+So the answer to such an erasure now has a `caution`, which the command prints. A cluster whose file store survives could note new devices there, which would narrow the case. That was not built.
+
+**Test.** [erasure-after-a-restore.test.js](../../lab/bugs/erasure-after-a-restore.test.js). That case is expected to fail in [late-and-still-open.test.js](../../lab/bugs/late-and-still-open.test.js).
 
 **Cost.** After a restore, a tablet that never returns blocks such erasures in its spaces for the retention, unless the admin passes `now` or forgets it. For that long, each also reads the list of devices.

@@ -1,7 +1,8 @@
 // Promised (docs/backups.md): the edits that devices made after a backup come back. An erasure must not take what they gave away.
 import assert from "node:assert/strict";
-import { knownBug, SPACE, story, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
+const OTHER = "h:other";
 const create = (collection, id) => ({ op: "create", collection, id });
 const erase = (w, record, how = {}) => w.http(`records/${record}/erase?version=1`, how);
 
@@ -49,16 +50,41 @@ story("it does not wait if told not to, or if it can take nothing that is anothe
   assert.equal((await erase(w, "jobs/wrong", { now: true })).spaces.length, 1);
 });
 
-knownBug("it does not wait for a device that had left the space", /^it waits/, async () => {
-  const w = await World.start(["{create: jobs, fields: {photo: file}}"]);
+/** Ana's device follows two spaces, does something, syncs and is put away. Then come a backup, a restore and an erasure. */
+async function eraseWithoutAna(act, right = "--write") {
+  const w = await World.start(["{create: jobs, fields: {photo: file}}"], { auth: true });
   await w.post(1, create("jobs", "j"));
-  const ana = await w.device(1);
-  await ana.db.follow("h:other");
-  await ana.sync();
-  await ana.db.leave(SPACE);
+  const token = w.token("ana", right, SPACE, "--write", OTHER);
+  const ana = await w.device(1, [SPACE, OTHER], () => token);
+  await act(ana);
   await ana.sync();
   ana.off();
   w.backup();
   await w.restore();
-  assert.notEqual((await erase(w, "jobs/j")).code, "devices_absent", "it waits");
+  return erase(w, "jobs/j");
+}
+
+story("it does not wait for a device that had left the space", async () => {
+  assert.deepEqual((await eraseWithoutAna((ana) => ana.db.leave(SPACE))).spaces, [SPACE]);
+});
+
+story("nor for one that could only read it", async () => {
+  assert.deepEqual((await eraseWithoutAna(() => {}, "--read")).spaces, [SPACE]);
+});
+
+story("it waits for one that keeps the space without following it", async () => {
+  const relaunch = (ana) => {
+    ana.options.spaces = [OTHER];
+    return ana.launch();
+  };
+  assert.equal((await eraseWithoutAna(relaunch)).code, "devices_absent");
+});
+
+story("it says that it cannot wait for a device that came after the backup", async () => {
+  const w = await World.start(["{create: jobs, fields: {photo: file}}"]);
+  await w.post(1, [create("jobs", "before"), create("jobs", "after")]);
+  assert.deepEqual(await erase(w, "jobs/before"), { spaces: [SPACE] });
+  w.backup();
+  await w.restore();
+  assert.match(w.cli("erase", "record", SPACE, "jobs", "after", "--version", 1), /cannot know/);
 });

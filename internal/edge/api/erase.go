@@ -44,7 +44,8 @@ func (s *Server) erase(c *call) error {
 	c.w.Header().Del(model.CursorHeader) // it is from before the erasure
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	spaces, err := s.Eraser.Erase(ctx, erasure.OrderOf(q.Space, found.Body.Record, c.grant.Subject, in))
+	order := erasure.OrderOf(q.Space, found.Body.Record, c.grant.Subject, in)
+	spaces, err := s.Eraser.Erase(ctx, order)
 	refusal, isRefused := errors.AsType[*erasure.Refusal](err)
 	switch {
 	case errors.Is(err, erasure.ErrUnknown):
@@ -60,7 +61,13 @@ func (s *Server) erase(c *call) error {
 	if isRefused {
 		return model.Refused.With("%s %.80q has been erased, but %v", q.Collection, q.ID, err)
 	}
-	return c.reply(model.ErasedRecord{Spaces: append([]string{}, spaces...)})
+	done := model.ErasedRecord{Spaces: append([]string{}, spaces...)}
+	if order.Patient && len(spaces) > 0 {
+		if done.Caution, err = s.Eraser.Caution(ctx, order.Record.Table); err != nil {
+			return err
+		}
+	}
+	return c.reply(done)
 }
 
 // eraseField adds the entry to the catalog. Each shard's leader then takes its spaces through the erasure.

@@ -221,7 +221,12 @@ paths:
           description: The record is erased. These are the spaces in which this request found something to erase.
           content:
             application/json:
-              schema: { type: object, required: [spaces], properties: { spaces: { type: array, items: { type: string } } } }
+              schema:
+                type: object
+                required: [spaces]
+                properties:
+                  spaces: { type: array, items: { type: string } }
+                  caution: { type: string, description: What else may have gone. It comes only after a restore or an unsafe recovery. }
         default: *problem
 
   /v1/spaces/{space}/changes:

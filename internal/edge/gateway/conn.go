@@ -63,9 +63,10 @@ type conn struct {
 	cursorChecks
 	pushQueue
 	steering
-	work       census.Work // the device's last report
-	closedFor  *wire.Close // nil unless the node has closed it with a reason
-	lastSynced time.Time   // when it last said that it was synced
+	work       census.Work     // the device's last report
+	closedFor  *wire.Close     // nil unless the node has closed it with a reason
+	lastSynced time.Time       // when it last said that it was synced
+	unfollowed map[string]bool // see [conn.noteUnfollowed]
 
 	denial atomic.Pointer[census.Refusal] // the last use of a space that its token did not allow
 }
@@ -253,6 +254,7 @@ func (c *conn) handle(frame wire.Frame) error {
 		return c.erased(frame)
 	case *wire.Leave:
 		c.leave(frame.Space)
+		c.locked(func() { c.noteUnfollowed(frame.Space, true) })
 	case *wire.Sync:
 		return c.sync(frame)
 	case *wire.Token:

@@ -36,6 +36,7 @@ func (c *conn) erased(frame *wire.Erased) error {
 		return malformed("a device may ask about %d records at a time", wire.MaxErasedRecords)
 	}
 	c.asking = true
+	c.noteUnfollowed(q.Space, false)
 	id := frame.ID
 	go c.guard(func() { c.answerErased(id, q) })
 	return nil

@@ -108,6 +108,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 		c.follows = map[string]*follow{}
 	}
 	c.follows[f.next.Space], f.synced, c.mayFollowMore = f, c.syncAsked, true
+	delete(c.unfollowed, f.next.Space)
 	if len(c.follows) > wire.MaxFollows {
 		return malformed("a device may follow at most %d spaces", wire.MaxFollows)
 	}
@@ -170,6 +171,7 @@ func (c *conn) sync(frame *wire.Sync) error {
 	if len(frame.Spaces) > wire.MaxFollows {
 		return malformed("a Sync may list at most %d spaces", wire.MaxFollows)
 	}
+	c.dropDoubtful()
 	if c.syncAsked = frame.ID; len(frame.Spaces) > 0 && len(c.early) < maxEarlySyncs {
 		early := earlySync{id: frame.ID}
 		for _, space := range frame.Spaces {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -42,10 +43,8 @@ func (c *conn) sightClosing(farewell *wire.Close) {
 	}
 	if c.readOnly {
 		s.Author = readOnlyDevices + s.Subject
-	} else {
-		for name := range c.follows {
-			s.Spaces = append(s.Spaces, census.Tag(name))
-		}
+	} else if c.grant != nil {
+		c.listSpaces(&s)
 	}
 	if refusal := c.whyRefused(farewell); refusal != nil {
 		s.Refusal = refusalNow(refusal.Cause, refusal.Reason)
@@ -55,6 +54,47 @@ func (c *conn) sightClosing(farewell *wire.Close) {
 	}
 	c.sighted = time.Now()
 	c.gateway.Presence.Saw(s)
+}
+
+// listSpaces gives a sighting the spaces that the device keeps. The caller holds c.mu.
+func (c *conn) listSpaces(s *census.Sighting) {
+	var idle []uint32
+	add := func(name string) {
+		if c.grant.CanWrite(name) {
+			s.Spaces = append(s.Spaces, census.Tag(name))
+		} else {
+			idle = append(idle, census.Tag(name))
+		}
+	}
+	for name := range c.follows {
+		add(name)
+	}
+	for name := range c.unfollowed {
+		add(name)
+	}
+	s.Spaces, s.Idle, s.IsWhole = append(s.Spaces, idle...), len(idle), c.work.Synced && len(c.unfollowed) < wire.MaxFollows
+}
+
+// noteUnfollowed is for a space that the device asks about, or stops following. A device asks at each sync about every space that it
+// keeps without a feed, so one whose feed has ended is doubtful until the next. The caller holds c.mu.
+func (c *conn) noteUnfollowed(name string, isDoubtful bool) {
+	_, isKnown := c.unfollowed[name]
+	if c.follows[name] != nil || wire.CheckSpace(name) != nil || !c.grant.CanWrite(name) || !isKnown && len(c.unfollowed) == wire.MaxFollows {
+		return
+	} else if c.unfollowed == nil {
+		c.unfollowed = map[string]bool{}
+	}
+	if c.unfollowed[strings.Clone(name)] = isDoubtful; !isKnown && !isDoubtful {
+		c.sight()
+	}
+}
+
+// dropDoubtful takes those spaces for left, as a sync begins. The caller holds c.mu.
+func (c *conn) dropDoubtful() {
+	had := len(c.unfollowed)
+	if maps.DeleteFunc(c.unfollowed, func(_ string, isDoubtful bool) bool { return isDoubtful }); len(c.unfollowed) < had {
+		c.sight()
+	}
 }
 
 // whyRefused returns what keeps the device from syncing, or nil. A Close that the next connection gets over does not count.

@@ -54,7 +54,7 @@ func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absen
 	return all, nil
 }
 
-// A Return asks which of a space's devices have not synced since a time. It leaves out those that were last heard before another.
+// A Return asks which of the devices that work in a space have not synced since a time. It leaves out those that were last heard before another.
 type Return struct {
 	Space        string
 	Since, Heard time.Time
@@ -66,7 +66,7 @@ var unreturned = query.Read[Return, []string]{Name: "unreturned", Run: func(r *s
 		if last.IsZero() {
 			last = s.Connected
 		}
-		if last.Before(q.Since) && s.Time.After(q.Heard) && slices.Contains(s.Spaces, census.Tag(q.Space)) {
+		if last.Before(q.Since) && s.Time.After(q.Heard) && slices.Contains(s.WorksIn(), census.Tag(q.Space)) {
 			subjects = append(subjects, strings.Clone(s.Subject))
 		}
 	}

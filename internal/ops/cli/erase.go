@@ -55,6 +55,9 @@ changed. To run the command again is safe.`,
 				} else {
 					fmt.Fprintf(out, "%s %s is erased in %s. %s\n", args[1], printable(args[2]), strings.Join(done.Spaces, ", "), erasureFollows)
 				}
+				if done.Caution != "" {
+					fmt.Fprintln(out, done.Caution)
+				}
 			})
 		}),
 	}, &version, "a version that has a collection of that name")

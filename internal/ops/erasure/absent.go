@@ -44,8 +44,8 @@ func hasItemsOrFiles(t schema.Type) bool {
 	return t.Kind == schema.File || t.Of != nil && (t.Kind == schema.Array && t.Of.Kind == schema.Object || hasItemsOrFiles(*t.Of))
 }
 
-// lastLoss returns about when the cluster last went back to an earlier state. That is long ago if it never has.
-func (e *Eraser) lastLoss(ctx context.Context) (time.Time, error) {
+// recentLoss returns about when the cluster last went back to an earlier state. It is zero unless devices may still be expected back from then.
+func (e *Eraser) recentLoss(ctx context.Context) (time.Time, error) {
 	restored, err := e.Shards.Restored(ctx)
 	var at uint64
 	for i, epoch := range e.Cluster.Epochs() { // each is named for about when it began
@@ -55,14 +55,26 @@ func (e *Eraser) lastLoss(ctx context.Context) (time.Time, error) {
 			at = max(restored.Time, epoch)
 		}
 	}
-	return time.UnixMilli(int64(at)), err
+	if since := time.UnixMilli(int64(at)); time.Since(since) <= e.Retention {
+		return since, err
+	}
+	return time.Time{}, err
+}
+
+// Caution returns what the erasure of one of a table's records may have taken although no known device is absent, or "".
+func (e *Eraser) Caution(ctx context.Context, table schema.Slot) (string, error) {
+	if since, err := e.recentLoss(ctx); err != nil || since.IsZero() || !canGive(e.Shards.Translator().Catalog(), table) {
+		return "", err
+	}
+	return "The cluster has been restored or recovered, and cannot know of a device that began to work in the space in the time that it lost. " +
+		"If one has yet to sync, and had given this record's children or files to another, they are erased too.", nil
 }
 
 // awaitDevices returns a refusal if some of the space's devices may have edits that the cluster has lost.
 func (s *site) awaitDevices() (*Refusal, error) {
-	since, err := s.lastLoss(s.ctx)
+	since, err := s.recentLoss(s.ctx)
 	q := presence.Return{Space: s.name, Since: since, Heard: time.Now().Add(-s.Retention)}
-	if err != nil || since.Before(q.Heard) || s.Cluster.Require(absenceGate) != nil {
+	if err != nil || since.IsZero() || s.Cluster.Require(absenceGate) != nil {
 		return nil, err
 	}
 	for try := 1; ; try++ {

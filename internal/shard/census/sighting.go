@@ -20,6 +20,10 @@ type Sighting struct {
 	Level           uint32    // of the expression language, that the SDK runs
 	// Spaces has the [Tag] of each space that it has followed, the latest first. Its offline edits may name their files.
 	Spaces []uint32
+	// Idle is how many of those, at the end, it has since left or may only read.
+	Idle int
+	// IsWhole says that it was synced, so that it has left any space which only earlier sightings have.
+	IsWhole bool
 
 	// Unverified says that its token failed the check, so that anybody could have sent all of this.
 	Unverified        bool
@@ -51,14 +55,26 @@ func (s *Sighting) Home(firstShards int) uint32 {
 // Tag returns a short hash of a space's name.
 func Tag(space string) uint32 { return uint32(xxh3.HashString(space)) }
 
+// WorksIn returns the tags of the spaces that the device keeps, and may write to.
+func (s *Sighting) WorksIn() []uint32 { return s.Spaces[:len(s.Spaces)-s.Idle] }
+
 // Inherit adds what only an earlier sighting of the device knows, since a connection may end before it follows, reports or syncs.
 func (s *Sighting) Inherit(earlier *Sighting) {
-	s.Spaces = slices.Clip(s.Spaces)
-	for _, tag := range earlier.Spaces {
-		if len(s.Spaces) < wire.MaxFollows && !slices.Contains(s.Spaces, tag) {
-			s.Spaces = append(s.Spaces, tag)
+	var spaces []uint32
+	add := func(tags []uint32) {
+		for _, tag := range tags {
+			if len(spaces) < wire.MaxFollows && !slices.Contains(spaces, tag) {
+				spaces = append(spaces, tag)
+			}
 		}
 	}
+	if add(s.WorksIn()); !s.IsWhole {
+		add(earlier.WorksIn())
+	}
+	working := len(spaces)
+	add(s.Spaces)
+	add(earlier.Spaces)
+	s.Spaces, s.Idle, s.IsWhole = spaces, len(spaces)-working, s.IsWhole || earlier.IsWhole
 	isNewer := func(theirs, ours time.Time) bool { return theirs.After(ours) && theirs.Sub(s.Time) <= sightingDisorder }
 	if isNewer(earlier.Connected, s.Connected) {
 		s.Connected = earlier.Connected
@@ -92,6 +108,9 @@ func readTime(r *wire.Reader) time.Time {
 const (
 	unverifiedFlag = 1 << iota
 	leftFlag
+	wholeFlag
+	// The bits from this one up count the idle spaces. Release 0.2 drops them, so that the device works in all again.
+	oneIdle = 1 << 16
 )
 
 func (s *Sighting) append(b []byte) []byte {
@@ -99,7 +118,10 @@ func (s *Sighting) append(b []byte) []byte {
 	b = appendTime(wire.AppendUint(b, s.Version), s.Time)
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, s.Refused), s.SDK), s.Level)
 	b = wire.AppendList(b, s.Spaces, func(tag *uint32, b []byte) []byte { return wire.AppendUint(b, *tag) })
-	var flags uint64
+	flags := uint64(s.Idle) * oneIdle
+	if s.IsWhole {
+		flags |= wholeFlag
+	}
 	if s.Unverified {
 		flags |= unverifiedFlag
 	}
@@ -118,6 +140,7 @@ func (s *Sighting) read(r *wire.Reader) {
 	s.Spaces = wire.ReadList(r, func(tag *uint32, r *wire.Reader) { *tag = r.Uint32() })
 	flags := r.Uint()
 	s.Unverified, s.Left = flags&unverifiedFlag != 0, flags&leftFlag != 0
+	s.IsWhole, s.Idle = flags&wholeFlag != 0, int(min(flags/oneIdle, uint64(len(s.Spaces))))
 	s.Connected, s.Synced = readTime(r), readTime(r)
 	s.Refusal = Refusal{readTime(r), r.Text(), r.Text(), r.Bool()}
 	for _, work := range [...]*Work{&s.Work, &s.Claimed} {

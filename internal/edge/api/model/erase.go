@@ -27,6 +27,8 @@ type Erase struct {
 type ErasedRecord struct {
 	// Spaces are those in which this request found something to erase. A repeat finds none.
 	Spaces []string `json:"spaces"`
+	// Caution says what else may have gone, if the cluster has lately lost edits.
+	Caution string `json:"caution,omitempty"`
 }
 
 // EraseField asks for the values of a field to be erased in every space.
