@@ -21,11 +21,11 @@ const (
 
 // RunChores does the chores of the shards that this node leads, until ctx ends.
 func (s *Service) RunChores(ctx context.Context) {
-	for pause.For(ctx, max(s.EraseWithin/choresShare, sweepRest)) {
+	for isReviewed := map[uint32]bool{}; pause.For(ctx, max(s.EraseWithin/choresShare, sweepRest)); {
 		if s.Shards.Revision() > 0 {
 			s.formerStores()
 		}
-		if err := s.DoChores(ctx); err != nil && ctx.Err() == nil {
+		if err := cmp.Or(s.reviewLoans(ctx, isReviewed), s.DoChores(ctx)); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("some files have yet to be copied or deleted", "error", err)
 		}
 	}

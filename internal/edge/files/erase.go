@@ -119,7 +119,7 @@ func (s *Service) carryOut(
 			isSure := isClean(tx.View, rewrites)
 			for _, d := range some {
 				f := rows.Read(tx.View, d.Hash)
-				if f.IsLent != before[d.Hash].IsLent || found.named[d.Hash] && !isSure {
+				if f.IsLent != before[d.Hash].IsLent || found.named[d.Hash] && !isSure || !goes(d, f) && d.IsRenewed(tx.View) {
 					continue // it must be looked at again
 				} else if rows.ForgetDoom(tx, d); f.Erased || !goes(d, f) {
 					rows.Spare(tx, d)

@@ -11,7 +11,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-func TestAnErasureReachesALenderThatAChoreHasToldFirst(t *testing.T) {
+// startLending has the crew lend a file that only the other space's job z still names.
+func startLending(t *testing.T) (*site, file) {
 	s, f := start(t, 1, files.Options{}), newFile(100)
 	s.write(1, 0, "create", "x", fields{})
 	s.move("x", crew, other)
@@ -20,11 +21,33 @@ func TestAnErasureReachesALenderThatAChoreHasToldFirst(t *testing.T) {
 	must.Get(admin.New(s.nodes[0].URL, s.token).Submit(s.ctx, other, model.Edits{Version: 1, Writer: "there", Edits: []model.Edit{create}}))
 	s.erase(other, "x")
 	s.reads(crew, f, "")
+	return s, f
+}
 
+// eraseByChore erases that job, and has its space tell the lender, which does nothing yet.
+func (s *site) eraseByChore(f file) {
 	s.store.down.Store(true) // which leaves the file to a chore
 	s.as(auth.Grant{Subject: "operator", Admin: true}).call(0, "POST", "/v1/spaces/"+other+"/records/jobs/z/erase?version=2", nil)
 	s.store.down.Store(false)
-	must.Do(t, s.nodes[0].Files.Repeat(s.ctx, model.FileAgain{Space: other, File: f.Hash, Step: model.EraseFile})) // as that does, in this space alone
+	s.judge(other, f)
+}
+
+// judge does what a chore does for a condemned file, in one space alone.
+func (s *site) judge(space string, f file) {
+	must.Do(s.t, s.nodes[0].Files.Repeat(s.ctx, model.FileAgain{Space: space, File: f.Hash, Step: model.EraseFile}))
+}
+
+func TestAnErasureReachesALenderThatAChoreHasToldFirst(t *testing.T) {
+	s, f := startLending(t)
+	s.eraseByChore(f)
+	s.erase(other, "z")
+	s.reads(crew, f, "erased")
+}
+
+func TestALenderThatIsToldAsItSparesAFileJudgesItAgain(t *testing.T) {
+	s, f := startLending(t)
+	s.store.beforePut.Store(new(func() { s.eraseByChore(f) })) // the lender notes the file's fate once it has asked the borrower
+	s.judge(crew, f)
 	s.erase(other, "z")
 	s.reads(crew, f, "erased")
 }

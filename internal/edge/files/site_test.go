@@ -43,9 +43,14 @@ type watchedStore struct {
 	filestore.Store
 	full, down atomic.Bool
 	folders    sync.Map
+	// beforePut runs once.
+	beforePut atomic.Pointer[func()]
 }
 
 func (s *watchedStore) Put(ctx context.Context, name string, r io.Reader, size int64, hash string) error {
+	if f := s.beforePut.Swap(nil); f != nil {
+		(*f)()
+	}
 	if s.full.Load() {
 		return filestore.ErrFull
 	} else if s.down.Load() {

@@ -3,6 +3,9 @@ package files
 import (
 	"encoding/binary"
 	"iter"
+	"math/rand/v2"
+	"strconv"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -17,7 +20,7 @@ var ChoreRows = space.NewKind('W', "chores for files")
 const (
 	wantedRow = "w" // a hash -> nothing; the file is to be copied from a source
 	trashRow  = "t" // a hash, a generation -> when its bytes were first deleted, or 0
-	doomRow   = "d" // a hash, a subject, a space -> newDoom or nothing; see [Doom]
+	doomRow   = "d" // a hash, a subject, a space -> any newDoom, and a stamp; see [Doom]
 )
 
 const newDoom = "new"
@@ -73,6 +76,14 @@ type Doom struct {
 	Via string
 	// IsNew says that the erasure repeats no earlier one, so that it takes even a file that is held.
 	IsNew bool `json:",omitempty"`
+	// stamp differs each time that the doom is stored.
+	stamp string
+}
+
+// IsRenewed reports whether the doom has been stored again since it was read. What spared its file then may have gone by now.
+func (d *Doom) IsRenewed(v *space.View) bool {
+	stored, isThere := v.Get(ChoreRows, d.row())
+	return isThere && stored != d.stamp
 }
 
 func (d *Doom) row() string {
@@ -94,11 +105,11 @@ func (d Doom) Put(tx *lead.Tx, mentions Mentions) {
 	for hash, isRef := range mentions {
 		if f := Read(tx.View, hash); f.Generation != 0 || isRef && (!f.Erased || d.Via != "") {
 			d.Hash = hash
-			stored, _ := tx.Get(ChoreRows, d.row())
-			if d.IsNew {
-				stored = newDoom
+			stamp := strconv.FormatUint(rand.Uint64(), 10)
+			if stored, _ := tx.Get(ChoreRows, d.row()); d.IsNew || strings.HasPrefix(stored, newDoom) {
+				stamp = newDoom + stamp
 			}
-			tx.Put(ChoreRows, d.row(), stored)
+			tx.Put(ChoreRows, d.row(), stamp)
 		}
 	}
 }
@@ -111,7 +122,7 @@ func Dooms(v *space.View) iter.Seq[Doom] {
 	return func(yield func(Doom) bool) {
 		for row, stored := range v.Rows(ChoreRows, doomRow, "") {
 			r := wire.NewReader(row[len(doomRow)+schema.HashDigits:])
-			if !yield(Doom{row[len(doomRow):][:schema.HashDigits], r.Text(), r.Text(), stored == newDoom}) {
+			if !yield(Doom{row[len(doomRow):][:schema.HashDigits], r.Text(), r.Text(), strings.HasPrefix(stored, newDoom), strings.Clone(stored)}) {
 				return
 			}
 		}
