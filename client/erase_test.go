@@ -52,6 +52,26 @@ func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
 	holds("kept-notes.", "kept-title.")
 }
 
+// The device has heard of the erasure before the edit is made, so only its question after the verdict can find the values.
+func TestSyncLeavesNoValueInAnEditThatIsRejectedAsErased(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	for i := range 20 {
+		id := fmt.Sprint("x", i)
+		must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, id, 1, model.Erase{Reserve: true}))
+		w.sync(ana)
+		late := must.Get(hers.Edit(
+			lens.NamedOp{Op: "create", Collection: inspections, ID: id, Set: fields{"title": "secret"}},
+			lens.NamedOp{Op: "create", Collection: inspections, ID: "other", Set: fields{"title": "harmless"}},
+		))
+		w.sync(ana)
+		if ops := fmt.Sprint(late.Ops()); strings.Contains(ops, "secret") || !strings.Contains(ops, "harmless") {
+			t.Fatalf("the rejected edit has %s", ops)
+		}
+	}
+}
+
 func TestADeviceSyncsAfterEveryKindOfCatalogEntry(t *testing.T) {
 	t.Parallel()
 	w := worldOf(t, `{create: jobs, fields: {name: string, secret: string, size: int}}`, `{remove: jobs.secret}`,

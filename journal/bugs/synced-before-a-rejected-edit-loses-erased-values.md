@@ -6,7 +6,7 @@
 
 **Cause.** A device asks which records are erased when it passes a barrier. The barrier travels beside the edits, so it could be passed before the verdict came.
 
-**Fix.** A call that meets such a verdict asks for a second barrier. The Go client was not tried.
+**Fix.** A call that meets such a verdict asks for a second barrier. The Go client does not have the race, since `Sync` waits for each verdict before it sends its barrier. `TestSyncLeavesNoValueInAnEditThatIsRejectedAsErased` passed with no change to it.
 
 **Test.** `js/client/test/erased-verdict.test.ts`, in which the barrier always comes first.
 
