@@ -3,7 +3,7 @@
 // Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
-import { knownBug, show, SPACE, story, World } from "./world.js";
+import { show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
@@ -42,10 +42,8 @@ story("a photo goes with its last job, if that is erased while `erase again` run
   eraseDuringARepeat(await start()),
 );
 
-knownBug(
-  "so it does if only a rejected edit gave it to that job",
-  /^the photo can still/,
-  async () => eraseDuringARepeat(await start({ isRejected: true })),
+story("so it does if only a rejected edit gave it to that job", async () =>
+  eraseDuringARepeat(await start({ isRejected: true })),
 );
 
 story("a backup is restored although a quarantined space has a kept photo", async () => {

@@ -30,11 +30,12 @@ type targets struct {
 	files map[string]files.Mentions
 }
 
-func readTargets(v *space.View) *targets {
+// readTargets returns every erased field, and the records that had been erased by a position.
+func readTargets(v *space.View, through uint64) *targets {
 	g := &targets{records: map[lens.Address]bool{}, keys: map[lens.Key]bool{}, tables: map[schema.Slot]bool{}, items: map[string]bool{}, files: map[string]files.Mentions{"": {}}}
 	g.fields, g.inside.Fields = v.Translator().Catalog().Erased(), v.Translator().Catalog().ErasedItemFields()
 	for e := range erase.After(v, 0) {
-		if !e.IsRecord() {
+		if !e.IsRecord() || e.Position > through {
 			continue
 		} else if g.records[e.Address], g.subject = true, e.Subject; ownerOf(v, e.Key) == e.Address {
 			g.keys[e.Key], g.tables[e.Table] = true, true

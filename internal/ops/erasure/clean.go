@@ -53,7 +53,7 @@ func (s *site) clean() error {
 		if err != nil || due.IsEmpty() {
 			return err
 		}
-		if isOutdated, err := s.addRelatives(due.After); err != nil {
+		if isOutdated, err := s.addRelatives(due); err != nil {
 			return err
 		} else if isOutdated {
 			continue
@@ -64,8 +64,8 @@ func (s *site) clean() error {
 		if err == nil && due.After == 0 { // the pages lose the erased records, and the log no longer needs its notes
 			err = s.fold(head)
 		}
-		if err == nil {
-			err = s.blankEdits(due.After, len(fields) > 0)
+		for i := 0; i < len(due.Stages) && err == nil; i++ {
+			err = s.blankEdits(due.After, due.Stages[i], len(fields) > 0)
 		}
 		if err != nil {
 			return err
@@ -94,13 +94,13 @@ func announceFields(tx *lead.Tx, fields []schema.Slot) {
 	erase.Announce(tx, "", erased)
 }
 
-// addRelatives marks the [relatives] after a position that are erased. It reports whether there were any.
-func (s *site) addRelatives(after uint64) (isNew bool, _ error) {
+// addRelatives marks the [relatives] that some searches find to be erased. It reports whether there were any.
+func (s *site) addRelatives(due erase.Due) (isNew bool, _ error) {
 	var found relatives
 	var subject string
 	err := s.read(func(v *space.View) {
-		gone := readTargets(v)
-		if found, subject = survey(v, after, gone), gone.subject; after > 0 && len(found.orphans) > 0 {
+		gone := readTargets(v, v.Head())
+		if found, subject = survey(v, due.After, gone), gone.subject; due.After > 0 && len(found.orphans) > 0 {
 			found = survey(v, 0, gone) // an edit that came earlier may know of a later parent
 		}
 	})
@@ -114,7 +114,8 @@ func (s *site) addRelatives(after uint64) (isNew bool, _ error) {
 	} else if len(found.orphans) == 0 {
 		return s.watch(found.strangers)
 	}
-	_, err = s.mark(cause{subject: subject, origin: erase.Origin{IsInferred: true}}, nil, func(v *space.View) []lens.Address {
+	why := cause{subject, erase.Origin{IsInferred: true}, len(due.Stages) == 1 && due.Stages[0].IsNew}
+	_, err = s.mark(why, nil, func(v *space.View) []lens.Address {
 		return slices.DeleteFunc(slices.Clone(found.orphans), func(a lens.Address) bool { return !isOrphanable(v, a) })
 	})
 	return true, err
@@ -171,15 +172,15 @@ func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
 	}
 }
 
-// blankEdits takes the erased values out of the kept edits and the log after a position. Any note may have those of a field.
-func (s *site) blankEdits(after uint64, dropsNotes bool) error {
+// blankEdits takes the values that are erased by a stage out of the kept edits and the log after a position. Any note may have those of a field.
+func (s *site) blankEdits(after uint64, stage erase.Stage, dropsNotes bool) error {
 	var gone *targets
 	var kept, logged []uint64
 	blank := func(change *wire.Change, notes space.Notes) bool {
 		return gone.blankChange(change) || dropsNotes && len(notes) > 0
 	}
 	err := s.read(func(v *space.View) {
-		if gone = readTargets(v); len(gone.records)+len(gone.fields) == 0 {
+		if gone = readTargets(v, stage.Through); len(gone.records)+len(gone.fields) == 0 {
 			return
 		}
 		for edit := range decide.KeptAfter(v, after) {
@@ -199,7 +200,7 @@ func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 	// The dooms are stored first, in case the node dies, and again last, in case a search has found the files still named.
 	condemn := func(tx *lead.Tx) {
 		for subject, lost := range gone.files {
-			files.Condemn(tx, lost, subject, "")
+			files.Doom{Sender: subject, IsNew: stage.IsNew}.Put(tx, lost)
 		}
 		erase.NoteRewrite(tx)
 		tx.Seal()

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -34,6 +36,9 @@ type orderAnswer struct {
 
 func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answer orderAnswer, _ error) {
 	s := &site{e, ctx, shard, order.Space}
+	if !order.OnlyUnborn && !order.Childless { // those finish or repeat an erasure, whose hour has begun
+		s.yieldToEdits()
+	}
 	var hasTrace, needsTrace, needsDevices bool
 	work := func(tx *lead.Tx) {
 		if order.From != "" {
@@ -85,6 +90,20 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 	order.Patient = false
 	err = s.do(work)
 	return answer, err
+}
+
+// editsTurn is long enough for the edits that were held back to be sent again.
+const editsTurn = time.Second
+
+// yieldToEdits waits while a copy of the shard has its edits held back, and then lets them go first. What an erasure writes is never
+// held back, and yet counts against the copy, so one erasure after another would leave them no turn.
+func (s *site) yieldToEdits() {
+	if !s.Cluster.HoldsBack(s.shard) {
+		return
+	}
+	for pause.For(s.ctx, rest) && s.Cluster.HoldsBack(s.shard) {
+	}
+	pause.For(s.ctx, editsTurn)
 }
 
 // findTrace gives an order the home of a record that has expired, or that only rejected edits have named.
@@ -192,11 +211,7 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 	erased[0].Items = append(erased[0].Items, items...)
 	files.Doom{IsNew: why.isNew}.Put(tx, named)
 	erase.Announce(tx, why.subject, erased)
-	if isUnborn {
-		erase.SearchEdits(tx)
-	} else {
-		erase.Search(tx, 0)
-	}
+	erase.SearchFor(tx, why.isNew, isUnborn)
 	return true
 }
 

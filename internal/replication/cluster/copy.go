@@ -193,7 +193,7 @@ func (n *Node) paceCommands(ctx context.Context, group uint64, copied Resumable)
 			n.logger.Warn("a shard changes faster than it can be copied, so its edits are slowed until the copy ends", "group", group)
 			told = true
 		}
-		_, _ = n.atLeader(ctx, n.peers.Era(), group, methodHold, (*worker).hold, nil) // it is asked again after the pause
+		_ = n.HoldBack(ctx, uint32(group-1)) // it is asked again after the pause
 	}
 }
 
@@ -201,13 +201,30 @@ func (w *worker) hold(context.Context, []byte) ([]byte, error) {
 	if !w.node.groups[w.group].view.Load().leads() {
 		return nil, replica.ErrNotHere
 	}
-	w.heldUntil.Store(new(time.Now().Add(holdFor)))
+	w.node.groups[w.group].heldUntil.Store(new(time.Now().Add(holdFor)))
 	return nil, nil
 }
 
 func (w *worker) holdsBack(cmd []byte) bool {
-	until, mayWait := w.heldUntil.Load(), w.node.config.MayWait
-	return until != nil && mayWait != nil && time.Now().Before(*until) && mayWait(cmd)
+	mayWait := w.node.config.MayWait
+	return w.node.groups[w.group].isHeld() && mayWait != nil && mayWait(cmd)
+}
+
+func (g *group) isHeld() bool {
+	until := g.heldUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// HoldBack has a shard's leader hold back the commands that [Config.MayWait] picks out, for holdFor.
+func (n *Node) HoldBack(ctx context.Context, shard uint32) error {
+	_, err := n.atLeader(ctx, n.peers.Era(), uint64(shard)+1, methodHold, (*worker).hold, nil)
+	return err
+}
+
+// HoldsBack reports whether this node is doing that.
+func (n *Node) HoldsBack(shard uint32) bool {
+	group, ok := n.groupOf(shard)
+	return ok && n.groups[group].isHeld()
 }
 
 // laterState captures the state of a worker's replica again, between two tasks, provided that it has reached an index.

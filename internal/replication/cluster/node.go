@@ -34,6 +34,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
@@ -104,6 +105,8 @@ type group struct {
 	view atomic.Pointer[view]
 	// toldOf is the last era for which it has had the group apply [Config.Recovered].
 	toldOf atomic.Uint64
+	// heldUntil is when the last hold ends that a copy has asked for: see [Node.paceCommands].
+	heldUntil atomic.Pointer[time.Time]
 }
 
 // Start starts a node, and returns without waiting for any other.

@@ -48,8 +48,6 @@ type worker struct {
 
 	flushing sync.WaitGroup
 	lagging  atomic.Bool
-	// heldUntil is when the last hold ends that a copy has asked for: see [Node.paceCommands].
-	heldUntil atomic.Pointer[time.Time]
 
 	wake signal
 	mu   sync.Mutex

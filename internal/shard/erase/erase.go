@@ -5,6 +5,7 @@ package erase
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +29,11 @@ const (
 	unaskedRow = "w" // an address whose seat, in another space, has yet to be asked whether it is erased -> nothing
 )
 
-// onlyEdits ends the name of a row that [SearchEdits] has made.
-const onlyEdits = "edits"
+// These may follow the head in the name of a search, in this order.
+const (
+	forNew    = "new"   // it is for an erasure that [Origin.IsNew]
+	onlyEdits = "edits" // see [SearchEdits]
+)
 
 // StateRows is the kind of row that a space has once anything has been erased there.
 var StateRows = space.NewKind('T', "state of erasure")
@@ -145,8 +149,25 @@ func Search(tx *lead.Tx, after uint64) {
 }
 
 // SearchEdits is like a [Search] from 0, for values that no record of the space has ever had.
-func SearchEdits(tx *lead.Tx) {
-	tx.Put(DueRows, searchRow+space.Number(tx.Head())+onlyEdits, wire.Freeze(wire.AppendUint(nil, 0)))
+func SearchEdits(tx *lead.Tx) { SearchFor(tx, false, true) }
+
+// SearchFor asks for a [Search] from 0 or for [SearchEdits], on behalf of the erasure that has just been announced.
+func SearchFor(tx *lead.Tx, isNew, isOnlyEdits bool) {
+	row := searchRow + space.Number(tx.Head())
+	if isNew {
+		row += forNew
+	}
+	if isOnlyEdits {
+		row += onlyEdits
+	}
+	tx.Put(DueRows, row, wire.Freeze(wire.AppendUint(nil, 0)))
+}
+
+// A Stage is some consecutive erasures, of which either all or none are new.
+type Stage struct {
+	// Through is the position by which they had been announced.
+	Through uint64
+	IsNew   bool
 }
 
 // A Due is the searches that had been asked for at one moment.
@@ -155,7 +176,9 @@ type Due struct {
 	After uint64
 	// IsOfRecords says that records may have had the values, now or in the past.
 	IsOfRecords bool
-	rows        map[string]string
+	// Stages divide the erasures that they are for. There is at least one, and the last has no end.
+	Stages []Stage
+	rows   map[string]string
 }
 
 // IsEmpty reports whether there were none.
@@ -163,12 +186,21 @@ func (d *Due) IsEmpty() bool { return len(d.rows) == 0 }
 
 // Searches returns those that are due.
 func Searches(v *space.View) Due {
-	due := Due{After: v.Head(), rows: map[string]string{}}
+	due, last := Due{After: v.Head(), rows: map[string]string{}}, Stage{}
 	for row, stored := range v.Rows(DueRows, searchRow, "") {
 		after := new(wire.NewReader(stored)).Uint()
 		due.After, due.rows[row] = min(due.After, after), stored
 		due.IsOfRecords = due.IsOfRecords || after == 0 && !strings.HasSuffix(row, onlyEdits)
+		if after == 0 {
+			name := row[len(searchRow):]
+			stage := Stage{binary.BigEndian.Uint64([]byte(name)), strings.HasPrefix(name[8:], forNew)}
+			if last.Through > 0 && last.IsNew != stage.IsNew {
+				due.Stages = append(due.Stages, last)
+			}
+			last = stage
+		}
 	}
+	due.Stages = append(due.Stages, Stage{math.MaxUint64, last.IsNew})
 	return due
 }
 

@@ -17,7 +17,7 @@ func TestACopyOfAShardThatChangesFasterThanItIsSentKeepsNoErasedValues(t *testin
 	}
 }
 
-// During a paced copy, an admin erases one record after another, each of which has the shard rewrite a page (P14).
+// During a paced copy, an admin erases one record after another that has left this shard, each of which has the shard rewrite a page (P14).
 func TestEditsHaveATurnDuringAPacedCopyThoughErasuresGoOn(t *testing.T) {
 	const erasures, pageBytes, sentPerErasure = 10, 20_000, 16 << 10
 	r := startRig(t, Config{})
