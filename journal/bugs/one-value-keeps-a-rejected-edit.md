@@ -15,3 +15,5 @@ The first form of this fix asked only whether the author had any unread rejectio
 **Test.** [rejected.yaml](../../spec/vectors/lenses/rejected.yaml), [refused_test.go](../../model/resolve/refused_test.go) and [on_rejected_test.go](../../internal/shard/decide/on_rejected_test.go).
 
 **Cost.** A number that only rises, such as a time in milliseconds, has a conflict if it is saved on top of a rejected edit that had changed it too. Only a rejection in the space that decides the write counts.
+
+The doubt about a number [has since been taken back](racing-withdrawals-are-a-conflict.md).

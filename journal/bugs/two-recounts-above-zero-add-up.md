@@ -15,3 +15,5 @@ So two people who each type 700 over 500 still get 900. Their apps make the same
 **Test.** The story "Two people type figures over one sum" in `spec/vectors/lenses/sums.yaml`. `TestEveryEditChangesOneFact` and the fleet's judge now require the conflict, where the judge had only allowed it.
 
 **Cost.** Two withdrawals that race are now a conflict if both were typed, once for each backlog. An app avoids that by calling `increment`. A typed or posted overdraft of 10 or less is a conflict too.
+
+**This fix has been taken back,** since it gave [ordinary withdrawals a conflict](racing-withdrawals-are-a-conflict.md).

@@ -44,13 +44,14 @@ func TestADoubtDoesNotTellAColleague(t *testing.T) {
 	}
 }
 
-func TestOnlyATypedFigureThatLowersASumMayBeARecount(t *testing.T) {
+func TestOnlyATypedFigureThatOverdrawsASumMayBeARecount(t *testing.T) {
 	for name, c := range map[string]struct {
 		typed set
 		added map[string]float64
 		want  string
 	}{
 		"a recount":    {set{"priority": 12}, nil, ""},
+		"a withdrawal": {set{"priority": 490}, nil, "is in doubt"},
 		"an addition":  {set{"priority": 511}, nil, "is in doubt"},
 		"an increment": {nil, map[string]float64{"priority": -488}, "is in doubt"},
 	} {
@@ -70,17 +71,17 @@ func TestOnlyATypedFigureThatLowersASumMayBeARecount(t *testing.T) {
 }
 
 func TestARecountIsInDoubtJustIfItsAuthorHadMissedAnother(t *testing.T) {
-	for want, hasMissed := range map[string]bool{"both are taken away": true, "is in doubt": false} {
+	for want, hasMissed := range map[string]bool{"takes it below zero": true, "is in doubt": false} {
 		r := newWatchedTrial()
 		ana := r.device("ana")
 		r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 500}), "")
 		bo := r.device("bo")
-		r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 300}), "")
+		r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 12}), "")
 		if hasMissed {
-			r.send(bo, edit(bo, 6, "update", "pump", set{"priority": 290}), "", func(r *lens.Record) { r.Conflicts = nil })
+			r.send(bo, edit(bo, 6, "update", "pump", set{"priority": 11}), "", func(r *lens.Record) { r.Conflicts = nil })
 		} else {
 			bo.Pull()
-			r.send(bo, edit(bo, 6, "update", "pump", set{"priority": 290}), "")
+			r.send(bo, edit(bo, 6, "update", "pump", set{"priority": 11}), "")
 			r.invent(lens.Overwrite, "pump", 2, 0, 2, 0)
 		}
 		r.needFinding(t, want)

@@ -32,31 +32,21 @@ func (r *record) judgeSum(writes []change) bool {
 	return true
 }
 
-// mayBeRecount reports whether a typed figure lowers a sum, and its author had missed an earlier change: another typed figure that may
-// have lowered it, or any change that lets hers take it below zero. Two people who each type 300 over 500 do not mean 100.
-// A device's increment is never a recount. A program's is one only if it overdraws the sum.
+// mayBeRecount reports whether a typed figure takes a sum below zero, together with an earlier change that its author had missed.
+// A device's increment is never a recount.
 func (c change) mayBeRecount(earlier []change, present, result float64) bool {
-	if c.base == "" || figure(c.value) >= figure(c.base) || c.isIncrement() && !c.by.Program {
-		return false
-	}
-	overdraws := result < 0 && min(present, figure(c.value)) >= 0
-	for _, other := range slices.Backward(earlier) {
-		mayLower := !other.isIncrement() && (other.base == "" || figure(other.value) < figure(other.base))
-		if (overdraws || mayLower && !c.isIncrement() && other.by.author != c.by.author) && (!c.by.saw(other.by, c.slot) || c.by.Program && c.by.follows(other.by)) {
-			return true
-		}
-	}
-	return false
+	isMissed := func(other change) bool { return !c.by.saw(other.by, c.slot) || c.by.Program && c.by.follows(other.by) }
+	return c.overdraws(present, result) && (!c.isIncrement() || c.by.Program) && slices.ContainsFunc(earlier, isMissed)
+}
+
+// overdraws reports whether a change has taken a sum below zero, where neither it nor the present figure is.
+func (c change) overdraws(present, result float64) bool {
+	return c.base != "" && result < 0 && min(present, figure(c.value)) >= 0
 }
 
 func (c change) isIncrement() bool {
 	w := c.by.Find(c.slot.ID)
 	return w != nil && w.Increment
-}
-
-// typesLowerFigure reports whether a change surely assigns a figure below the one that its author saw.
-func (c change) typesLowerFigure() bool {
-	return c.base != "" && c.value != value.Null && figure(c.value) < figure(c.base) && !c.isIncrement()
 }
 
 // figureIn returns a figure of one slot in the unit of another, or NaN if that cannot hold it.

@@ -29,20 +29,17 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 		}
 	}
 	s.by.isDoubtful = s.by.isDoubtful || base != present && (c.mayBeRecount(f.writes, figure(present), figure(result)) || s.by.Create || !s.wasOnShow(f, c))
-	if c.typesLowerFigure() && base != present && result != c.value {
+	if c.overdraws(figure(present), figure(result)) && !c.isIncrement() && !isNear(figure(result), 0) {
 		s.needRecountTold(f, c)
 	}
 }
 
-// needRecountTold requires a conflict if the author of a lower figure had not seen the last one that a colleague typed.
+// needRecountTold requires a conflict if the author of a figure that overdraws a sum had not seen an earlier change.
 func (s step) needRecountTold(f *fieldWatch, c change) {
-	for _, last := range slices.Backward(f.writes[max(len(f.writes)-len(f.figures), 0):]) {
-		if !last.typesLowerFigure() {
-			continue
-		} else if last.by.author != s.by.author && !s.by.saw(last.by, c.slot) && !s.hasWon() {
-			s.fail("P12", "%v and %v have each typed a lower figure of %s, both are taken away, and there is no conflict", last.by, s.by, c.slot.Def.Name)
-		}
-		return
+	recent := f.writes[max(len(f.writes)-len(f.figures), 0):]
+	i := slices.IndexFunc(recent, func(other change) bool { return other.base != other.value && !s.by.saw(other.by, c.slot) })
+	if i >= 0 && !s.hasWon() {
+		s.fail("P12", "%v had not seen %v change %s, and has typed a figure that takes it below zero, and there is no conflict", s.by, recent[i].by, c.slot.Def.Name)
 	}
 }
 

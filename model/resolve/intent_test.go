@@ -84,7 +84,6 @@ type office struct {
 	smallest int
 	tablets  [4]*person
 	changes  []factChange
-	lowered  factChange // the last that typed a lower stock, which may have been a recount
 }
 
 type factChange struct {
@@ -264,8 +263,9 @@ func (o *office) judge(p *person, made factChange, shown, value string, before [
 		return slices.DeleteFunc(slices.Clone(o.changes), func(c factChange) bool { return c.fact != fact || c.position <= seen || c.author == p.Name })
 	}
 	hasClashed := len(rivals(fact)) > 0 && fact != "stock"
-	if fact == "stock" && must.Get(strconv.Atoi(value)) < must.Get(strconv.Atoi(shown)) {
-		hasClashed, o.lowered = slices.Contains(rivals(fact), o.lowered) && before[p.version][fact] != shown, made
+	if fact == "stock" && len(rivals(fact)) > 0 {
+		was, typed, now := must.Get(strconv.Atoi(shown)), must.Get(strconv.Atoi(value)), must.Get(strconv.Atoi(before[p.version][fact]))
+		hasClashed = min(typed, now) >= 0 && now+typed-was < 0
 		law(!hasClashed || slices.Equal(told, []string{p.Name}), doubtsAreTold, told)
 	}
 	for _, other := range slices.Sorted(maps.Keys(changed)) {

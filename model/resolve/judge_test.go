@@ -256,12 +256,10 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 	} else if d.settle == nil && !d.isIncrement && now != base && (d.isCreate || book.isCalm && !isExplained) {
 		law(book.isTold(d, d), doubtsAreTold, d.key, c, "when the figure was", now)
 	}
-	mayRecountToo := func(a addition) bool {
-		return a.amount < 0 && !a.isIncrement && a.settle == nil && a.user != d.user && !view.sure[a.key]
-	}
+	overdraws := !d.isIncrement && min(now, number(c.value)) >= 0 && now+number(c.value)-base < 0
 	// A form that is older than its user's own addition may repeat that, even if her additions since have come to nothing.
 	isOwnUnshown := func(a addition) bool { return a.user == d.user && !view.any[a.key] }
-	if d.isCreate || explained < 4 || !d.isIncrement && now != base && slices.ContainsFunc(j.sums, isOwnUnshown) || !d.isIncrement && number(c.value) < base && slices.ContainsFunc(j.sums, mayRecountToo) {
+	if d.isCreate || explained < 4 || !d.isIncrement && now != base && slices.ContainsFunc(j.sums, isOwnUnshown) || overdraws {
 		book.allow(d, d)
 	}
 	since := -1

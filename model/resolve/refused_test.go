@@ -8,7 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
-func TestAValueOnTopOfARefusedOneIsInDoubtUnlessItCorrectsThat(t *testing.T) {
+func TestATextOnTopOfARefusedOneIsInDoubtUnlessItCorrectsThat(t *testing.T) {
 	for _, c := range []struct {
 		field                string
 		first, refused, next any
@@ -17,7 +17,7 @@ func TestAValueOnTopOfARefusedOneIsInDoubtUnlessItCorrectsThat(t *testing.T) {
 		{"text", "open", "open approved", "open approved today", 1},
 		{"text", "0113 496 0000", "020 7946 095", "020 7946 0958", 0},
 		{"text", nil, "Leak", "Leak at the valve", 0},
-		{"n", 10, 500, 501, 1},
+		{"n", 10, 500, 501, 0},
 		{"n", 10, 2100, 1200, 0},
 		{"n", nil, 2100, 1200, 0},
 	} {

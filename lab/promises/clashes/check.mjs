@@ -136,7 +136,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         `${end.total}, and not ${total}`,
       );
     // A figure that was typed on top of a rejected or held edit may have been a correction, so a conflict offers it.
-    // So it does if two people have each typed a lower figure, since both may have been recounts.
+    // So it does if a typed figure and an unseen withdrawal take the sum below zero.
     const typed = ({ v, before, act }) =>
         kind === "length"
           ? (before.cm + act.add) * (v === 1 ? 1 : 10)
@@ -148,7 +148,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         lost.subject.startsWith(`${x.a}-`) &&
         lost.value === typed(x) &&
         (edits.some((y) => y.a === x.a && y.n <= x.before.marks[x.a] && (y.code || y.held)) ||
-          applied.some((y) => y.a !== x.a && x.act.add < 0 && y.act.add < 0 && !saw(x, y))),
+          (won.value < 0 && lost.value >= 0 && applied.some((y) => y.a !== x.a && y.act.add < 0 && !saw(x, y)))),
       needless = conflicts.find((conflict) => !applied.some((x) => offers(conflict, x)));
     if (needless) fail("P12", "a sum that lost nothing has a conflict", show(needless));
   }

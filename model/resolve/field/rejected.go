@@ -2,7 +2,6 @@ package field
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
@@ -23,21 +22,13 @@ const (
 )
 
 // IsCarried reports whether a value of some type keeps something of the write that was rejected in this way, which had led from the
-// present value to its base. A date or an enum's value is chosen whole, and keeps nothing.
+// present value to its base. A number, a date or an enum's value is chosen whole, and keeps nothing.
 func (kind Rejection) IsCarried(t *schema.Type, base, now, value any) bool {
-	figure := func(decimal any) any {
-		if n, err := strconv.ParseFloat(text(decimal), 64); err == nil {
-			return n
-		}
-		return nil
-	}
-	if t.Kind == schema.Decimal {
-		base, now, value = figure(base), figure(now), figure(value)
-	} else if t.Kind != schema.String && !schema.MergeSum.Suits(t) {
+	if kind == NotRejected || t.Kind != schema.String || value == nil {
 		return false
 	}
-	mayCorrect := kind == Refused && (now == nil || now == "" || !threeway.Extends(base, now, value))
-	return kind != NotRejected && !mayCorrect && threeway.Carries(base, now, value)
+	mayCorrect := kind == Refused && (text(now) == "" || len(threeway.Surplus(text(base), text(value))) > 0)
+	return !mayCorrect && threeway.Carries(text(base), text(now), text(value))
 }
 
 // rejectionUnder returns the rejection that alone explains why the base of a change is not the present value, if there is one.

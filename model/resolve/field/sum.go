@@ -126,7 +126,6 @@ func (r *resolution) tally(next State) {
 		case r.w.Keeps: // a device does not show what a pending settlement will do
 		case isWritten:
 			a.slot, a.total = r.slots[r.w.Slot].ID, a.total+r.difference()
-			r.noteLowerFigure()
 		default:
 			a.total += number(next[forms[0]].Value) - number(r.now[forms[0]].Value)
 		}

@@ -30,17 +30,19 @@ vectors:
     - rejected: record_missing
     - ana v1 updates: {status: blocked}
     - conflicts: []
-  a number that goes on from a rejected one is a conflict:
+  a number is chosen whole, even if it goes on from a rejected one:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
     - ana v1 updates: {n: 501}
-    - v1 compares: [{lost: {n: 10}, won: {n: 501}}]
+    - conflicts: []
+    - v1 reads: {n: 501}
   so is a decimal:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {price: "150"}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
     - ana v1 updates: {price: "151"}
-    - v1 compares: [{lost: {price: "1.50"}, won: {price: "151"}}]
-  a correction of the number is not:
+    - conflicts: []
+    - v1 reads: {price: "151"}
+  so is a correction of the number:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
     - ana v1 updates: {n: 12}
@@ -65,11 +67,11 @@ vectors:
     - ana v1 updates: {name: Ida Lee}
     - v1 compares: [{lost: {name: Lee Ada}, won: {name: Ida Lee}}]
   an amendment finds the conflict again:
-    - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {status: not checked approved}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
-    - ana v1 updates: {n: 501, name: Lea Ada}
+    - ana v1 updates: {status: not checked approved today, name: Lea Ada}
     - amend: {version: 2, steps: [{split: c.name, into: [first, last], separator: "-"}]}
-    - open conflicts: [v1 n over v1 n]
+    - open conflicts: [v1 status over v1 status]
   another field is not in doubt:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing

@@ -117,22 +117,32 @@ vectors:
     - ana v1 posts: [{op: update, collection: c, id: r, set: {n: 12}, base: {n: 500}}]
     - api v1 posts: [{op: update, collection: c, id: r, set: {n: 11}, base: {n: 500}}]
     - v1 compares: [{lost: {n: 11}, won: {n: -477}}]
-  so are two that stay above zero:
-    - ana v1 updates: {n: 300}
-    - bo v1 updates: {n: 300}
-    - v1 compares: [{lost: {n: 300}, won: {n: 100}}]
-  so are two small ones, and a backlog has that conflict once:
+  so is one that meets the office's figure, with an increment between them:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 12}}]
+    - ana v1 increments: {n: 5}
+    - bo v1 updates: {n: 12}
+    - v1 compares: [{lost: {n: 12}, won: {n: -471}}]
+  so is a recount of what an unseen increment has left:
+    - ana v1 increments: {n: -488}
+    - bo v1 updates: {n: 12}
+    - v1 compares: [{lost: {n: 12}, won: {n: -476}}]
+  a backlog has that conflict once:
+    - ana v1 updates: {n: 12}
+    - bo v1 updates: {n: 12}
+    - v1 compares: [{lost: {n: 12}, won: {n: -476}}]
+    - bo v1 updates: {n: 10}
+    - conflicts: []
+  two typed withdrawals are no conflict:
     - ana v1 updates: {n: 499}
     - bo v1 updates: {n: 498}
-    - v1 compares: [{lost: {n: 498}, won: {n: 497}}]
-    - bo v1 updates: {n: 490}
     - conflicts: []
-  so is one that meets the office's figure, with an increment between them:
-    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 300}}]
-    - ana v1 increments: {n: 5}
-    - bo v1 updates: {n: 300}
-    - v1 compares: [{lost: {n: 300}, won: {n: 105}}]
-  two withdrawals by increment are not:
+    - v1 reads: {n: 497}
+  nor are two equal ones that take all there is:
+    - ana v1 updates: {n: 250}
+    - bo v1 updates: {n: 250}
+    - conflicts: []
+    - v1 reads: {n: 0}
+  nor are two withdrawals by increment:
     - ana v1 increments: {n: -200}
     - bo v1 increments: {n: -200}
     - conflicts: []
