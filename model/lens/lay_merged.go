@@ -12,7 +12,11 @@ import (
 // besideOthers returns the value that a pending write shows. That has the changes which the slot has had since the write's base,
 // if they are plainly to other parts, words or keys. Wherever the server must decide, it is the value as it was written.
 func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells []Cell) value.Raw {
-	cut := slices.IndexFunc(s.route, func(h *Hop) bool { return len(h.To) > 1 && len(h.From) == 1 && s.Def.Type.Kind == schema.String })
+	cut := slices.IndexFunc(s.route, func(h *Hop) bool {
+		version := h.To[0].ID.Version()
+		return len(h.To) > 1 && len(h.From) == 1 && s.Def.Type.Kind == schema.String &&
+			(t.catalog.IsAncestor(version, t.head) || t.catalog.IsAncestor(version, stamp.Version))
+	})
 	isText, isMap := t.MergeRule(s, stamp.Version) == schema.MergeText, s.Def.Type.Kind == schema.Map
 	if isText && w.Start != "" && w.Value != value.Null && op.Again == nil { // by the time of a retry, that text is out of date
 		return encoded(withWords(text(w.Base.Apply(w.Value).Decode()), text(w.Value.Decode()), text(w.Start.Decode())))
@@ -27,7 +31,7 @@ func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells
 	case base == nil || present == nil || same(base, present):
 		return w.Value
 	case !isMap:
-		return t.withParts(s, s.route[cut].To, w, now)
+		return t.withParts(s, s.route[cut], w, now)
 	}
 	if last := (&Record{Cells: cells}).Last(s.ID); last == nil || last.Op.Writer != stamp.Op.Writer {
 		return w.Value // a colleague's map is replaced
@@ -36,13 +40,16 @@ func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells
 }
 
 // withParts returns a whole that has the parts which a write has changed, and the present ones besides.
-func (t *Translator) withParts(s *Slot, parts []*Slot, w *Write, now Values) value.Raw {
+func (t *Translator) withParts(s *Slot, cut *Hop, w *Write, now Values) value.Raw {
 	was, cells := t.FoldField(s, []Cell{{Set: Set{s.ID, w.Base.Apply(w.Value)}}}), []Cell{{Set: w.Set}}
 	is, theirs := t.FoldField(s, cells), t.FoldField(s, []Cell{{Set: Set{s.ID, encoded(now[s.Index].Value)}}})
-	for _, part := range parts {
+	mayClash := keepsPlaces(cut.Lens.Text, was[s.Index].Value, is[s.Index].Value) && keepsPlaces(cut.Lens.Text, was[s.Index].Value, now[s.Index].Value)
+	for _, part := range cut.To {
 		if old, present := was[part.Index].Value, theirs[part.Index].Value; same(old, present) {
 			continue
-		} else if cells = append(cells, Cell{Set: Set{part.ID, encoded(present)}}); !same(old, is[part.Index].Value) {
+		} else if same(old, is[part.Index].Value) {
+			cells = append(cells, Cell{Set: Set{part.ID, encoded(present)}})
+		} else if !mayClash {
 			return w.Value
 		}
 	}
@@ -50,6 +57,16 @@ func (t *Translator) withParts(s *Slot, parts []*Slot, w *Write, now Values) val
 		return encoded(merged.Value)
 	}
 	return w.Value
+}
+
+// keepsPlaces reports whether a text differs from a base only by new pieces in the places of old ones.
+func keepsPlaces(l *schema.TextLens, base, v any) bool {
+	if l == nil || l.Separator == "" {
+		return false
+	}
+	old := strings.Split(text(base), l.Separator)
+	isOld := SetOf(old)
+	return slices.EqualFunc(old, strings.Split(text(v), l.Separator), func(was, is string) bool { return was == is || !isOld[is] })
 }
 
 // withWords makes both changes to a text, if a word that neither has touched lies between them.

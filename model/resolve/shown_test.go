@@ -65,3 +65,17 @@ func TestARetryDoesNotBringBackTheWordsThatWereOnShow(t *testing.T) {
 		t.Errorf("it shows %v", shown)
 	}
 }
+
+func TestAColleaguesPartStaysOnShowWhenAnEarlierWriteIsRejected(t *testing.T) {
+	f := cutFields[2]
+	r := f.start([]string{"Elm", "York", "YO1"})
+	r.save(r.ana, f.whole, values{"w": "Oak York YO1"})
+	r.save(r.ana, f.whole, values{"w": "Ash York YO1"})
+	r.save(r.bo, f.apart, values{"b": "Hull"})
+	r.bo.Sync()
+	r.ana.Send(r.ana.Unsent(), lens.RuleRefused)
+	r.ana.Pull()
+	if shown, _, _ := r.ana.Get(f.whole, "c", "r"); shown["w"] != "Ash Hull YO1" {
+		t.Errorf("Ana sees %v", shown["w"])
+	}
+}

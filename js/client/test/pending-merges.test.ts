@@ -14,7 +14,9 @@ const joined = () =>
 
 test.each([
   ["address", "1 Elm, York", "2 Elm, York", "1 Elm, Hull", "2 Elm, Hull"],
-  ["address", "1 Elm, York", "2 Elm, York", "3 Elm, Hull", "2 Elm, York"],
+  ["address", "1 Elm, York", "2 Elm, York", "3 Elm, Hull", "2 Elm, Hull"],
+  ["address", "1 Elm, York", "2 Elm, York", "York, 1 Elm", "2 Elm, York"],
+  ["address", "1 Elm, York", "2 Elm, York", "Flat 2, 3 Elm, York", "2 Elm, York"],
 ])(
   "the %s %j, changed to %j here and to %j elsewhere, shows as %j",
   async (field, base, mine, theirs, shown) => {

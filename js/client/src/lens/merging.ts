@@ -2,7 +2,14 @@
 // to a sum or a set as a difference.
 
 import { entry } from "../base/data.js";
-import type { Field, MergeRule, Slot, Type, Version } from "./catalog.js";
+import {
+  MAX_SLOTS,
+  type Field,
+  type MergeRule,
+  type Slot,
+  type Type,
+  type Version,
+} from "./catalog.js";
 import type { SlotNode } from "./route.js";
 import { parentsOf } from "./shape.js";
 
@@ -54,6 +61,15 @@ export class MergeRules {
       .findLast(([, byOrigin]) => byOrigin.has(node.origin))![1]
       .get(node.origin)!;
     return this.nearest(node, fields);
+  }
+
+  /** Whether the head, the writer's version or an ancestor of either introduced a slot. Any other has been rolled back. */
+  heeds(slot: Slot, writer: number): boolean {
+    const introduced = Math.floor(slot / MAX_SLOTS);
+    return [this.head, writer].some((number) => {
+      while (number > introduced) number = this.versions.get(number)?.[0] ?? 0;
+      return number === introduced;
+    });
   }
 
   /** Each side of a partition can have a form of one field, so the nearest decides, and there is no setting if the nearest disagree. */

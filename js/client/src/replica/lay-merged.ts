@@ -15,7 +15,11 @@ export function besideOthers(
   cells: Cell[],
 ): Value {
   const cut = route.find(
-    ({ from, to }) => to.length > 1 && from.length === 1 && def.type.kind === "string",
+    ({ from, to }) =>
+      to.length > 1 &&
+      from.length === 1 &&
+      def.type.kind === "string" &&
+      reader.rules.heeds(to[0].slot, stamp.version),
   );
   const isMap = def.type.kind === "map";
   // Words that arrive later wait for the verdict. The device could only guess their order, and the next write would rest on that.
@@ -35,11 +39,21 @@ export function besideOthers(
       reader.slotValue(part.slot, [makeCell(stamp, slot, whole)]),
     );
     if (equal(was, theirs)) continue;
-    if (!equal(was, is)) return value;
-    merged.push(makeCell(stamp, part.slot, theirs));
+    if (equal(was, is)) merged.push(makeCell(stamp, part.slot, theirs));
+    else if (!keepPlaces([base, value, present] as string[], cut!.lens.text?.separator))
+      return value;
   }
   const whole = reader.slotValue(slot, merged);
   return whole === null || equal(whole, present) ? value : whole;
+}
+
+/** Whether some texts differ from the first only by new pieces in the places of old ones. */
+function keepPlaces(texts: string[], separator?: string): boolean {
+  if (!separator) return false;
+  const [old, ...sides] = texts.map((text) => text.split(separator));
+  const had = new Set(old);
+  const isInPlace = (piece: string, i: number) => piece === old[i] || !had.has(piece);
+  return sides.every((side) => side.length === old.length && side.every(isInPlace));
 }
 
 /** Makes both changes to a text, if a word that neither has touched lies between them. */

@@ -305,7 +305,8 @@ class Check {
         where,
         w,
         mayLack,
-        (field) => w !== undefined && isAsTyped(field, view, this.ownEdits(read, since)),
+        (field) =>
+          field === "notes" && w !== undefined && isAsTyped(view.notes, this.ownEdits(read, since)),
       );
       if (began === undefined) continue;
       const pending = (writer) => writer === w;
@@ -440,6 +441,7 @@ class Check {
         const isDue =
           isOverADelete ||
           this.doubtsACorrection(id, conflict) ||
+          this.overdraws(id, conflict) ||
           this.removedAMovedWord(id, conflict);
         this.expect(
           isDue,
@@ -475,6 +477,14 @@ class Check {
     if (!equal(fields, ["used_cm"]) || lost.position !== won.position) return false;
     const own = this.editsTo(id).filter(({ w, delta }) => won.subject === `user${w}` && delta);
     return own.some((edit, i) => edit.rejected && i < own.length - 1);
+  }
+
+  /** Whether a conflict offers a figure whose own withdrawal took the sum below zero, where neither side had it. */
+  overdraws(id, { fields, lost, won }) {
+    if (!equal(fields, ["used_cm"]) || lost.position !== won.position) return false;
+    const [typed, total] = [lost.set.used_cm, won.set.used_cm];
+    const tookIt = ({ w, delta }) => won.subject === `user${w}` && total - delta >= 0;
+    return typed >= 0 && total < 0 && this.editsTo(id).some(tookIt);
   }
 
   /** Whether one device made both sides of a conflict, and was put back to an old copy in between. */

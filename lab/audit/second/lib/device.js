@@ -65,6 +65,15 @@ async function bury(tickets, id) {
   verdict.then(() => record("delete-decided", { key }));
 }
 
+/** The ticket may have moved or been deleted since a form was opened. */
+function notesOnShow(id) {
+  const lists = spaces.flatMap((space) =>
+    [false, true].map((deleted) => db.space(space).tickets.list({ deleted })),
+  );
+  const ticket = lists.flat().find((each) => each.id === id);
+  return ticket && plain(version, ticket).notes;
+}
+
 /** Saves a form, which showed the ticket as `shown`. */
 async function save(space, shown) {
   const { id } = shown;
@@ -74,10 +83,9 @@ async function save(space, shown) {
   if (wantsScan) edit.scan = await addFile();
   Object.assign(edit, head, { space });
   const values = valuesFor(version, shown, edit);
-  const { notes, place } = plain(version, { ...shown, ...values });
-  // What the device shows of a text, or of a whole that has parts, until it has the result.
-  if (edit.word || edit.dropWord) edit.typed = { notes };
-  if (edit.part && version === 1) edit.typed = { ...edit.typed, place };
+  const { notes } = plain(version, { ...shown, ...values });
+  // What the device shows of a text until it has the result.
+  if (edit.word || edit.dropWord) edit.typed = { notes, over: notesOnShow(id) };
   const step = { label: edit.label, scan: edit.scan ?? null };
   if (edit.label && version < 3) values.steps = [...shown.steps, step];
   record("edit", edit);
@@ -94,15 +102,18 @@ async function save(space, shown) {
   }
 }
 
+const running = new Map();
+
 /** Runs a slow call beside the edits, unless the last such call is still running. */
 function inBackground(call) {
-  let running;
+  const noteError = (error) => {
+    if (error.code !== "upgrade_required") record("error", { error: error.stack });
+  };
   return (...args) => {
-    running ??= call(...args)
-      .catch((error) => {
-        if (error.code !== "upgrade_required") record("error", { error: error.stack });
-      })
-      .finally(() => (running = undefined));
+    if (running.has(call)) return;
+    const ended = call(...args).catch(noteError);
+    running.set(call, ended);
+    ended.finally(() => running.delete(call));
   };
 }
 
@@ -181,6 +192,7 @@ for (let backAt = 0; !told.stop; await sleep(random.below(2 * pauseMs))) {
 db.connect();
 await db.synced();
 await db.files.uploaded();
+await Promise.all(running.values());
 record("drained", { rejected: db.rejected.map(({ ops, code }) => [stampIn(ops), code]) });
 process.send("drained");
 while (!told.finish) await sleep(50);

@@ -76,18 +76,24 @@ export function nearest(field, view, wanted, open) {
   };
 }
 
+/** Whether some notes are those that were on show when a form was saved, with just that form's change. */
+function isMadeOnShow(notes, { typed: { over }, word, dropWord }) {
+  const at = notes.indexOf(word);
+  if (!over || (word && at < 0)) return false;
+  const others = word ? notes.toSpliced(at, 1) : notes;
+  return equal(
+    others,
+    over.filter((each) => each !== dropWord),
+  );
+}
+
 /**
- * Whether a text or a whole is exactly as its device last wrote it, in an edit whose result it may not have yet.
- * `own` has the device's edits, newest first. Its later writes to a part of the whole lie on top.
+ * Whether the notes are exactly as their device last saved them, in an edit whose result it may not have yet.
+ * `own` has the device's edits, newest first.
  */
-export function isAsTyped(field, view, own) {
-  const parts = [];
-  for (const { edit, hasResult } of own) {
-    const typed = edit.typed?.[field];
-    if (field === "place" && edit.part) parts.push(edit.part);
-    if (!typed) continue;
-    const forms = [typed, ...parts.map((part) => typed.with(...part))];
-    if (!hasResult && forms.some((form) => equal(view[field], form))) return true;
+export function isAsTyped(notes, own) {
+  for (const { edit, hasResult } of own.filter((each) => each.edit.typed)) {
+    if (!hasResult && (equal(notes, edit.typed.notes) || isMadeOnShow(notes, edit))) return true;
     if (edit.applied) break;
   }
   return false;

@@ -55,6 +55,33 @@ const end = recording.find((event) => event.type === "complete").at;
 // Each of these was once excused.
 const subtler = [
   [
+    "P12 needless conflict",
+    "two typed withdrawals that leave a sum above zero are a conflict",
+    (events) => {
+      const { id, w } = last(events, "edit", ({ delta }) => delta < 0);
+      const [lost, won] = [7, 4].map((used_cm) => ({ subject: `user${w}`, set: { used_cm } }));
+      last(events, "space").conflicts.push({
+        id,
+        kind: "overwrite",
+        fields: ["used_cm"],
+        won,
+        lost,
+      });
+    },
+  ],
+  [
+    "P2 device place",
+    "a pending write of the whole hides a colleague's part",
+    (events) => {
+      const part = ({ w, view }) =>
+        view.place.findIndex((p) => p.length > 1 && !p.startsWith(`w${w}n`));
+      const read = last(events, "read", (each) => !isHttp(each) && part(each) >= 0);
+      read.view.place[part(read)] = "sbh"[part(read)];
+      const { w, id, space, at, view } = read;
+      events.push({ type: "edit", at: at - 0.001, w, n: 0.5, id, space, typed: view });
+    },
+  ],
+  [
     "P16 files",
     "a confirmed file is lost, and its device is later put back",
     (events) => {
