@@ -1,8 +1,8 @@
 // Promised: a withdrawn version has no say in how later edits merge.
 import assert from "node:assert";
-import { knownBug, World } from "./world.js";
+import { story, World } from "./world.js";
 
-knownBug("a split that is rolled back merges no texts", /nobody wrote/, async () => {
+story("a split that is rolled back merges no texts, on the server or on a device", async () => {
   const w = await World.start([
     "{create: jobs, fields: {address: string}}",
     '{split: jobs.address, into: [street, city], separator: ", ", rest: street}',
@@ -13,6 +13,13 @@ knownBug("a split that is rolled back merges no texts", /nobody wrote/, async ()
   await ana.s.jobs.update("j", { address: "1 Elm, York" });
   await bo.s.jobs.update("j", { address: "The depot" });
   await w.settle();
-  const { address } = bo.s.jobs.get("j");
-  assert.equal(address, "The depot", `nobody wrote "${address}"`);
+  assert.equal(bo.s.jobs.get("j").address, "The depot");
+
+  await bo.off().s.jobs.update("j", { address: "1 Elm, York" });
+  const form = bo.s.jobs.get("j");
+  await bo.s.jobs.update("j", { address: "2 Elm, York" });
+  await bo.s.jobs.update(form, { address: "1 Elm, Hull" });
+  assert.equal(bo.s.jobs.get("j").address, "1 Elm, Hull");
+  await w.settle();
+  assert.equal(bo.s.jobs.get("j").address, "1 Elm, Hull");
 });

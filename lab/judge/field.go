@@ -55,7 +55,7 @@ func (r *record) judgeRaces(field []*lens.Slot, writes []change) bool {
 		return false
 	case len(hops) == 0:
 		r.judgeValue(writes)
-	case len(hops) == 1 && len(hops[0].From) == 1 && len(field) == 1+len(hops[0].To):
+	case len(hops) == 1 && len(hops[0].From) == 1 && len(field) == 1+len(hops[0].To) && !r.Last.Catalog().Withdrawn(hops[0].To[0].ID.Version()):
 		return r.judgeParts(hops[0], writes)
 	default:
 		return false

@@ -2,6 +2,7 @@ package lens
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -41,6 +42,18 @@ func (t *Translator) MergeRuleAsOf(head, latest uint32, s *Slot, writer uint32) 
 		}
 	}
 	return "", true
+}
+
+// IsWithdrawnAsOf reports whether a slot had been rolled back when the catalog had this head. It had not if that version, or an
+// ancestor, has restored it.
+func (t *Translator) IsWithdrawnAsOf(head uint32, s *Slot) bool {
+	if !t.catalog.Withdrawn(s.ID.Version()) || t.catalog.IsAncestor(s.ID.Version(), head) {
+		return false
+	}
+	shows := func(table schema.Table) bool {
+		return slices.ContainsFunc(table.Fields, func(f schema.Field) bool { return f.Slot == s.ID })
+	}
+	return !slices.ContainsFunc(t.catalog.Ancestry(head), func(v *schema.Version) bool { return slices.ContainsFunc(v.Tables, shows) })
 }
 
 // mergeRule returns the setting that v, which may be nil, gives the same field as s. Each side of a partition

@@ -97,6 +97,7 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 			f.formulas = append(f.formulas, i)
 		}
 	}
+	f.markWithdrawn(slots)
 	lenses := make([]field.Lens, len(f.ups))
 	for i, up := range f.ups {
 		lenses[i] = field.Lens{Def: up.Lens, Older: f.indexes(up.From), Newer: f.indexes(up.To), Up: f.runner(up), Down: f.runner(up.Back)}
@@ -104,6 +105,22 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 	f.Graph = field.NewGraph(slots, lenses)
 	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head, key.era.latest)
 	return f
+}
+
+// markWithdrawn marks the slots that no version shows, or reads through a lens, but those which had been rolled back by the field's era.
+func (f *compiledField) markWithdrawn(slots []field.Slot) {
+	for i, s := range f.slots {
+		if f.t.IsWithdrawnAsOf(f.key.era.head, s) {
+			slots[i].KnownTo = func(version uint32) bool { return f.t.Catalog().IsAncestor(s.ID.Version(), version) }
+		}
+	}
+	for _, up := range slices.Backward(f.ups) {
+		if slices.ContainsFunc(f.indexes(up.To), func(i int) bool { return slots[i].KnownTo == nil }) {
+			for _, i := range f.indexes(slices.Concat(up.From, up.To)) {
+				slots[i].KnownTo = nil
+			}
+		}
+	}
 }
 
 // connect finds the slots and the lenses that are joined to a slot, among those of the versions up to latest.

@@ -258,7 +258,7 @@ func (o *office) judge(p *person, made factChange, shown, value string, before [
 		}
 	}
 	law(fact == "stock" || after[p.version][fact] == value, readsOwnWrite, after[p.version][fact])
-	isApart := fact[0] != 'p' || slices.ContainsFunc(o.layouts, func(l layout) bool { return l.parts })
+	isApart := fact[0] != 'p' || o.isApart(p)
 	rivals := func(fact string) []factChange {
 		return slices.DeleteFunc(slices.Clone(o.changes), func(c factChange) bool { return c.fact != fact || c.position <= seen || c.author == p.Name })
 	}
@@ -284,6 +284,22 @@ func (o *office) judge(p *person, made factChange, shown, value string, before [
 	// Somebody who wrote the address before it was split may or may not have changed this part of it.
 	wasWhole := fact[0] == 'p' && slices.ContainsFunc(o.changes, func(c factChange) bool { return c.fact[0] == 'p' && c.position > seen && c.author != p.Name })
 	law(len(told) == 0 || hasClashed || wasWhole && (!isApart || before[p.version][fact] != shown), conflictsAreReal, told)
+}
+
+// isApart reports whether the parts of the address merge in somebody's edit. A withdrawn split counts only if she is on that version,
+// or had missed a change from there that still stands.
+func (o *office) isApart(p *person) bool {
+	isMissed := func(fact string) bool {
+		last := o.last(fact)
+		return o.layouts[last.version].parts && last.position > p.Copy().Cursor.Position && last.author != p.Name
+	}
+	catalog := o.server.Translator().Catalog()
+	for version, l := range o.layouts {
+		if l.parts && (!catalog.Withdrawn(uint32(version)) || uint32(version) == p.version) {
+			return true
+		}
+	}
+	return slices.ContainsFunc([]string{"p0", "p1", "p2"}, isMissed)
 }
 
 func (o *office) last(fact string) factChange {

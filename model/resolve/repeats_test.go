@@ -64,7 +64,7 @@ func TestRareHistoriesHoldToTheLaws(t *testing.T) {
 }
 
 func TestASideEffectGivesNoClaimOnAColleaguesValue(t *testing.T) {
-	for _, seed := range []int{2523, 7032, 11333} {
+	for _, seed := range []int{2523, 7032, 11333, 702124} {
 		if broken := try(&trial{seed: seed}, playValues); broken != nil {
 			t.Error(seed, broken.law, broken.detail)
 		}
@@ -79,7 +79,7 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		law  string
 	}{
 		{playLifecycle, 3872, conflictsAreReal}, {playLifecycle, 4888, conflictsAreReal}, {playLifecycle, 414, lateIsTold},
-		{playLifecycle, 5322, valuesAreRight}, {playValues, 702124, valuesAreRight},
+		{playLifecycle, 5322, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {
 			t.Errorf("seed %d now gives %v: update this list and the known issues", known.seed, broken)

@@ -22,11 +22,12 @@ type family struct {
 type column struct {
 	kind string // facts, sum, text, set, or the first member of a set
 	// Facts are digits, joined by "|". Each lossy lens gives a fact another spelling.
-	spellings        []*spelling
-	joins            []string
-	isSplit, isAdded bool
-	unit             int
-	isLoud           bool
+	spellings []*spelling
+	joins     []string
+	splits    []uint32 // the versions that split it
+	isAdded   bool
+	unit      int
+	isLoud    bool
 	// thing is what a sum, a text or a set is a form of.
 	thing *fact
 }
@@ -77,14 +78,19 @@ func (f *family) firstVersion() string {
 		f5: {type: string, merge: text}, f6: {type: array, of: string, merge: set}}}`
 }
 
-// groups returns the facts of a field in groups. A group is one value, since no published version shows its facts apart.
-func (f *family) groups(name string) (groups [][]*spelling) {
+// groups returns the facts of a field in groups. A group is one value, since no version shows its facts apart. A withdrawn one counts if
+// one of some apps' versions has its lens.
+func (f *family) groups(name string, apps []uint32) (groups [][]*spelling) {
 	c := f.fields[name]
-	if c.isSplit {
+	catalog := f.server.Translator().Catalog()
+	counts := func(split uint32) bool {
+		return !catalog.Withdrawn(split) || slices.ContainsFunc(apps, func(app uint32) bool { return catalog.IsAncestor(split, app) })
+	}
+	if slices.ContainsFunc(c.splits, counts) {
 		return slices.Collect(slices.Chunk(c.spellings, 1))
 	}
 	for _, part := range c.joins {
-		groups = append(groups, f.groups(part)...)
+		groups = append(groups, f.groups(part, apps)...)
 	}
 	if groups == nil {
 		return [][]*spelling{c.spellings}
@@ -192,9 +198,9 @@ func (f *family) join(parts []string) (step, wrong string, from, to []string) {
 func (f *family) split(name string) (step, wrong string, from, to []string) {
 	c := f.fields[name]
 	for _, s := range c.spellings {
-		s.fact.tangled, to = s.fact.tangled || c.isSplit, append(to, f.add(column{kind: "facts", spellings: []*spelling{s}}))
+		s.fact.tangled, to = s.fact.tangled || c.splits != nil, append(to, f.add(column{kind: "facts", spellings: []*spelling{s}}))
 	}
-	c.isSplit = true
+	c.splits = append(c.splits, uint32(len(f.versions)+1))
 	step = fmt.Sprintf("{split: c.%s, into: [%s], separator: '|', rest: %s}", name, strings.Join(to, ", "), to[0])
 	return step, strings.Replace(step, "'|'", "';'", 1), []string{name}, to
 }

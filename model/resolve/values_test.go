@@ -48,6 +48,7 @@ type fieldChange struct {
 // A meaning is what the author of an edit changed and knew.
 type meaning struct {
 	author  string
+	version uint32
 	changes []fieldChange
 	knew    knowledge
 	at      uint64
@@ -60,6 +61,7 @@ type owner struct {
 	at              uint64
 	spelling        *spelling
 	value           string
+	version         uint32
 	whole, doubtful bool
 }
 
@@ -127,15 +129,7 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 	case "sum":
 		j.of(c.thing).total += (number(change.value) - number(change.shown)) * c.unit
 	case "facts":
-		piece := func(v any, s *spelling) string { return pieceOf(v, slices.Index(c.spellings, s)) }
-		for _, group := range j.groups(change.name) {
-			if !slices.ContainsFunc(group, func(s *spelling) bool { return piece(change.shown, s) != piece(change.value, s) }) && len(c.spellings) > 1 {
-				continue
-			}
-			for _, s := range group {
-				j.setFact(s, piece(change.shown, s), piece(change.value, s), len(group) > 1, edit)
-			}
-		}
+		j.setFacts(change, edit)
 	default:
 		bag, gone := j.of(c.thing), without(members(change.shown), members(change.value))
 		stood := slices.Clone(bag.owners)
@@ -163,6 +157,40 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 	}
 }
 
+func (j *valuesJudge) setFacts(change fieldChange, edit *meaning) {
+	c := j.fields[change.name]
+	piece := func(v any, s *spelling) string { return pieceOf(v, slices.Index(c.spellings, s)) }
+	isLeft := func(group []*spelling) bool {
+		return !slices.ContainsFunc(group, func(s *spelling) bool { return piece(change.shown, s) != piece(change.value, s) }) && len(c.spellings) > 1
+	}
+	surely, perhaps := j.involved(c, edit)
+	written := slices.Concat(slices.DeleteFunc(j.groups(change.name, perhaps), isLeft)...)
+	for _, group := range slices.DeleteFunc(j.groups(change.name, surely), isLeft) {
+		for _, s := range group {
+			own := &owner{author: edit.author, at: edit.at, spelling: s, value: piece(change.value, s), version: edit.version, whole: len(group) > 1, doubtful: !slices.Contains(written, s)}
+			j.setFact(own, piece(change.shown, s), edit)
+		}
+	}
+}
+
+// involved returns the version of a write, and those of the standing changes to its field that its author had missed.
+func (j *valuesJudge) involved(c *column, edit *meaning) (surely, perhaps []uint32) {
+	surely, perhaps = []uint32{edit.version}, []uint32{edit.version}
+	for f, k := range j.facts {
+		isOwn := slices.ContainsFunc(c.spellings, func(s *spelling) bool { return s.fact == f })
+		isTangled := f.tangled && slices.ContainsFunc(c.spellings, func(s *spelling) bool { return s.fact.tangled })
+		for _, o := range k.everyone {
+			if o.at > edit.knew.surely && (isOwn || isTangled) {
+				perhaps = append(perhaps, o.version)
+			}
+			if isOwn && o.author != edit.author && o.at > edit.knew.cursor && !o.doubtful && slices.Contains(k.owners, o) {
+				surely = append(surely, o.version)
+			}
+		}
+	}
+	return surely, perhaps
+}
+
 // allowRivals allows an edit that replaces a word which is gone to conflict with the unseen words of those who have cut that word too.
 func (j *valuesJudge) allowRivals(f *fact, word string, edit *meaning) {
 	for _, o := range j.of(f).owners {
@@ -179,12 +207,16 @@ func pieceOf(v any, index int) string {
 	return ""
 }
 
-func (j *valuesJudge) setFact(s *spelling, shown, value string, whole bool, edit *meaning) {
+// setFact makes the change of a new owner. One who is doubtful may or may not have written the fact.
+func (j *valuesJudge) setFact(own *owner, shown string, edit *meaning) {
+	s, value, whole := own.spelling, own.value, own.whole
 	k, old := j.of(s.fact), map[*spelling][]string{}
 	for _, other := range s.fact.spellings {
 		old[other] = j.allowed(other)
 	}
-	if j.lenient || len(without(old[s], []string{value})) > 0 {
+	if own.doubtful {
+		k.spread(s, nil, append([]string{value}, old[s]...), old)
+	} else if j.lenient || len(without(old[s], []string{value})) > 0 {
 		k.spread(s, nil, []string{value}, old)
 	}
 	// Where facts have been joined, or split in two ways, a write that really clashes may also be told to its neighbours.
@@ -202,7 +234,6 @@ func (j *valuesJudge) setFact(s *spelling, shown, value string, whole bool, edit
 		o.doubtful = o.doubtful || !stays || len(values) > 1 || whole && o.whole || j.lenient && o.spelling != s
 		return !stays && !o.whole
 	})
-	own := &owner{author: edit.author, at: edit.at, spelling: s, value: value, whole: whole}
 	k.owners, k.everyone = append(k.owners, own), append(k.everyone, own)
 }
 
@@ -351,7 +382,7 @@ func (w *valuesWorld) fresh(c *column, shown any) any {
 
 // save changes some fields of a form. A form with no view creates the record.
 func (w *valuesWorld) save(p *person, f form) {
-	fields, named, m := w.versions[f.version-1], update("c", "r", map[string]any{}), &meaning{author: p.Name, knew: f.knew, number: len(w.meant)}
+	fields, named, m := w.versions[f.version-1], update("c", "r", map[string]any{}), &meaning{author: p.Name, version: f.version, knew: f.knew, number: len(w.meant)}
 	var shown map[string]any
 	if f.view == nil {
 		named[0].Op = "create"

@@ -20,6 +20,8 @@ type change struct {
 	ragged bool
 	// shifts says that the change is of a whole whose pieces may have moved between its parts.
 	shifts bool
+	// closesGap says that the change is of a wrapped array, and already lacks the first item that somebody has cleared.
+	closesGap bool
 }
 
 // changes returns what an author changed by writing value over base, in the smallest terms that the lenses give exactly.
@@ -58,7 +60,7 @@ func (r *resolution) changes(slot int, base, value any) []change {
 	}
 	best := whole
 	for _, h := range g.slots[slot].route {
-		if !h.fansOut || len(h.from) > 1 || !g.isForm(slot, h.from[0]) {
+		if len(h.from) > 1 || !g.isForm(slot, h.from[0]) || !r.cuts(h) {
 			continue
 		}
 		parts, shifts := r.parts(h, slot, slices.Clone(was), slices.Clone(is))

@@ -145,7 +145,7 @@ func (r *resolution) updateBook() {
 		}
 	}
 	for i := range kept { // what another lens has made of a value is now all that is left of it
-		if c := &kept[i]; c.kind == side && slices.ContainsFunc(ended, func(whole *claim) bool { return r.isLeftOf(c, whole) }) {
+		if c := &kept[i]; c.kind == side && slices.ContainsFunc(ended, func(whole *claim) bool { return r.isLeftOf(c, whole) }) && r.heeds(r.Index(c.slot)) {
 			c.kind = vague
 		}
 	}
@@ -170,6 +170,9 @@ func (r *resolution) isLeftOf(c, ended *claim) bool {
 
 // endValue ends a claim on a value. If that is a whole, its author keeps claims on the parts that stay, and loses only on a clash.
 func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
+	if c.value == value.Null && slices.ContainsFunc(r.made, func(m change) bool { return m.closesGap }) {
+		return kept
+	}
 	parts, lostPart := r.partsOf(c), false
 	// A cell whose history has expired may hold a colleague's part, even if it is the author's own.
 	mayHoldOthers := c.original && !c.by.Create && len(r.slots) > 1 && !r.w.View.NoCursor && !r.w.View.hadRead(c.by)
@@ -211,7 +214,7 @@ func (r *resolution) partsOf(c *claim) (parts []int) {
 			}
 		}
 		isCut := func(whole int) bool { return r.isForm(whole, h.from[0]) }
-		if h.fansOut && (filled > 1 || filled == 1 && (h.wraps() || isCut(slot) || slices.ContainsFunc(parts, isCut))) {
+		if r.cuts(h) && (filled > 1 || filled == 1 && (h.wraps() || isCut(slot) || slices.ContainsFunc(parts, isCut))) {
 			parts = append(parts, h.to...)
 		}
 	}

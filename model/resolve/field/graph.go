@@ -24,6 +24,8 @@ type Slot struct {
 	Memory bool
 	// Quiet says that writes to the slot never conflict, as is so for the order of a list.
 	Quiet bool
+	// KnownTo is nil unless the slot has been rolled back. It then reports whether a version still depends on the slot.
+	KnownTo func(version uint32) bool
 }
 
 // A Lens joins some older slots to some newer ones, by their indexes.

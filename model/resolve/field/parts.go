@@ -13,6 +13,16 @@ import (
 // A lens cuts a whole by position, which says what an author changed only while each piece stays in its part. If Tom takes Ana
 // out of [Ana, Bo, Cy], he has not changed the first item to Bo and the rest to [Cy]. So such a write stays whole.
 
+// cuts reports whether the outputs of a hop count as parts in this write.
+func (r *resolution) cuts(h *hop) bool { return h.fansOut && r.heeds(h.from[0]) && r.heeds(h.to[0]) }
+
+// heeds reports whether a part has a say in this write. One that has been rolled back has only where an app that still shows it
+// is involved: that makes the write, or has made one which the author had not seen.
+func (r *resolution) heeds(part int) bool {
+	knows := r.slots[part].KnownTo
+	return knows == nil || knows(r.w.By.Version) || slices.ContainsFunc(r.book.claims, func(c claim) bool { return knows(c.by.Version) && r.misses(&c) })
+}
+
 // parts returns the changes of the parts into which a hop cuts a slot, or nil if the write must stay whole.
 // shifts says that it must because pieces may have moved between the parts.
 func (r *resolution) parts(h *hop, slot int, from, to State) (parts []change, shifts bool) {
@@ -44,10 +54,21 @@ func (r *resolution) parts(h *hop, slot int, from, to State) (parts []change, sh
 		}
 		parts = append(parts, r.changes(s, c.base, c.value)...)
 	}
+	if r.leavesGap(h, from, parts) {
+		return []change{{slot: slot, base: now[slot].Value, value: r.make(now, parts[0])[slot].Value, closesGap: true}}, false
+	}
 	for i := range parts {
 		parts[i].ragged = parts[i].ragged || h.hasSurplus(from)
 	}
 	return parts, false
+}
+
+// leavesGap reports whether the changes of a wrapped array fill only its rest, although somebody has meanwhile cleared its first item.
+// The next must then take that place, as it would if the author had seen that.
+func (r *resolution) leavesGap(h *hop, base State, parts []change) bool {
+	first := h.to[0]
+	return h.wraps() && base[first].Value != nil && r.now[first].Value == nil && len(r.laterClaims()) == 0 &&
+		len(parts) == 1 && parts[0].slot == h.to[1] && !isEmptyArray(parts[0].value)
 }
 
 // shifts reports whether a piece has gone from one part to another between two states. Two parts of a text may well be equal,

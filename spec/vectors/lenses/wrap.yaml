@@ -161,3 +161,26 @@ vectors:
     - v3 writes: {t: Z}
     - v1 writes: {s: W}
     - v2 reads: {all: [W, B]}
+---
+about: An old app clears the first item while a newer one changes the others.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {lead: string}}]}
+  - {version: 2, steps: [{wrap: c.lead, into: crew}]}
+given:
+  - v2 creates: {crew: [Al]}
+  - ana goes offline
+  - cy goes offline
+  - bo v1 updates: {lead: null}
+vectors:
+  an added item becomes the first:
+    - ana v2 updates: {crew: [Al, Cy, Di]}
+    - conflicts: []
+    - v2 reads: {crew: [Cy, Di]}
+    - v1 reads: {lead: Cy}
+  to replace that item unseen is a conflict:
+    - ana v2 updates: {crew: [Al, Cy]}
+    - cy v1 updates: {lead: Ed}
+    - v2 compares: [{lost: {crew: [Cy]}, won: {crew: [Ed]}}]
+  to replace the cleared item is still one:
+    - ana v2 updates: {crew: [Ed, Cy]}
+    - v1 compares: [{lost: {lead: null}, won: {lead: Ed}}]
