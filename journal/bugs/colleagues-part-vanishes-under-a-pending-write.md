@@ -12,4 +12,4 @@ The reads of a text that we traced were right. A form had been saved while a new
 
 **Test.** `TestAColleaguesPartStaysOnShowWhenAnEarlierWriteIsRejected` in [shown_test.go](../../model/resolve/shown_test.go), and [pending-merges.test.ts](../../js/client/test/pending-merges.test.ts).
 
-**Cost.** None that we saw.
+**Cost.** The SDK's core grew to 118,206 bytes gzipped, so the bound in its test went from 118,000 to 120,000.
