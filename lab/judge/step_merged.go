@@ -116,7 +116,9 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 // heeds reports whether a lens cuts a change. One that is withdrawn does if the author has it, or had missed the standing work of one who has.
 func (s step) heeds(f *fieldWatch, cut *lens.Hop, c change) (surely, perhaps bool) {
 	catalog, version := s.t.Catalog(), cut.To[0].ID.Version()
-	isMissed := func(other change) bool { return catalog.IsAncestor(version, other.by.version) && !s.by.saw(other.by, c.slot) }
+	isMissed := func(other change) bool {
+		return catalog.IsAncestor(version, other.by.version) && !s.by.saw(other.by, c.slot)
+	}
 	surely = !catalog.Withdrawn(version) || catalog.IsAncestor(version, s.by.version) ||
 		slices.ContainsFunc(f.standing, func(p piece) bool { return isMissed(p.change) })
 	return surely, surely || slices.ContainsFunc(f.writes, isMissed)
