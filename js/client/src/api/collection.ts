@@ -67,8 +67,8 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
   return {
     ...reads(place),
     create(fields) {
-      const id = idFor(shape, fields);
-      writer().create(id, fields as Plain);
+      const given = idFor(shape, fields);
+      const id = writer().create(given, fields as Plain) ?? given;
       ask(id, fields);
       return id;
     },
@@ -123,8 +123,13 @@ export function collection(place: Place & Host, move: Collection["move"]): Colle
       return queries.watch(read, listener, stop);
     },
     async create(fields) {
-      const id = idFor(view.shape(name)!, fields);
-      return edit(id, (writer) => writer.create({ ...fields, id }));
+      const given = idFor(view.shape(name)!, fields);
+      let id = given;
+      const { verdict } = await edit(
+        id,
+        (writer) => void (id = writer.create({ ...fields, id: given })),
+      );
+      return { id, verdict };
     },
     update: async (target: string | object, change: Change<Untyped[string]>) =>
       edit(idOf(target), (writer) => writer.update(target as string, change)),

@@ -26,7 +26,8 @@ export class CompositeWriter {
     private readonly write: Write,
   ) {}
 
-  create(id: string, fields: Plain): void {
+  /** Returns the id under which the record shows. That has a mark if another kind of record had it first. */
+  create(id: string, fields: Plain): string {
     const { view, shape } = this;
     const tagged = shape.sources!.find(({ bySlot, source }) => {
       const tag = bySlot.get(source!.fixed![0]);
@@ -42,6 +43,12 @@ export class CompositeWriter {
     const mayBeBack = shape.source!.kind === "entity" && isDeleted(view.record(target.slot, id));
     if (mayBeBack && view.composed(shape).has(id)) this.materialize(this.row(id));
     this.writerOf(target).create(id, { ...this.withoutFixed(target, id, fields), id });
+    if (!shape.sources!.some((other) => other !== target && view.record(other.slot, id).born))
+      return id;
+    view.refresh();
+    for (const [shownAs, { source, record }] of view.composed(shape))
+      if (source === target && record === id) return shownAs;
+    return id;
   }
 
   update(id: string, values: Plain): void {

@@ -17,6 +17,6 @@ export { Reading } from "./formula.js";
 export * from "./op.js";
 export * from "./record.js";
 export { connectedSlots, keysOf, type SlotNode } from "./route.js";
-export { checkOp, checkValue, parentsOf, type Shape, type ShapeField } from "./shape.js";
+export { checkOp, checkValue, parentsOf, typeAt, type Shape, type ShapeField } from "./shape.js";
 export { listValue, Translator } from "./translator.js";
 export { holds, zero } from "./values.js";

@@ -98,6 +98,14 @@ export function parentsOf({ link, refs = [] }: Pick<Table, "link" | "refs">) {
   return [...(link ? [link] : []), ...refs.filter((ref) => ref.cascade)];
 }
 
+/** Returns the type of what the app reads at a path, whether that is stored as a field or as a list. */
+export function typeAt(shape: Shape, path: string): Type | undefined {
+  const child = shape.lists.find(({ list }) => list!.path === path);
+  if (!child) return shape.fields.find((field) => field.path === path)?.def.type;
+  const of: Type = child.list!.scalar ? child.fields[0].def.type : { kind: "object" };
+  return child.list!.form === "first" ? of : { kind: "array", of };
+}
+
 function compileFields(version: number, table: Table, formulas: Formulas, narrows: Slot[]) {
   const { nodes } = formulas;
   const { link, list, where = [] } = table;

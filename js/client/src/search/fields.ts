@@ -20,12 +20,14 @@ export function textFields(shape: Shape, paths?: readonly string[]): TextField[]
     throw invalid("`fields` must be a list of at least one field");
   const { link, position, source, refs = [] } = shape;
   const ties = [link?.slot, position, ...refs.map(({ slot }) => slot)].filter(Boolean);
-  const chosen =
-    paths ??
-    shape.fields
+  const chosen = paths ?? [
+    ...shape.fields
       .filter(({ def, slot }) => hasText(def.type) && !ties.includes(slot))
       .map(({ path }) => path)
-      .filter((path) => path !== source?.parent && path !== source?.position);
+      .filter((path) => path !== source?.parent && path !== source?.position),
+    // To the app, a list in another form is an array or a single value.
+    ...shape.lists.filter((child) => child.list!.form && holdsText(child)).map(pathOf),
+  ];
   return [...new Set(chosen)].sort().map((path) => textField(shape, path));
 }
 
@@ -34,16 +36,25 @@ function textField(shape: Shape, path: string): TextField {
   if (path === "id" || type?.kind === "int") return { path, texts: whole };
   if (type && hasText(type)) return { path, texts: (value) => textsIn(value, type) };
   if (type) throw invalid(`"${path}" has no text to search`);
-  const list = shape.lists.find((child) => child.list!.path === path);
-  if (!list) throw invalid(`${shape.name} has no field "${path}"`);
-  const inner = [
-    ...textFields(list),
-    ...list.lists.map((child) => textField(list, child.list!.path)),
-  ];
-  const texts = (items: unknown) =>
-    ((items ?? []) as Plain[]).flatMap((item) => textsOf(item, inner));
+  const child = shape.lists.find((each) => pathOf(each) === path);
+  if (!child) throw invalid(`${shape.name} has no field "${path}"`);
+  const { scalar, form } = child.list!;
+  const inner = scalar
+    ? [textField(child, child.fields[0].path)]
+    : [
+        ...textFields(child),
+        ...child.lists.filter(holdsText).map((each) => textField(child, pathOf(each))),
+      ];
+  const ofItem = (item: Plain) => (scalar ? inner[0].texts(item) : textsOf(item, inner));
+  const texts = (value: unknown) =>
+    (((form === "first" ? [value] : value) ?? []) as Plain[]).flatMap(ofItem);
   return { path, isElsewhere: true, texts };
 }
+
+const pathOf = ({ list }: Shape) => list!.path;
+
+const holdsText = ({ fields, lists }: Shape): boolean =>
+  fields.some(({ def }) => hasText(def.type)) || lists.some(holdsText);
 
 function hasText({ kind, of, fields = {} }: Type): boolean {
   if (kind === "string" || kind === "enum" || kind === "json") return true;

@@ -11,7 +11,7 @@
 
 import { entry, valueAt } from "../base/data.js";
 import { hashText } from "../base/hash.js";
-import { NO_RECORDS, type Fields, type Shape } from "../lens/index.js";
+import { typeAt, NO_RECORDS, type Fields, type Shape } from "../lens/index.js";
 import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "../store/chunk.js";
 import { indexes, QUERIED, ranges } from "../store/layout.js";
@@ -45,7 +45,7 @@ export function keyReader(shape: Shape, path: string): (record: Fields) => unkno
 
 /** Returns a function that turns a field's values into ones that compare as they should. */
 export function keyMaker(shape: Shape, path: string): (value: unknown) => unknown {
-  const type = shape.fields.find((field) => field.path === path)?.def.type;
+  const type = typeAt(shape, path);
   const kind = (type?.kind === "array" ? type.of : type)?.kind;
   if (kind === "decimal") return decimalKeys;
   return kind === "timestamp" ? instantKeys : (value) => value;

@@ -12,6 +12,7 @@ interface SpaceView extends Source {
   readonly lenses: Lenses;
   ids(table: Slot): Iterable<string>;
   record(table: Slot, id: string): StoredRecord;
+  sourceFor(shape: Shape, id: string): Source;
   document(shape: Shape, id: string): View | undefined;
   deletedDocument(shape: Shape, id: string): View | undefined;
 }
@@ -53,7 +54,8 @@ export class Composed {
         return made.get(document)!;
       },
       record: ({ slot }, id) => view.record(slot, id),
-      documentOf: (source, id, record) => view.lenses.reader.document(source, id, record, view),
+      documentOf: (source, id, record) =>
+        view.lenses.reader.document(source, id, record, view.sourceFor(source, id)),
       sets: (cell, slot) => cellSets(view.lenses.reader.nodes, cell, slot),
     });
     for (const [id, row] of rows) {

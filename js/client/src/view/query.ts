@@ -4,7 +4,7 @@
 import { equal, isPlain } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import { plainLetters } from "../base/letters.js";
-import type { Fields, Shape } from "../lens/index.js";
+import { typeAt, type Fields, type Shape } from "../lens/index.js";
 import type { Query } from "./types.js";
 import { compareValues, keyMaker, keyReader } from "./columns.js";
 
@@ -101,7 +101,7 @@ export class Plan {
         if (!holds)
           throw invalid(`"${operator}" is not one of ${[...OPERATORS.keys()].join(", ")}`);
         if (given === undefined) continue;
-        const kind = this.shape.fields.find((field) => field.path === path)?.def.type.kind;
+        const kind = typeAt(this.shape, path)?.kind;
         if (holds === contains && path !== "id" && !/string|enum|array|json/.test(`${kind}`))
           throw invalid(`"${path}" is not text or an array`);
         const operand = keyMaker(this.shape, path)(given);

@@ -136,6 +136,11 @@ export class SpaceView implements Source {
     return deleted ? this.deletedDocument(shape, id) : this.document(shape, id);
   }
 
+  /** Returns the source through which to read a document, so that it is dropped when any record that it has read changes. */
+  sourceFor(shape: Shape, id: string): Source {
+    return shape.readsOthers ? this.readers.watching(this, shape, id) : this;
+  }
+
   /** The collection must not be a composite. */
   document(shape: Shape, id: string): Document | undefined {
     const { documents } = this.cache(shape);
@@ -143,7 +148,7 @@ export class SpaceView implements Source {
     if (cached && !cached.stale) return cached.view;
     // A shape of earlier lenses would not fail by itself, but read every field as null.
     if (!this.shapes.includes(shape)) throw new Error(`the shape of ${shape.name} is out of date`);
-    const source = shape.readsOthers ? this.readers.watching(this, shape, id) : this;
+    const source = this.sourceFor(shape, id);
     const made = this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
     const view: Document | undefined =
       made &&
@@ -166,7 +171,7 @@ export class SpaceView implements Source {
       shape,
       id,
       this.peek(shape.slot, id),
-      shape.readsOthers ? this.readers.watching(this, shape, id) : this,
+      this.sourceFor(shape, id),
     );
     freeze(cached.deleted?.fields);
     return cached.deleted;
