@@ -29,7 +29,9 @@ One probe of the first audit also gave up waiting for a request of 40 MB, with a
 - **The HTTP tests** asked again whenever the caller owed time, which could hide overcharging. Such a refusal now fails a test whose requests have taken less than 2 s.
 - **The second audit's checker** is tested on a fresh recording, and one case needed an addition of 20 by one device. Any device's will now do.
 
-## Still weak
+## Four more that were weak
 
-- The fault suite accepts a notice without requiring one, and any `id_taken` for a move.
-- The check of ordinary use would miss a delete that silently hides a permit, and accepts any conflict near a recent `keep`.
+- **The fault suite requires notices.** A device that does not follow a record's space must list each of its open conflicts there, by the positions of the two sides.
+- **It accepts `id_taken` for a move** only if the id of one of that job's children has been created through two spaces.
+- **The check of ordinary use requires a conflict for a delete that hides a permit,** from the first deleter, outside a restore. With the dispatcher's conflicts taken out of one recorded season, it found 3 untold losers where it had found none.
+- **A recent `keep` is grounds for a conflict only if its user is one of the two sides.** With both changes, seed 95001 has no error and 8 needless conflicts in 20,096 saves.

@@ -164,7 +164,7 @@ func (d *device) burst(count int) error {
 			space = pick(d.dice, d.spaces)
 		}
 		isHere := func(id string) bool { doc, _ := d.client.Space(space).Get("jobs", id); return doc != nil }
-		target, ops, expect := space, d.draw(d.dice, d.version, isHere), lens.Code("")
+		target, ops, expect := space, d.draw(d.dice, space, d.version, isHere), lens.Code("")
 		if d.dice.oneIn(2_000) {
 			target, expect = lockedSpace, lens.Forbidden
 		} else if d.dice.oneIn(50_000) {

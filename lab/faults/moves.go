@@ -47,8 +47,8 @@ func (r *run) seedRecords(ctx context.Context) error {
 	return nil
 }
 
-// draw returns an edit for a version. When records move, it mostly picks one that isHere, and never creates a shared one.
-func (r *run) draw(d dice, version uint32, isHere func(id string) bool) []lens.NamedOp {
+// draw returns an edit to a space for a version. When records move, it mostly picks one that isHere, and never creates a shared one.
+func (r *run) draw(d dice, space string, version uint32, isHere func(id string) bool) []lens.NamedOp {
 	apps := r.releases.apps
 	if !r.config.Moves {
 		return d.edit(apps, version)
@@ -62,6 +62,10 @@ func (r *run) draw(d dice, version uint32, isHere func(id string) bool) []lens.N
 		}
 		if op = d.op(apps, apps.Version(version), id); op.ID == id && op.Op == lens.Create.String() {
 			op.Op = lens.Update.String()
+		} else if op.Op == lens.Create.String() {
+			if first, _ := r.createdThrough.LoadOrStore(op.ID, space); first != space {
+				r.hasNamesakes.Store(id, true)
+			}
 		}
 		return op, op.ID == id && op.Op == lens.Update.String()
 	}
@@ -106,6 +110,9 @@ func (r *run) move(ctx context.Context, d dice, id, from, to string) (bool, erro
 		case problem != nil && problem.Code == model.NoRecord.Code && problem.MovedTo == "":
 			return false, nil
 		case problem != nil && problem.Code == model.IDTaken.Code:
+			if _, hasGrounds := r.hasNamesakes.Load(id); !hasGrounds {
+				return false, err
+			}
 			return false, nil
 		case problem != nil && problem.Code == model.UpgradeRequired.Code:
 		case ctx.Err() != nil || !isDelay(err):

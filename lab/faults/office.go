@@ -76,7 +76,7 @@ func (o *office) draft() model.Edits {
 	request := model.Edits{Version: pick(o.dice, o.releases.supported(0)), Writer: o.writer}
 	for range 1 + o.dice.IntN(3) {
 		o.seq++
-		ops := o.draw(o.dice, request.Version, func(string) bool { return true })
+		ops := o.draw(o.dice, o.space, request.Version, func(string) bool { return true })
 		if o.dice.oneIn(50) {
 			ops[0].Set = map[string]any{pick(o.dice, []string{"title", "no_such_field"}): true}
 		}

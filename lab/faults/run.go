@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -118,10 +119,12 @@ type run struct {
 	witness  *history.Witness
 	releases *releases
 	spaces   []string
-	offices  []*office
-	devices  []*device
-	mishaps  atomic.Int64
-	reverts  int
+	// createdThrough has the first space through which each child's id was created, and hasNamesakes the jobs with one created through another too.
+	createdThrough, hasNamesakes sync.Map
+	offices                      []*office
+	devices                      []*device
+	mishaps                      atomic.Int64
+	reverts                      int
 
 	signer     *auth.Signer
 	adminToken string

@@ -30,23 +30,45 @@ func (r *replay) checkConflicts() {
 	r.checkTold("the server", "", r.audit.Version, r.audit.Conflicts)
 	for name, a := range r.authors {
 		follows := slices.ContainsFunc(r.reads, func(rd *read) bool { return rd.Author == name })
-		if follows && a.settled != nil && a.settled.Kept != nil && len(a.launches) > 0 {
-			r.checkTold(name, name, a.launches[len(a.launches)-1].Version, a.settled.Kept.Conflicts)
+		if a.settled == nil || a.settled.Kept == nil || len(a.launches) == 0 {
+			continue
+		} else if version := a.launches[len(a.launches)-1].Version; follows {
+			r.checkTold(name, name, version, a.settled.Kept.Conflicts)
+		} else {
+			r.checkNoticed(name, version, a.settled.Kept.Conflicts)
 		}
 	}
 }
 
-// checkTold compares what somebody has told with the conflicts that concern an author, or with all if that is empty.
-func (r *replay) checkTold(by, author string, version uint32, told []Conflict) {
-	t, owed := r.versions.latest(), map[string]int{}
+// checkNoticed checks that a device which does not follow the space has a notice of each of its open conflicts there.
+func (r *replay) checkNoticed(author string, version uint32, told []Conflict) {
+	for _, c := range r.openConflicts(author, version) {
+		if !slices.ContainsFunc(told, func(n Conflict) bool { return n.Lost == c.Lost && n.Won == c.Won }) {
+			r.fail(NoQuietOverwrite, author+" has no notice of a conflict in another space", compact(c))
+		}
+	}
+}
+
+// openConflicts returns those that a version shows and that concern an author, or all if that is empty.
+func (r *replay) openConflicts(author string, version uint32) (open []Conflict) {
+	t := r.versions.latest()
 	for key, record := range r.state.All {
 		for i := range record.Conflicts {
 			if c := &record.Conflicts[i]; (author == "" || c.Concerns(author)) && t.Catalog().Version(version) != nil {
 				if named, isShown := t.TranslateConflict(key, record, c, version, r.state); isShown {
-					owed[compact(ConflictOf(r.name, named))]++
+					open = append(open, ConflictOf(r.name, named))
 				}
 			}
 		}
+	}
+	return open
+}
+
+// checkTold compares what somebody has told with the conflicts that concern an author, or with all if that is empty.
+func (r *replay) checkTold(by, author string, version uint32, told []Conflict) {
+	owed := map[string]int{}
+	for _, c := range r.openConflicts(author, version) {
+		owed[compact(c)]++
 	}
 	for _, c := range told {
 		isNotice := owed[compact(c)] <= 0 && author != "" && r.notices[notice{author, c.Lost, c.Won}]

@@ -58,6 +58,8 @@ test("the dispatcher loses to a delete only if that had not seen her permit", ()
         told(conflict(DISPATCHER, "bo", undefined, { kind: "delete" })),
       );
   deletes(permit()).finds();
+  permit().save("bo", [deleteJob]).sync("bo", { deleted: true }).finds("untold");
+  permit().sync("bo").save("bo", [deleteJob]).sync("bo", { deleted: true }).finds();
   deletes(permit().sync("bo")).finds("needless-conflict");
   deletes(permit("job2")).finds("needless-conflict");
 });

@@ -53,13 +53,13 @@ export function hasGrounds(conflict: ShownConflict, since: number, ledger: Ledge
   );
   const isRecent = ({ delivery }: Entry) => delivery.step > since;
   // To keep a side can set it against any later work.
-  if (near.some((entry) => entry.verb === "keep" && isRecent(entry))) return true;
+  const isSide = ({ user }: Entry) => user === conflict.lost || user === conflict.won;
+  if (near.some((entry) => entry.verb === "keep" && isRecent(entry) && isSide(entry))) return true;
   const hidesPermit = (entry: Entry) =>
-    entry.verb === "delete" &&
+    ledger.hidesPermit(entry) &&
     entry.job === conflict.job &&
     entry.user === conflict.won &&
-    isRecent(entry) &&
-    entry.delivery.save.seen <= (ledger.permits.get(entry.job) ?? -1);
+    isRecent(entry);
   if (conflict.kind === "delete" && conflict.lost === DISPATCHER && near.some(hidesPermit))
     return true;
   const explains = (a: Entry, b: Entry) =>

@@ -6,7 +6,7 @@ import { ERRORS, noActivity, type Activity, type Finding, type Kind } from "./fi
 import { followsGuess, hasGrounds, isRightlyRejected, type Rejection } from "./grounds.ts";
 import { HiddenKeep } from "./hidden-keeps.ts";
 import { meantByKeep } from "./keeps.ts";
-import { Ledger, mayBeApplied, type Delivery } from "./ledger.ts";
+import { isApplied, Ledger, mayBeApplied, type Delivery } from "./ledger.ts";
 import { Losses, type Notice } from "./losses.ts";
 import { Screen, type Shown } from "./screen.ts";
 
@@ -142,7 +142,8 @@ class Judge {
     this.step = step;
     this.activity.syncs++;
     if (sync.recovering) this.recoveryStep = step;
-    this.deliver(person.outbox.splice(0), sync);
+    const outbox = person.outbox.splice(0);
+    this.deliver(outbox, sync);
 
     const screen = new Screen(sync.jobs, this.ledger);
     if (person.keep) this.settle(person.keep, person, screen);
@@ -160,6 +161,7 @@ class Judge {
         Object.assign(this.ledger.add({ ...delivery.save, actions }), { state, step });
       }
       this.checkShown(screen);
+      this.checkPermits(outbox, sync);
       this.losses.look(screen, step);
       this.losses.tell(user, open, screen, step);
     }
@@ -261,6 +263,25 @@ class Judge {
       read: `${user} has a conflict (${kind}) that ${lost} lost to ${won}`,
     });
     return notice;
+  }
+
+  /** The first who deletes a job after the dispatcher has changed its permit must be told, if she had not seen that. */
+  private checkPermits(outbox: Delivery[], { user, step, conflicts }: Sync): void {
+    for (const entry of outbox.flatMap(({ entries }) => entries)) {
+      const { job } = entry;
+      const changed = this.ledger.permits.get(job) ?? -1;
+      if (!isApplied(entry) || !this.ledger.hidesPermit(entry) || changed <= this.recoveryStep)
+        continue;
+      const isFirst = this.ledger
+        .deletesOver(entry)
+        .every((other) => other === entry || other.delivery.step <= changed);
+      const isTold = conflicts.some(
+        (c) => c.kind === "delete" && c.job === job && c.lost === DISPATCHER,
+      );
+      const expected = `a conflict for ${user}, whose delete hides a change of the permit`;
+      if (isFirst && !isTold)
+        this.findings.push({ kind: "untold", step, job, items: [], expected, read: "none" });
+    }
   }
 
   /** Everything on a screen must be there once, because somebody meant it to be, in a save that was applied. */

@@ -110,6 +110,11 @@ export class Ledger {
     return all.filter((entry) => entry.value === null && mayBeApplied(entry));
   }
 
+  /** Reports whether an action deletes a job whose permit its author had not seen change. */
+  hidesPermit({ verb, job, delivery }: Entry): boolean {
+    return verb === "delete" && delivery.save.seen <= (this.permits.get(job) ?? -1);
+  }
+
   /** Reports whether somebody has changed the fact on purpose, knowing of this action. */
   isReplaced(entry: Entry): boolean {
     const writes = this.on(entry.fact).filter(mayBeApplied);
