@@ -24,12 +24,13 @@ const (
 // A connection is one WebSocket, with one goroutine that sends and one that receives.
 type connection struct {
 	*Session
-	socket *websocket.Conn
-	raw    net.Conn
-	opened time.Time
-	heard  atomic.Int64 // when bytes last arrived, as a duration since opened
-	author string
-	end    context.CancelCauseFunc
+	socket  *websocket.Conn
+	raw     net.Conn
+	opened  time.Time
+	heard   atomic.Int64 // when bytes last arrived, as a duration since opened
+	changed atomic.Int64 // likewise for a change, or 0 once a Ping has followed it
+	author  string
+	end     context.CancelCauseFunc
 
 	// These belong to the sender.
 	out     []byte

@@ -33,6 +33,7 @@ type model struct {
 	forgetful bool   // it keeps no parts from one connection to the next
 	frozen    string // a node that accepts connections, and does nothing more
 	mute      string // a node that opens WebSockets, and then says nothing
+	onPing    func()
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -139,6 +140,9 @@ func (v *visit) handle(frame wire.Frame) {
 		}
 		v.out.Bulk(encode(&wire.CaughtUp{Space: f.Space, Cursor: uint64(len(v.changes))}))
 	case *wire.Ping:
+		if v.onPing != nil {
+			v.onPing()
+		}
 		v.out.Control(encode(&wire.Pong{At: uint64(time.Since(v.began).Milliseconds())}))
 	case *wire.Pong:
 		v.out.Pong(f, time.Since(v.began))
@@ -273,6 +277,7 @@ type job struct {
 	forgetful                                         bool
 	frozen, mute                                      string
 	midway                                            func(sending, receiving Transfer)
+	onPing                                            func()
 	midwayAt                                          time.Duration
 }
 
@@ -290,7 +295,7 @@ func (j job) sync(t *testing.T, shape link.Link, seed uint64) (took time.Duratio
 			return "\xff\xff\xff\xff\xff\xff\xff\xff" + string(b[min(n, 8):])
 		}
 		m := &model{
-			t: t, accepted: make(chan net.Conn), entry: noise(j.catalog), forgetful: j.forgetful, frozen: j.frozen, mute: j.mute,
+			t: t, accepted: make(chan net.Conn), entry: noise(j.catalog), forgetful: j.forgetful, frozen: j.frozen, mute: j.mute, onPing: j.onPing,
 			dice: dice, next: map[string]uint64{}, uploads: map[uint64]map[wire.Name][]byte{},
 		}
 		for i := range uint64(j.changes) {
@@ -417,5 +422,22 @@ func TestAFrozenNodeIsPassedOver(t *testing.T) {
 func TestANodeThatFallsSilentIsLeftOnceAnotherAnswers(t *testing.T) {
 	if took, _ := (job{mute: "1"}).sync(t, link.Link{}, 1); took > 2*time.Second {
 		t.Errorf("it took %v", took)
+	}
+}
+
+// A paused node looks like a quiet space, and only a Ping tells them apart.
+func TestADeviceAsksOnceWhenChangesStopComing(t *testing.T) {
+	var first time.Time
+	late := 0
+	watcher := job{changes: 3, changeBytes: 20 << 10, edits: 1000, midwayAt: 20 * time.Second, midway: func(_, _ Transfer) {}}
+	watcher.onPing = func() {
+		if first.IsZero() {
+			first = time.Now()
+		} else if time.Since(first) > 3*time.Second {
+			late++
+		}
+	}
+	if watcher.sync(t, link.Link{}, 1); late != 1 {
+		t.Errorf("it has asked %d times", late)
 	}
 }

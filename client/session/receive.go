@@ -83,6 +83,12 @@ func (c *connection) handleMessage(message string, joined bool) error {
 		if f == &c.change && !joined {
 			c.inbox.Remember(&c.change) // only this goroutine uses the ring
 		}
+		switch f.(type) {
+		case *wire.Change, *wire.ShortChange, *wire.Echo:
+			if c.changed.Swap(max(c.heard.Load(), 1)) == 0 {
+				c.Wake()
+			}
+		}
 		wasWelcome := !c.welcomed.IsZero()
 		if err := c.handle(f); err != nil {
 			_, closed := f.(*wire.Close)

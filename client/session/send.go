@@ -14,6 +14,7 @@ import (
 
 const (
 	idlePing   = 30 * time.Second // of sending nothing
+	watchPing  = 5 * time.Second  // after the last change, if there is another node to go to
 	minRenewal = time.Second      // between two calls for a new token
 	// keptBytes is the largest buffer that an idle connection holds on to.
 	keptBytes = 2 << 10
@@ -219,9 +220,13 @@ func (c *connection) planPing(ctx context.Context, now time.Time) (time.Time, er
 		if quiet := latest(heard, c.sent).Add(pingAfter); c.waiting() && quiet.Before(due) {
 			due = quiet
 		}
+		if changed := time.Duration(c.changed.Load()); changed > 0 && other != "" && c.opened.Add(changed+watchPing).Before(due) {
+			due = c.opened.Add(changed + watchPing)
+		}
 		if due.After(now) {
 			return due, nil
 		}
+		c.changed.Store(0)
 		c.out, c.sent = c.window.Ping(c.out, now.Sub(c.opened)), now
 	}
 	since := latest(heard, c.pinged)

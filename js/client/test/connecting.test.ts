@@ -5,7 +5,7 @@ import { memory } from "../src/storage/memory.js";
 import { INCOMPLETE } from "../src/wire/frames.js";
 import { intercept, launch, SPACE, tokenFor } from "./support/device.js";
 import { editing } from "./support/editing.js";
-import { close, pass, scripted, verdicts } from "./support/script.js";
+import { change, close, CREATE, op, pass, scripted, verdicts } from "./support/script.js";
 
 describe("connecting", () => {
   test.each([
@@ -98,6 +98,23 @@ describe("connecting", () => {
     await next.welcome();
     await pass(4000);
     expect(next.closed).toBe(true);
+  });
+
+  test("a device that only watches leaves a node whose changes stop, unless it answers", async () => {
+    const server = scripted();
+    await launch(1, { ...server.options, url: ["http://a.example", "http://b.example"] });
+    const line = await server.accept();
+    await line.welcome();
+    await line.level(0);
+    await line.say(change(1, [op(CREATE, "a", { title: "Valve" })]));
+    await pass(5000);
+    expect(line.sent("ping")).toHaveLength(1);
+    await line.say({ kind: "pong", at: 0 });
+    await pass(15_000);
+    expect([line.sent("ping").length, line.closed]).toEqual([1, false]);
+    await line.say(change(2, [op(CREATE, "b", { title: "Pump" })]));
+    await pass(9000);
+    expect(line.closed).toBe(true);
   });
 
   test("a link that has been slow to answer is given longer", async () => {

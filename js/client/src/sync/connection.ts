@@ -21,6 +21,8 @@ import type { Ending, Socket, SocketClass } from "./socket.js";
 /** Silence is counted in ticks, so that neither a wrong clock nor a sleeping tablet can upset it. */
 const TICK_MS = 500;
 const IDLE_PING_MS = 30_000;
+/** How long after the last change a device with another URL asks whether its node has stopped. */
+const WATCH_PING_MS = 5000;
 /** How many sockets race to open one connection. */
 const MAX_ATTEMPTS = 3;
 /** The longest that the first has to itself. Each later one has twice as long as the one before. */
@@ -88,6 +90,7 @@ export class Connection {
   private heardBytes = 0;
   private sinceSentMs = 0;
   private sinceHeardMs = 0;
+  private watchPingInMs = Infinity;
   /** Of the present silence. */
   private linkCheck?: LinkCheck;
   private renewInMs = Infinity;
@@ -323,6 +326,7 @@ export class Connection {
     this.useful = this.session.welcomed;
     this.session.note(frame);
     this.answered ||= frame.kind === "verdicts";
+    if ("results" in frame) this.watchPingInMs = WATCH_PING_MS; // a change, in any form
     if (frame.kind === "close") this.end(frame);
     if (frame.kind === "welcome") this.renewInMs = frame.expiresIn * RENEW_FRACTION || Infinity;
     const { pushes } = this.session.carried;
@@ -365,6 +369,10 @@ export class Connection {
       this.attempt(() => (this.linkCheck ??= new LinkCheck(WebSocket, alternative)));
     const pingMs = Math.min(patienceMs / 3, alternative ? doubtMs : Infinity);
     if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= pingMs) this.probe();
+    if (alternative && (this.watchPingInMs -= TICK_MS) <= 0) {
+      this.watchPingInMs = Infinity;
+      this.probe();
+    }
     this.report();
     if (this.heldTimer.isDue(this.store.rows, TICK_MS)) {
       const { user } = this.session.carried.pushes;
