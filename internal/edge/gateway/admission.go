@@ -68,7 +68,7 @@ func (a *admission) hold(p *push, bytes int) error {
 
 type lanes struct {
 	short, long, begun, late, pulls *lane
-	live                            rota
+	live, liveLate                  rota
 }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
@@ -76,7 +76,7 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 	if !ok {
 		l, _ = a.lanes.LoadOrStore(shard, &lanes{
 			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(latePerShard), newLane(pullsPerShard),
-			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
+			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)}, rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
 		})
 	}
 	return l.(*lanes)
@@ -84,8 +84,12 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 
 // enterLive waits until a live push may go to its shard, and returns where it has taken a place. A push that has waited for shardTimeout is
 // given up here, where nothing has been spent on it. One that goes on has all of that time again.
-func (a *admission) enterLive(shard uint32, space string) (*rota, error) {
+// Late edits have places of their own, since they may wait for another shard.
+func (a *admission) enterLive(shard uint32, space string, isLate bool) (*rota, error) {
 	places := &a.lanesOf(shard).live
+	if isLate {
+		places = &a.lanesOf(shard).liveLate
+	}
 	if waiter := places.join([]string{wire.Group(space), space}); waiter != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
 		defer cancel()

@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // Spoil plants a bug in a gateway that has one connection, and returns a function that takes it out.
 func (g *Gateway) Spoil(what string) (mend func()) {
@@ -59,3 +62,10 @@ const LiveBytes = liveBytes
 
 // ShardTimeout is how long a shard may take to answer.
 const ShardTimeout = shardTimeout
+
+// LeaveOneLivePlace takes all the others that live pushes to a space's shard have.
+func (g *Gateway) LeaveOneLivePlace(space string) {
+	for range livePerShardAndCore*runtime.GOMAXPROCS(0) - 1 {
+		g.admission.lanesOf(g.Shards.Of(space)).live.join([]string{"", ""})
+	}
+}

@@ -82,6 +82,22 @@ func TestBacklogsPassThoseThatWaitForAnotherSpace(t *testing.T) {
 	}
 }
 
+func TestLiveEditsPassThoseThatWaitForAnotherSpace(t *testing.T) {
+	t.Parallel()
+	s, d := startWithMovedRecord(t)
+	s.Gateway.LeaveOneLivePlace(crew)
+	defer s.stall(t, away)()
+	d.send(pushOf(lateRun(2, 1, "late")))
+	awaitText(t, "1", func() string { pushes, _ := s.Gateway.Inspect(); return fmt.Sprint(pushes) })
+	bo := s.dial(t, hello("bo:north", 1))
+	for seq := range uint64(10) { // so that some come after the late edit has its place
+		bo.push(run(crew, seq+1, 1, create("b", "here")))
+	}
+	if pushes, _ := s.Gateway.Inspect(); pushes == 0 {
+		t.Error("an edit that needs nothing of that space has waited until the late one was given up")
+	}
+}
+
 // sendAndDrop has a push decided only once the node knows that its link has dropped.
 func (s server) sendAndDrop(t *testing.T, d *device, push *wire.Push) {
 	awaitPushes := func(want string) {
@@ -114,6 +130,16 @@ func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkHasDropped(t *testing.T) {
 			expectCarriedAway(t, await[*wire.Verdicts](s.dial(t, hello("ana:north", 1), late)).Outcomes, count)
 		})
 	}
+}
+
+func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkDropsSilently(t *testing.T) {
+	t.Parallel()
+	const count = 3
+	s, _ := startWithMovedRecord(t)
+	late := pushOf(lateRun(2, count, "late"))
+	await[*wire.Verdicts](s.dial(t, hello("ana:north", 1), &wire.Brief{}, late)) // for all that the node knows, these are lost
+	must.Do(t, s.Shards.Quarantine(t.Context(), away, true))
+	expectCarriedAway(t, await[*wire.Verdicts](s.dial(t, hello("ana:north", 1), &wire.Brief{}, late)).Outcomes, count)
 }
 
 func TestAnUnheardHoldIsNotToldOnceTheRulesHaveChanged(t *testing.T) {

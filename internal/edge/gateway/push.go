@@ -268,7 +268,7 @@ func (c *conn) submit(p *push) (outcomes []wire.Outcome, _ error) {
 	defer done()
 	revision := g.Shards.Revision()
 	defer func() { // before the next copy of the push has its turn
-		if c.ctx.Err() != nil {
+		if c.mayNotHear() {
 			g.unheard.keep(c.epoch, revision, &p.Submission, outcomes)
 		}
 	}()
@@ -281,16 +281,23 @@ func (c *conn) submit(p *push) (outcomes []wire.Outcome, _ error) {
 		}
 		return c.submitBacklog(ctx, p)
 	}
-	places, err := g.admission.enterLive(g.Shards.Of(p.Runs[0].Space), p.Runs[0].Space)
-	if err != nil {
-		return nil, err
-	}
-	defer places.release()
-	return g.Shards.SubmitInTurns(p.Submission, func(_ bool, work func(context.Context) error) error {
+	return g.Shards.SubmitInTurns(p.Submission, func(isLate bool, work func(context.Context) error) error {
+		places, err := g.admission.enterLive(g.Shards.Of(p.Runs[0].Space), p.Runs[0].Space, isLate)
+		if err != nil {
+			return err
+		}
+		defer places.release()
 		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 		defer cancel()
 		return work(ctx)
 	})
+}
+
+// mayNotHear reports whether the connection has ended, or may have: a radio link that fades tells the node nothing.
+func (c *conn) mayNotHear() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ctx.Err() != nil || c.out.IsBrief()
 }
 
 // awaitTurn waits until a push's subject may have it decided.
