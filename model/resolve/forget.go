@@ -46,9 +46,12 @@ func (res *Resolver) Trim(table schema.Slot, r *Record, position uint64) bool {
 // MaxHistoryBytes bounds the ops in one record's history, since each fold and each conflict has all of that in memory several times.
 const MaxHistoryBytes = 48 << 20
 
+// IsLong reports whether [Resolver.Shorten] may change the record.
+func (r *Record) IsLong() bool { return len(r.history) > MaxHistoryBytes }
+
 // Shorten is [Resolver.Trim] for a record whose ops are over that bound. It leaves half as much.
 func (res *Resolver) Shorten(table schema.Slot, r *Record) bool {
-	if len(r.history) <= MaxHistoryBytes {
+	if !r.IsLong() {
 		return false
 	}
 	var steps []rawEntry

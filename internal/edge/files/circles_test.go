@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
@@ -27,7 +26,7 @@ func TestFilesThatRelease02SparedInACircleOfLoansAreErased(t *testing.T) {
 
 	s.store.down.Store(true)                                          // so that no doom is carried out
 	for _, record := range [][2]string{{crew, "x"}, {other, "any"}} { // the second only has that space finish its part of the first
-		s.as(auth.Grant{Subject: "operator", Admin: true}).call(0, "POST", "/v1/spaces/"+record[0]+"/records/jobs/"+record[1]+"/erase?version=2", []byte(`{"reserve": true}`))
+		s.operator().call(0, "POST", "/v1/spaces/"+record[0]+"/records/jobs/"+record[1]+"/erase?version=2", []byte(`{"reserve": true}`))
 		must.Do(t, s.nodes[0].Leader.Do(s.ctx, 0, record[0], func(tx *lead.Tx) error {
 			for _, d := range slices.Collect(rows.Dooms(tx.View)) { // as that release does
 				rows.ForgetDoom(tx, d)

@@ -95,8 +95,8 @@ func (s *Service) carryOut(
 			return err
 		}
 	}
-	// The sources hear first, since an erased row no longer lists them.
-	sentences := map[string][]rows.Doom{}
+	// The sources hear first, since an erased row no longer lists them. One that cannot be told keeps a doom of its own.
+	sentences, untold := map[string][]rows.Doom{}, map[rows.Doom][]string{}
 	for _, d := range dooms {
 		for _, source := range append(slices.Clip(before[d.Hash].Sources), d.Via) {
 			if source != "" && goes(d, before[d.Hash]) {
@@ -106,7 +106,11 @@ func (s *Service) carryOut(
 	}
 	for source, theirs := range sentences {
 		if _, err := call(ctx, s, source, doomMethod, sentence{source, theirs}); err != nil {
-			return err
+			for _, d := range theirs {
+				untold[d] = append(untold[d], source)
+			}
+			unasked = cmp.Or(unasked, err)
+			continue
 		}
 		s.sentenced.Store([2]string{strings.Clone(name), strings.Clone(source)}, nil)
 	}
@@ -121,7 +125,12 @@ func (s *Service) carryOut(
 				f := rows.Read(tx.View, d.Hash)
 				if f.IsLent != before[d.Hash].IsLent || found.named[d.Hash] && !isSure || !goes(d, f) && d.IsRenewed(tx.View) {
 					continue // it must be looked at again
-				} else if rows.ForgetDoom(tx, d); f.Erased || !goes(d, f) {
+				}
+				rows.ForgetDoom(tx, d)
+				for _, source := range untold[d] {
+					rows.Doom{Sender: d.Sender, Via: source, IsNew: d.IsNew}.Put(tx, rows.Mentions{d.Hash: true})
+				}
+				if f.Erased || !goes(d, f) {
 					rows.Spare(tx, d)
 					continue
 				}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -27,7 +26,7 @@ func startLending(t *testing.T) (*site, file) {
 // eraseByChore erases that job, and has its space tell the lender, which does nothing yet.
 func (s *site) eraseByChore(f file) {
 	s.store.down.Store(true) // which leaves the file to a chore
-	s.as(auth.Grant{Subject: "operator", Admin: true}).call(0, "POST", "/v1/spaces/"+other+"/records/jobs/z/erase?version=2", nil)
+	s.operator().call(0, "POST", "/v1/spaces/"+other+"/records/jobs/z/erase?version=2", nil)
 	s.store.down.Store(false)
 	s.judge(other, f)
 }

@@ -74,7 +74,7 @@ type site struct {
 	days *time.Duration
 }
 
-func start(t *testing.T, nodes int, options files.Options) *site {
+func start(t *testing.T, nodes int, options files.Options, settings ...func(*node.Config)) *site {
 	t.Parallel()
 	key := filepath.Join(t.TempDir(), "key")
 	must.Get(0, auth.GenerateKey(key))
@@ -89,6 +89,9 @@ func start(t *testing.T, nodes int, options files.Options) *site {
 		config.Cluster.Shards, config.Files, config.Quotas.Subject = 1, options, 1<<40
 		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"}))
 		config.Migrations = must.Get(migration.Load("testdata/migrations"))
+		for _, set := range settings {
+			set(config)
+		}
 	})
 	return s.as(auth.Grant{Subject: "ana", Write: []string{"*"}})
 }
@@ -213,7 +216,7 @@ func (s *site) forgetHistories() {
 }
 
 func (s *site) erase(name, id string) {
-	operator := admin.New(s.nodes[0].URL, s.as(auth.Grant{Subject: "operator", Admin: true}).token)
+	operator := admin.New(s.nodes[0].URL, s.operator().token)
 	if _, err := operator.EraseRecord(s.ctx, name, "jobs", id, 2, model.Erase{}); !s.store.full.Load() {
 		must.Do(s.t, err)
 	} else if !admin.Is(err, model.StoreFull) || !strings.Contains(err.Error(), "it is in force, but") {

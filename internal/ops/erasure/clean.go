@@ -59,7 +59,9 @@ func (s *site) clean() error {
 			continue
 		}
 		if len(fields) > 0 {
-			head, err = s.revisePages(fields)
+			if head, err = s.revisePages(fields); err == nil { // no history that is trimmed after that has their files
+				err = s.condemnFormer(fields)
+			}
 		}
 		if err == nil && due.After == 0 { // the pages lose the erased records, and the log no longer needs its notes
 			err = s.fold(head)
@@ -141,11 +143,7 @@ func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
 		err := s.read(func(v *space.View) {
 			head = v.Head()
 			for key := range v.Keys(lens.Key{}) {
-				record := v.Whole(key)
-				if before := encodeRecord(v, key, record); before != "" && v.Facts().Resolver.EraseSlots(key.Table, record, fields) {
-					found = true
-					named.AddLost(before, encodeRecord(v, key, record))
-				}
+				found = named.EraseSlots(v.Facts(), key.Table, v.Whole(key), fields) || found
 			}
 		})
 		if err != nil || !found {

@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 var orderMethod = lead.Method[Order, orderAnswer]{Name: "erase a record"}
@@ -199,7 +198,7 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 		}
 		isUnborn = isUnborn && !record.Exists()
 		erased = append(erased, erase.Erasure{Address: a, Items: held, Spared: givenItems(a.Key, record)})
-		named.Add(encodeRecord(tx.View, a.Key, record))
+		named.Add(files.Encode(tx.Facts(), a.Table, record))
 		for _, f := range slices.Collect(erase.FormerFiles(tx.View, a)) {
 			files.Doom{Sender: f.Sender, IsNew: why.isNew}.Put(tx, files.Mentions{f.Hash: false})
 			f.Delete(tx)
@@ -213,13 +212,4 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 	erase.Announce(tx, why.subject, erased)
 	erase.SearchFor(tx, why.isNew, isUnborn)
 	return true
-}
-
-// encodeRecord returns bytes that have all of a record's values.
-func encodeRecord(v *space.View, key lens.Key, record *resolve.Record) string {
-	if !record.Exists() {
-		return ""
-	}
-	ledger := v.Facts().Resolver.Pack(key.Table, record)
-	return wire.Freeze(append(wire.AppendEffect(&lens.Effect{Kind: lens.Put, Whole: &record.Record}, nil), ledger...))
 }

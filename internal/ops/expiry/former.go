@@ -21,7 +21,7 @@ import (
 func (s *sweep) noteFormer() error {
 	var n notes
 	err := s.Leader.Replica(s.shard).ReadSpace(s.name, func(r *space.Reader) error {
-		n = notes{View: r.Space(s.name), isNoted: map[erase.FormerFile]bool{}}
+		n = notes{View: r.Space(s.name)}
 		n.gather(s.horizon)
 		return nil
 	})
@@ -40,13 +40,12 @@ func (s *sweep) noteFormer() error {
 // notes are the changes that one sweep makes to a space's former files and items.
 type notes struct {
 	*space.View
-	isNoted map[erase.FormerFile]bool
-	writes  []func(*lead.Tx)
+	writes []func(*lead.Tx)
 }
 
 func (n *notes) gather(horizon uint64) {
 	for f := range erase.FormerFiles(n.View, lens.Address{}) {
-		if n.isNoted[f] = true; files.Read(n.View, f.Hash).Generation == 0 {
+		if files.Read(n.View, f.Hash).Generation == 0 {
 			n.writes = append(n.writes, f.Delete)
 		}
 	}
@@ -65,7 +64,7 @@ func (n *notes) gather(horizon uint64) {
 			break
 		} else if edit.Decode(kept.Body) == nil {
 			for _, op := range edit.Ops {
-				n.addFiles(op.Address, cmp.Or(kept.Subject, files.Nobody), files.Mentions{}.Add(wire.Freeze(wire.AppendOp(&op, nil))))
+				n.addOp(&op, cmp.Or(kept.Subject, files.Nobody))
 			}
 		}
 	}
@@ -73,24 +72,28 @@ func (n *notes) gather(horizon uint64) {
 
 // addRecord notes the files that only a record's history names. If the record may go whole, it notes all, and its former items.
 func (n *notes) addRecord(k lens.Key, record *resolve.Record, mayGo bool) {
-	a, lost := lens.Address{Key: clone(k), Home: strings.Clone(record.Home)}, files.Mentions{}
-	ledger := n.Facts().Resolver.Pack(k.Table, record)
-	cells := wire.Freeze(wire.AppendCells(nil, record.Cells))
-	if lost.AddLost(ledger, cells); mayGo {
-		lost.Add(cells)
-		for row, hasEntered := range record.MovedItems(k) {
-			if row := strings.Clone(row); !hasEntered {
-				n.writes = append(n.writes, func(tx *lead.Tx) { erase.PutFormerItem(tx, a, row) })
-			}
+	if n.add(files.FormerOf(n.View, k, record, mayGo)); !mayGo {
+		return
+	}
+	a := lens.Address{Key: clone(k), Home: strings.Clone(record.Home)}
+	for row, hasEntered := range record.MovedItems(k) {
+		if row := strings.Clone(row); !hasEntered {
+			n.writes = append(n.writes, func(tx *lead.Tx) { erase.PutFormerItem(tx, a, row) })
 		}
 	}
-	n.addFiles(a, "", lost)
 }
 
-func (n *notes) addFiles(a lens.Address, sender string, mentions files.Mentions) {
-	for hash := range mentions {
-		if f := (erase.FormerFile{Address: a, Hash: hash, Sender: sender}); !n.isNoted[f] && files.Read(n.View, hash).Generation != 0 {
-			n.isNoted[f], n.writes = true, append(n.writes, f.Put)
-		}
+func (n *notes) addOp(op *lens.Op, sender string) {
+	var sets []lens.Set
+	for _, w := range op.Writes {
+		sets = append(sets, w.Set)
+	}
+	named := files.Mentions{}.Add(wire.Freeze(wire.AppendOp(op, nil)))
+	n.add(files.Former(n.View, erase.FormerFile{Address: op.Address, Sender: sender}, named, slices.Values(sets)))
+}
+
+func (n *notes) add(former []erase.FormerFile) {
+	for _, f := range former {
+		n.writes = append(n.writes, f.Put)
 	}
 }

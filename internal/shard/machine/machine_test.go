@@ -330,7 +330,7 @@ func TestARewrittenLogIsWhatEverybodyReadsAndFolds(t *testing.T) {
 	w.Do(crew, (*lead.Tx).Seal)
 	var overtaken *space.Rewrite
 	w.View(crew, func(v *space.View) {
-		for overtaken = range v.Fold(1 << 20) {
+		for overtaken = range v.Fold(1<<20, nil) {
 		}
 	})
 	for through := uint64(0); through < w.head; {
@@ -361,7 +361,7 @@ func TestAFoldThatIsNeverCommittedLeavesNothingInTheCache(t *testing.T) {
 	w.Do(crew, (*lead.Tx).Seal)
 	tx := must.Get(w.Leading().Store.Replica(shardtest.ID).Begin(crew))
 	w.View(crew, func(v *space.View) {
-		for rewrite := range v.Fold(1 << 20) {
+		for rewrite := range v.Fold(1<<20, nil) {
 			tx.Install(rewrite)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -87,17 +88,19 @@ func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
 	}
 }
 
-// EraseSlots takes the values of some fields out of all such copies.
+// EraseSlots takes the values of some fields out of all such copies, and condemns their files.
 func EraseSlots(tx *lead.Tx, slots []schema.Slot) {
+	lost := files.Mentions{}
 	for row, stored := range tx.Rows(departedRows, copyRow, "") {
 		var t Traveller
 		r := wire.NewReader(stored)
 		t.read(&r)
-		if tx.Unreadable(r.End()); t.Record.Exists() && tx.Facts().Resolver.EraseSlots(t.Table, t.Record, slots) {
+		if tx.Unreadable(r.End()); lost.EraseSlots(tx.Facts(), t.Table, t.Record, slots) {
 			t.ledger = tx.Facts().Resolver.Pack(t.Table, t.Record)
 			tx.Put(departedRows, row, wire.Freeze(t.append(nil)))
 		}
 	}
+	files.Condemn(tx, lost, "", "")
 }
 
 // CutOff keeps those who may write only to this space from editing the records that left it at a position.

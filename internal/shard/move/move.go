@@ -222,7 +222,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		a := seat.Rebase(t.Address, "", tx.Name())
 		s := seat.Seat{Home: a.Home, Stay: position, Bound: isFree[i] && (hasRecords || t.Moved || t.Erased), Moved: t.Moved, Follows: parcel.Follows}
 		if s.Erased = t.Erased || seat.Read(tx.View, a.Key).Of(a.Home).Erased; t.Record.Exists() && isFree[i] && !s.Erased {
-			record := t.settle(tx.Facts(), a, position)
+			record := t.settle(tx, a, position)
 			if tx.Facts().Resolver.NeedsRepair(a.Table, record) {
 				unrepaired = append(unrepaired, a.Key)
 			}
@@ -258,10 +258,10 @@ func (t *Traveller) putBytes() int {
 
 // settle returns a traveller's record as its new space is to hold it. That space's catalog may have erased a field
 // since the source last looked at the record.
-func (t *Traveller) settle(facts *space.Facts, a lens.Address, position uint64) *resolve.Record {
-	record, resolver := t.Record, facts.Resolver
-	if erased := facts.Translator.Catalog().Erased(); len(erased) > 0 {
-		resolver.EraseSlots(a.Table, record, erased)
+func (t *Traveller) settle(tx *lead.Tx, a lens.Address, position uint64) *resolve.Record {
+	record, lost := t.Record, files.Mentions{}
+	if erased := tx.Translator().Catalog().Erased(); len(erased) > 0 && lost.EraseSlots(tx.Facts(), a.Table, record, erased) {
+		files.Condemn(tx, lost, "", "")
 	}
 	record.Home, record.Arrived, record.Frozen = a.Home, position, 0
 	return record

@@ -32,7 +32,8 @@ type Rewrite struct {
 
 // Fold ranges over the rewrites that fold the tail into the pages, or the front of a very long one. Each has about so many bytes,
 // and must be installed before the next. If they stop early the space is still sound, and the next fold does the rest.
-func (v *View) Fold(rewriteBytes int) iter.Seq[*Rewrite] {
+// shorten is given each record whose history is too long.
+func (v *View) Fold(rewriteBytes int, shorten Reviser) iter.Seq[*Rewrite] {
 	return func(yield func(*Rewrite) bool) {
 		var through, end uint64
 		t := v.readTail(v.layout.Folded, func(e *command.Entry) bool {
@@ -44,6 +45,7 @@ func (v *View) Fold(rewriteBytes int) iter.Seq[*Rewrite] {
 			return
 		}
 		p := newPacker(v, t, rewriteBytes, yield)
+		p.shorten = shorten
 		defer p.release()
 		for keys := slices.SortedFunc(maps.Keys(t.last), lens.Key.Compare); len(keys) > 0 || p.wantsNeighbour(); {
 			next := Successor(p.through)
@@ -137,7 +139,7 @@ func (p *packer) merge(page *Page, keys []lens.Key) (merged []storedRecord, chan
 			stored, rest = rest[0], rest[1:]
 		}
 		whole := p.install(stored, decodeConflicts(conflicts), own)
-		if whole.Exists() && whole.Frozen == 0 && p.view.facts.Resolver.Shorten(k.Table, whole) {
+		if whole.Exists() && whole.IsLong() && p.shorten(k, whole) {
 			p.next.Shortens = true
 		}
 		merged = p.appendRecord(merged, k, whole)

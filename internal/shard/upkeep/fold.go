@@ -60,7 +60,14 @@ func (u *Upkeep) trimIsDue(s *spaceState) bool {
 
 // Fold folds a space's tail into its pages now, or the front of a very long one, and trims its history. The node must lead the shard.
 func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, name string) error {
-	return install(ctx, leader, shard, name, func(v *space.View) iter.Seq[*space.Rewrite] { return v.Fold(u.config.RewriteBytes) }, u.trim)
+	var d dropping
+	rewrites := func(v *space.View) iter.Seq[*space.Rewrite] {
+		return d.each(v.Fold(u.config.RewriteBytes, d.reviser(v, v.Facts().Resolver.Shorten)))
+	}
+	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
+		d.note(tx)
+		u.trim(tx)
+	})
 }
 
 // Revise has a reviser change the records that a space has folded: see [space.View.Revise]. The node must lead the shard.

@@ -2,7 +2,11 @@ package upkeep
 
 import (
 	"context"
+	"iter"
+	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -36,11 +40,56 @@ func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard u
 	if err != nil {
 		return err
 	}
-	return u.Revise(ctx, leader, shard, name, func(v *space.View) space.Reviser {
-		return func(k lens.Key, r *resolve.Record) bool {
-			return r.Frozen == 0 && drop(v.Facts().Resolver, k.Table, r, through)
-		}
+	var d dropping
+	rewrites := func(v *space.View) iter.Seq[*space.Rewrite] {
+		return d.each(v.Revise(u.config.RewriteBytes, d.reviser(v, func(table schema.Slot, r *resolve.Record) bool {
+			return drop(v.Facts().Resolver, table, r, through)
+		})))
+	}
+	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
+		d.note(tx)
+		tx.DropMemos()
 	})
+}
+
+// A dropping gathers the files that the dropped parts of histories have named, so that an erasure can still find them.
+type dropping struct{ unnoted []erase.FormerFile }
+
+func (d *dropping) reviser(v *space.View, drop func(schema.Slot, *resolve.Record) bool) space.Reviser {
+	hasFiles := sync.OnceValue(func() bool { return files.ReadTotals(v).Bytes > 0 })
+	return func(k lens.Key, r *resolve.Record) bool {
+		if r.Frozen != 0 {
+			return false
+		}
+		var named []erase.FormerFile
+		if hasFiles() {
+			named = files.FormerOf(v, k, r, false)
+		}
+		if !drop(k.Table, r) {
+			return false
+		}
+		d.unnoted = append(d.unnoted, named...)
+		return true
+	}
+}
+
+// each ranges over some rewrites, and lets go of the notes of each once it has been installed.
+func (d *dropping) each(rewrites iter.Seq[*space.Rewrite]) iter.Seq[*space.Rewrite] {
+	return func(yield func(*space.Rewrite) bool) {
+		for rewrite := range rewrites {
+			if !yield(rewrite) {
+				return
+			}
+			d.unnoted = nil
+		}
+	}
+}
+
+// note belongs in the transaction that installs a rewrite.
+func (d *dropping) note(tx *lead.Tx) {
+	for _, f := range d.unnoted {
+		f.Put(tx)
+	}
 }
 
 // shortenHistories expires the older half of a space's history, again and again until its ledgers are a quarter below their limit.
