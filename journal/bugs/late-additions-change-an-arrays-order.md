@@ -8,8 +8,8 @@
 
 **Fix.** A late op that adds or reorders an item replays its placements and those of all later ops in their turns, and takes the places that this gives its own. We first kept the whole replayed order. The laws of arrays objected, since that moved other people's items.
 
-**One case is still open.** If two racing additions both return before the item that stood between them, they can stay in the wrong order, since only the late op's own items move. To move the others to their side of it mended that, but broke the same law on seed 300282.
+If two racing additions both returned before the item that stood between them, they could still stay in the wrong order. To move every other item to its side of that one broke the same law on seed 300282. So only later additions that have returned too are moved, and they pass no other item.
 
-**Test.** `lab/bugs/returning-edits.test.js`. The open case is expected to fail in `lab/bugs/late-and-returning-still-open.test.js`.
+**Test.** `lab/bugs/returning-edits.test.js` and `lab/bugs/order-of-return.test.js`.
 
 **Cost.** One pass over the array for each of those ops. It is left out if that would be over 262,144 steps.

@@ -6,8 +6,8 @@
 
 **Cause.** The leader's shortcut skipped [the check that rejects a returning edit](returning-edit-lands-on-a-job-that-took-the-id-first.md).
 
-**Fix.** Such edits take the full steps. **The bug is still open in a space that the backup lacks,** for returning edits too, since the check passes the records of a space's first epoch. Commit 47dea5e4 ended that exception, and we took that back. A rebuild by `shapeshift dev` also creates every record anew, and an ordinary increment was then not applied. We first took back the wrong one of the two changes.
+**Fix.** Such edits take the full steps. [A backup with no edit needed another fix](edit-lands-on-a-namesake-in-a-space-younger-than-the-backup.md), since the check passed the records of a space's first epoch. Commit 47dea5e4 ended that exception, and we took that back. A rebuild by `shapeshift dev` also creates every record anew, and an ordinary increment was then not applied. We first took back the wrong one of the two changes.
 
-**Test.** `lab/bugs/returning-edits.test.js`. The open case is in `lab/bugs/late-and-returning-still-open.test.js`.
+**Test.** `lab/bugs/returning-edits.test.js`.
 
 **Cost.** Every edit that was pending across a restore takes the full steps.

@@ -6,9 +6,9 @@
 
 **Cause.** An op names its record only by its address, which a restore frees. Only held edits were checked for that.
 
-**Fix.** Every device's edit from before the restore is now rejected and kept, if its record or parent has had no create but new ones over HTTP. The op does not name the create that it rests on, so the server cannot tell a repeat of a lost HTTP create from a namesake. A retry says which it is. [A space that the backup lacks escapes this check](pending-edit-lands-on-a-job-that-took-the-lost-id.md).
+**Fix.** Every device's edit from before the restore is now rejected and kept, if its record or parent has had no create but new ones over HTTP. The op does not name the create that it rests on, so the server cannot tell a repeat of a lost HTTP create from a namesake. A retry says which it is.
 
-If a device has created the id anew, the edit is still applied, as `TestACreateThatIsMadeAfterARestoreStands` requires: two devices that create one id are taken to mean one record.
+[Two cases escaped this check at first](edit-lands-on-a-namesake-in-a-space-younger-than-the-backup.md).
 
 **Test.** `lab/bugs/returning-edits.test.js`.
 

@@ -290,7 +290,10 @@ story("49: a pending create does not show on a lost record across a partition", 
 story("50, 51: pending edits show after a restore as they are then decided", async () => {
   const w = await World.start([JOBS]);
   w.backup();
-  await w.post(1, [job("create", "j"), job("create", "k")]);
+  const cy = await w.device(1);
+  await cy.s.jobs.create({ id: "j", size: 1 });
+  await cy.sync().then(() => cy.off());
+  await w.post(1, job("create", "k"));
   await move(w, SPACE, OTHER, "k");
   const ana = (await w.device(1, [SPACE, OTHER])).off();
   await ana.block();
@@ -298,11 +301,8 @@ story("50, 51: pending edits show after a restore as they are then decided", asy
   await ana.s.jobs.create({ id: "k", title: "Valve" });
   await w.restore();
   await ana.block();
-  await w.post(
-    1,
-    ["j", "k"].map((id) => job("create", id, { size: 1 })),
-    { writer: "bo" },
-  );
+  await cy.sync();
+  await w.post(1, job("create", "k", { size: 1 }), { writer: "bo" });
   await move(w, SPACE, OTHER);
   await ana.catchUp();
   const shown = () => [ana.db.space(OTHER).jobs.get("j"), ana.s.jobs.get("k")];

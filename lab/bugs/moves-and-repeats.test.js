@@ -252,3 +252,44 @@ story("a program's save on top of its held one ends as it was sent", async () =>
   assert.deepEqual(await w.get(2, "jobs", "j"), { id: "j", risk: 0, ...saves[2] });
   assert.deepEqual(await w.conflicts(2), []);
 });
+
+story(
+  "a refused move is made when it is repeated, although its job has been elsewhere",
+  async () => {
+    const w = await World.start([JOBS]);
+    await w.post(1, op("create", "jobs", "j"));
+    await w.post(1, op("create", "jobs", "k"), { space: OTHER, writer: "other" });
+    await w.quarantine(OTHER, true);
+    const ask = () => w.http("records/jobs/j/move?version=1&key=first", { to: OTHER });
+    assert.equal((await ask()).status, 503);
+    await move(w, SPACE, "i:third");
+    await move(w, "i:third", SPACE);
+    await w.quarantine(OTHER, false);
+    assert.equal((await ask()).to, OTHER);
+    assert.ok(await there(w, "records/jobs/j?version=1"));
+  },
+);
+
+story("a held edit is released although an earlier one waits for a quarantined space", async () => {
+  const w = await World.start([JOBS]);
+  const ids = ["moving", "staying"];
+  await w.post(
+    1,
+    ids.map((id) => op("create", "jobs", id, { title: "Pump" })),
+  );
+  w.publishRules(1, {
+    name: "broken",
+    collection: "jobs",
+    on: "update",
+    allow: "int(after.title) > 0",
+  });
+  const ana = await w.device(1);
+  for (const id of ids) await ana.s.jobs.update(id, { status: "done" });
+  await ana.sync();
+  await move(w, SPACE, OTHER, "jobs/moving");
+  await w.quarantine(OTHER, true);
+  w.publishRules(1);
+  await w.until(async () => (await w.get(1, "jobs", "staying")).status === "done");
+  await w.quarantine(OTHER, false);
+  await w.until(async () => (await there(w, "records/jobs/moving?version=1")).status === "done");
+});

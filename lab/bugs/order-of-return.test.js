@@ -1,6 +1,6 @@
 // After a restore, the order in which devices return makes no difference.
 import assert from "node:assert/strict";
-import { knownBug, World } from "./world.js";
+import { knownBug, story, World } from "./world.js";
 
 const JOBS = `{create: jobs, fields: {title: string, status: string, checks: {type: array, of: {text: string}}, visits: {type: list, of: {who: string}}}}`;
 const EXTRACT = "{extract: jobs.checks, parent: job_id}";
@@ -10,7 +10,7 @@ const job = (op, set, id = "j") => ({ op, collection: "jobs", id, set });
 const rule = (allow) => ({ name: "gate", collection: "jobs", on: "update", allow });
 
 /** Ana makes her edits after a backup, and then Bo makes his. After the restore Bo reconnects first. */
-async function returnInReverse(w, version, hers, his) {
+async function returnInReverse(w, version, hers, his, meanwhile = () => {}) {
   const [bo, ana] = [await w.device(version), await w.device(version)];
   w.backup();
   await hers(ana.s);
@@ -20,25 +20,62 @@ async function returnInReverse(w, version, hers, his) {
   assert.deepEqual([...(await w.conflicts(version)), ...ana.db.rejected, ...bo.db.rejected], []);
   for (const user of w.devices) user.off();
   await w.restore();
+  meanwhile();
   await w.settle();
+}
+
+/** Waits until the server has applied every edit that it held. */
+async function released(w) {
+  await w.until(() => w.devices.every(({ db }) => db.rejected.length === 0));
+  assert.deepEqual(await w.conflicts(1), []);
 }
 
 const changeCheck = (set) => (s) => s.checks.update(s.checks.list()[0].id, set);
 
-knownBug("an item keeps its change if its later move returns first", /change is gone/, async () => {
+story("an item keeps its change if its later move returns first", async () => {
   const w = await World.start([JOBS, EXTRACT]);
   await w.post(1, [job("create", { checks: [{ text: "Pass" }] }), job("create", {}, "k")]);
   await returnInReverse(w, 2, changeCheck({ text: "Leaks" }), changeCheck({ job_id: "k" }));
   assert.equal((await w.list(2, "checks"))[0].text, "Leaks", "her change is gone");
+  await released(w);
+  const [bo] = w.devices;
+  for (const set of [{ text: "Mended" }, { job_id: "j" }]) await changeCheck(set)(bo.s);
+  await w.settle();
+  assert.deepEqual((await w.get(1, "jobs", "j")).checks, [{ text: "Mended" }]);
+  await released(w);
 });
 
-knownBug("an item is moved again if its addition returns last", /move is undone/, async () => {
+story("an item is moved again if its addition returns last", async () => {
   const w = await World.start([JOBS, EXTRACT]);
   await w.post(1, [job("create", {}), job("create", {}, "k")]);
   const add = (s) => s.checks.create({ job_id: "j", text: "Gas" });
   await returnInReverse(w, 2, add, changeCheck({ job_id: "k" }));
+  await released(w);
   assert.equal((await w.list(2, "checks"))[0].job_id, "k", "his move is undone");
 });
+
+for (const isRuleNew of [false, true])
+  story(
+    `work that returns before its job's opening ${isRuleNew ? "stays refused by a new rule" : "waits for that"}`,
+    async () => {
+      const w = await World.start([JOBS]);
+      await w.post(1, job("create", { status: "closed" }));
+      const gate = { ...rule('before.status != "closed"'), fields: ["title"] };
+      w.publishRules(1, gate);
+      const change = (set) => (s) => s.jobs.update("j", set);
+      const meanwhile = () => isRuleNew && w.publishRules(1, { ...gate, allow: "false" });
+      await returnInReverse(
+        w,
+        1,
+        change({ status: "open" }),
+        change({ title: "Leaks" }),
+        meanwhile,
+      );
+      if (isRuleNew) assert.match(w.devices[0].db.rejected[0].reason, /^rule gate/);
+      else await released(w);
+      assert.equal((await w.get(1, "jobs", "j")).title, isRuleNew ? null : "Leaks");
+    },
+  );
 
 knownBug("work on an open job returns after the job's closing", /work is refused/, async () => {
   const w = await World.start([JOBS]);
@@ -49,7 +86,7 @@ knownBug("work on an open job returns after the job's closing", /work is refused
   assert.equal((await w.get(1, "jobs", "j")).title, "Leaks", "her work is refused");
 });
 
-knownBug("a delete that was undone returns with no conflict", /needless conflict/, async () => {
+story("a delete that was undone returns with no conflict", async () => {
   const w = await World.start([JOBS]);
   await w.post(1, job("create", {}));
   await returnInReverse(
@@ -58,5 +95,50 @@ knownBug("a delete that was undone returns with no conflict", /needless conflict
     ({ jobs }) => jobs.delete("j").then(() => jobs.restore("j")),
     ({ jobs }) => jobs.update("j", { visits: VISITS }).then(() => jobs.delete("j")),
   );
-  assert.equal((await w.conflicts(1)).length, 0, "there is a needless conflict");
+  assert.deepEqual(await w.conflicts(1), []);
 });
+
+story("racing additions keep their order if the item between them returns last", async () => {
+  const w = await World.start([JOBS, EXTRACT]);
+  await w.post(1, job("create", { checks: [] }));
+  w.backup();
+  const [ana, bo, cy] = [(await w.device(1)).off(), await w.device(1), await w.device(1)];
+  const prepend = (user, text) =>
+    user.s.jobs.update("j", ({ checks }) => void checks.unshift({ text }));
+  const order = async () => (await w.get(1, "jobs", "j")).checks.map(({ text }) => text).join(" ");
+  await prepend(ana, "Valve");
+  await prepend(cy, "Seal");
+  for (const user of [cy, bo]) await user.sync();
+  await prepend(bo.off(), "Pump");
+  await w.settle();
+  assert.equal(await order(), "Pump Seal Valve");
+  for (const user of w.devices) user.off();
+  await w.restore();
+  await w.settle();
+  assert.equal(await order(), "Pump Seal Valve", "the checks have changed places");
+});
+
+const MINUTES = [
+  "{create: jobs, fields: {hours: int}}",
+  "{add: jobs.minutes, type: int, merge: sum, from: hours * 60}",
+];
+const addMinutes = (s) => s.jobs.increment("j", "minutes", 2);
+const changeHours = (s) => s.jobs.update("j", { hours: 1 });
+
+story("a sum keeps its start if a later change to its formula's input returns first", async () => {
+  const w = await World.start(MINUTES);
+  await w.post(1, job("create", { hours: 7 }));
+  await returnInReverse(w, 2, addMinutes, changeHours);
+  assert.equal((await w.get(2, "jobs", "j")).minutes, 422);
+});
+
+knownBug(
+  "a sum keeps its start if an earlier change to its formula's input returns last",
+  /another start/,
+  async () => {
+    const w = await World.start(MINUTES);
+    await w.post(1, job("create", { hours: 7 }));
+    await returnInReverse(w, 2, changeHours, addMinutes);
+    assert.equal((await w.get(2, "jobs", "j")).minutes, 62, "the sum has another start");
+  },
+);

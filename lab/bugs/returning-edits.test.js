@@ -209,3 +209,34 @@ story("a pending edit does not land on a new job with the lost one's id", async 
   await bo.sync();
   assert.deepEqual(codes(bo), ["record_missing"]);
 });
+
+story("an edit spares a namesake although the backup has no edit at all", async () => {
+  const w = await World.start([JOBS]);
+  const create = { op: "create", collection: "jobs", id: "j" };
+  w.backup();
+  await w.post(1, create);
+  const bo = (await w.device(1)).off();
+  await bo.s.jobs.update("j", { status: "done" });
+  await w.restore();
+  await w.post(1, create, { writer: "again" });
+  await bo.sync();
+  assert.deepEqual([(await w.get(1, "jobs", "j")).status, codes(bo)], [null, ["record_missing"]]);
+});
+
+story(
+  "an edit spares a job that another device has made anew, until the lost one returns",
+  async () => {
+    const [w, ana, bo, cy] = await start();
+    await ana.s.jobs.create({ id: "k" });
+    await visit(ana);
+    await change(bo, "k", { status: "done" });
+    await w.restore();
+    await visit(cy);
+    await cy.s.jobs.create({ id: "k" });
+    await visit(cy, bo);
+    assert.deepEqual([(await w.get(1, "jobs", "k")).status, codes(bo)], [null, ["record_missing"]]);
+    await visit(ana);
+    await released(w, bo);
+    assert.equal((await w.get(1, "jobs", "k")).status, "done");
+  },
+);

@@ -44,8 +44,28 @@ story("a change to a parent returns after a restore, ahead of the one to its chi
   await ana.sync();
   bo.off();
   await w.restore();
-  await w.settle();
+  await ana.sync();
+  await bo.sync();
+  await w.until(() => ana.db.rejected.length === 0);
   const { most, visits } = await w.get(1, "jobs", "j");
   assert.deepEqual([most, visits[0].hours], [10, 5]);
   assert.equal((await w.post(1, { op: "update", ...job, set: { most: 1 } })).code, "rule_refused");
+});
+
+story("a new child returns after a restore, ahead of the change to its parent", async () => {
+  const w = await World.start([JOBS]);
+  w.publishRules(1, WITHIN);
+  await w.post(1, { op: "create", ...job, set: { most: 10 } });
+  const [ana, bo] = [await w.device(1), await w.device(1)];
+  w.backup();
+  await bo.s.jobs.update("j", { most: 100 });
+  await w.settle();
+  await ana.s.jobs.update("j", { visits: [{ hours: 50 }] });
+  await ana.s.jobs.update("j", (draft) => void (draft.visits[0].hours = 60));
+  await ana.sync();
+  bo.off();
+  await w.restore();
+  await w.settle();
+  await w.until(() => ana.db.rejected.length === 0);
+  assert.equal((await w.get(1, "jobs", "j")).visits[0].hours, 60);
 });

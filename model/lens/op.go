@@ -239,7 +239,7 @@ const AwaitsReturn = "it is held until what it needs returns after the restore: 
 
 // IsHold reports whether an edit that is rejected on these grounds is held, so that the server will decide it again unasked.
 func IsHold(code Code, reason string) bool {
-	return code == RuleUndecided || (code == RecordMissing || code == ConflictClosed) && strings.HasPrefix(reason, AwaitsReturn)
+	return code == RuleUndecided || (code == RecordMissing || code == ConflictClosed || code == RuleRefused) && strings.HasPrefix(reason, AwaitsReturn)
 }
 
 // An Error is the rejection of an edit.

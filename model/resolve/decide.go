@@ -177,6 +177,7 @@ func (d *decision) decideOp() *lens.Error {
 		err = d.settle(s)
 	case s.record.Exists():
 		s.run()
+		d.followItems(s)
 	default:
 		d.placeInTurn(s)
 	}

@@ -85,15 +85,10 @@ func (s *step) work() (sets []lens.Set, isWork bool) {
 
 // reportHiddenBy reports that an op's work on a record is hidden by each standing delete of the record of a step.
 func (d *decision) reportHiddenBy(deleted *step, worker *field.Actor, worked lens.Key, work []lens.Set) {
-	for _, f := range deleted.claims.fields {
-		for slot, deleter := range f.book.Claims() {
-			if schema.Slot(slot) != lens.DeletedSlot {
-				break
-			}
-			view := deleter.View(d.lineage, func(x *lens.Exception) bool { return x.Record == relative(worked, deleted.key) })
-			if !worker.First.Before(deleter.First) || !view.Saw(worker) || worker != d.by {
-				deleted.report(hidden(worker, deleter, relative(worked, deleted.key), work))
-			}
+	for _, deleter := range deleted.deleters() {
+		view := deleter.View(d.lineage, func(x *lens.Exception) bool { return x.Record == relative(worked, deleted.key) })
+		if (!worker.First.Before(deleter.First) || !view.Saw(worker) || worker != d.by) && !deleted.wasUndone(deleter, worker) {
+			deleted.report(hidden(worker, deleter, relative(worked, deleted.key), work))
 		}
 	}
 }
@@ -116,7 +111,7 @@ func hidden(worker, deleter *field.Actor, below lens.Key, work []lens.Set) lens.
 
 // reportBuried reports the work that a delete had not seen, on its record and on the live records below that.
 func (d *decision) reportBuried(own *step) {
-	if d.isSuperseded() {
+	if d.isSuperseded() || own.wasUndone(d.by, d.by) {
 		return
 	}
 	// Two deletes that go by one cursor alone have seen the same work.
@@ -146,6 +141,31 @@ func (d *decision) reportBuried(own *step) {
 		seen[c.ID()] = true
 		return isRepeated
 	})
+}
+
+// wasUndone reports whether a delete and some work have returned from a restore, and a later delete of the step's record stands
+// whose author had seen both. Somebody undeleted the record in between.
+func (s *step) wasUndone(deleter, worker *field.Actor) bool {
+	return slices.ContainsFunc(s.deleters(), func(later *field.Actor) bool {
+		view := later.View(s.lineage, func(*lens.Exception) bool { return true })
+		follows := func(op *field.Actor) bool {
+			return len(op.Former) > 0 && op.Turn().Before(later.Turn()) && view.Saw(op)
+		}
+		return later.Kept.Position+worker.Kept.Position == 0 && follows(deleter) && follows(worker)
+	})
+}
+
+// deleters returns the ops that have claims on whether the step's record is deleted.
+func (s *step) deleters() (all []*field.Actor) {
+	for _, f := range s.claims.fields {
+		for slot, deleter := range f.book.Claims() {
+			if schema.Slot(slot) != lens.DeletedSlot {
+				break
+			}
+			all = append(all, deleter)
+		}
+	}
+	return all
 }
 
 // isSuperseded reports whether a later op of the edit deletes or undeletes the present op's record.

@@ -20,6 +20,8 @@ func (d *decision) moveItem(from *step) *lens.Error {
 		return err
 	} else if f := from.fieldOf(d.op.Move.Slot); f == nil || f.items == nil || !f.items.Has(d.t.Slot(d.op.Move.Slot)) {
 		return &lens.Error{Code: lens.Invalid, Reason: "only an item of an array can be moved"}
+	} else if err := d.awaitItem(); err != nil {
+		return err
 	}
 	d.move(from, d.op.Move)
 	return nil
@@ -92,7 +94,7 @@ func (d *decision) sceneIn(key lens.Key, slot schema.Slot) (*array.Field, *array
 //
 // If the moves lead out of the space, it returns the last record on the way, and an error.
 func (d *decision) holderOf(c *lens.Conflict, to lens.Key) (_ lens.Key, item string, _ *lens.Error) {
-	starts, visited := []lens.Key{d.op.Key}, map[lens.Key]bool{{}: true}
+	starts, visited := []lens.Key{d.op.Key}, map[lens.Key]bool{}
 	if in := d.op.Settle.In; in.ID != "" && in.Table != d.op.Table {
 		return lens.Key{}, "", &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
 	} else if in.ID != "" {
@@ -105,16 +107,24 @@ func (d *decision) holderOf(c *lens.Conflict, to lens.Key) (_ lens.Key, item str
 		starts = append(starts, to)
 	}
 	for _, at := range starts {
-		for item = items.Rehome(c.Item, d.op.ID, at.ID); !visited[at]; {
-			trace := d.find(at, c.Lost.Sets[0].Slot, item)
-			next := trace.LeftFor.Key
-			if trace.IsHere {
-				return at, trace.ID, nil
-			} else if next.ID != "" && d.Record(next.Table, next.ID) == nil {
-				return at, trace.ID, &lens.Error{Code: lens.Parted, Reason: "the item has moved to " + d.name(next) + ", which is no longer in this space"}
-			}
-			visited[at], at, item = true, next, items.Rehome(trace.ID, at.ID, next.ID)
+		if in, item, err := d.traceFrom(at, c, visited); in.ID != "" {
+			return in, item, err
 		}
+	}
+	return lens.Key{}, "", nil
+}
+
+// traceFrom is [decision.holderOf] from one record. It gives up at any that has been visited.
+func (d *decision) traceFrom(at lens.Key, c *lens.Conflict, visited map[lens.Key]bool) (_ lens.Key, item string, _ *lens.Error) {
+	for item = items.Rehome(c.Item, d.op.ID, at.ID); at.ID != "" && !visited[at]; {
+		trace := d.find(at, c.Lost.Sets[0].Slot, item)
+		next := trace.LeftFor.Key
+		if trace.IsHere {
+			return at, trace.ID, nil
+		} else if next.ID != "" && d.Record(next.Table, next.ID) == nil {
+			return at, trace.ID, &lens.Error{Code: lens.Parted, Reason: "the item has moved to " + d.name(next) + ", which is no longer in this space"}
+		}
+		visited[at], at, item = true, next, items.Rehome(trace.ID, at.ID, next.ID)
 	}
 	return lens.Key{}, "", nil
 }

@@ -182,13 +182,17 @@ func (s *step) dismiss(id lens.ConflictID) (to lens.Address) {
 	return to
 }
 
+// closed returns the conflicts that the step closes, or was logged as closing.
+func (s *step) closed() []lens.ConflictID {
+	if s.logged != nil {
+		return s.logged.Closed
+	}
+	return s.effect.Closed
+}
+
 // replayItems takes again a step of a move or of a settlement about items, on any of their records, or one that only closes conflicts.
 func (s *step) replayItems() {
-	closed := s.effect.Closed
-	if s.logged != nil {
-		closed = s.logged.Closed
-	}
-	for _, id := range closed { // the others were closed because their changes were made, as they must be again
+	for _, id := range s.closed() { // the others were closed because their changes were made, as they must be again
 		if s.op == nil && s.note.items == "" || s.op != nil && s.op.Settle != nil && s.op.Settle.Conflict == id {
 			s.dismiss(id)
 		}

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -38,18 +39,23 @@ func (d *decision) checkExpiredParents() *lens.Error {
 	return nil
 }
 
+// isFromBeforeRestore reports whether a device made the present op on a copy from another epoch, and nobody has retried or applied it since.
+func (d *decision) isFromBeforeRestore() bool {
+	op, read, isHeld := d.op, d.op.Seen.Cursor.Epoch, d.edit.First != 0
+	isVouchedFor := d.edit.IsReapplied || !isHeld && op.Again != nil && op.Again.First.Position == 0
+	return read != 0 && read != d.by.Epoch && !op.Program && !op.Provisional && !isVouchedFor
+}
+
 // checkSuccessors rejects an op from before a restore, if a record that it names has been created anew since. Only a create that
 // returns from the lost history is surely of the record that its author meant. Whoever retries or applies the op then vouches for that.
 func (d *decision) checkSuccessors() *lens.Error {
-	op, read, isHeld := d.op, d.op.Seen.Cursor.Epoch, d.edit.First != 0
-	isVouchedFor := d.edit.IsReapplied || !isHeld && op.Again != nil && op.Again.First.Position == 0
-	if read == 0 || read == d.by.Epoch || op.Program || op.Provisional || isVouchedFor {
+	op, read := d.op, d.op.Seen.Cursor.Epoch
+	if !d.isFromBeforeRestore() {
 		return nil
 	}
 	isNew := func(create *field.Actor) bool {
 		hasReturned := create.Repeats || create.Seen.Cursor.Epoch != 0 && create.Seen.Cursor.Epoch != create.Epoch && !create.Program
-		// Two devices that create one id mean one record, but a held op's author may have entered her work again.
-		return !hasReturned && (isHeld || create.Program) && create.Epoch != d.lineage[0] && (create.Epoch == d.by.Epoch || lens.CompareEpochs(create.Epoch, read) > 0)
+		return !hasReturned && d.followsRestore(create.Epoch) && (create.Epoch == d.by.Epoch || lens.CompareEpochs(create.Epoch, read) > 0)
 	}
 	named := d.parentsByID()
 	if !op.Create && op.Needs.IsZero() {
@@ -60,10 +66,17 @@ func (d *decision) checkSuccessors() *lens.Error {
 		if r.Public() == nil || d.IsEntity(key.Table) || lens.IsFirstEntry(key) || !isNew(d.creatorOf(r)) {
 			continue
 		} else if !slices.ContainsFunc(d.claimsOf(key.Table, r).creates, func(create *field.Actor) bool { return !isNew(create) }) {
+			d.out.Missing = key
 			return &lens.Error{Code: lens.RecordMissing, Reason: d.name(key) + " was lost in a restore, and a new record has its id: retry the edit if it is meant for that one"}
 		}
 	}
 	return nil
+}
+
+// followsRestore reports whether an epoch is later than that of the first version. A lineage lacks that one if its backup had no edit.
+// A rebuild of drafts publishes its versions anew, so the records that it creates again are not taken for new ones.
+func (d *decision) followsRestore(epoch uint64) bool {
+	return epoch != d.lineage[0] || lens.CompareEpochs(epoch, cmp.Or(d.t.Catalog().FirstEpoch(), epoch)) > 0
 }
 
 // parentsByID returns the parents and the destination that the present op names by their ids alone.

@@ -156,7 +156,9 @@ func TestACreateThatIsMadeAfterARestoreStands(t *testing.T) {
 	h.restore("c")
 	h.saveUnheard(h.cy, "create", "k", values{"status": "typed again"})
 	h.bo.Sync()
-	needSameConflicts(t, []string{"bo 1 lost to cy"}, h.conflicts())
+	if job, _ := h.server.Public.Get(1, "jobs", "k"); job["status"] != "typed again" || h.bo.Edits[0].Verdict.Code != lens.RecordMissing {
+		t.Errorf("the job is %v, and Bo's edit has the verdict %v", job, h.bo.Edits[0].Verdict)
+	}
 }
 
 func TestALateWordStaysAlthoughAnotherCopyOfItWasRemoved(t *testing.T) {

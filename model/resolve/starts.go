@@ -42,7 +42,12 @@ func (s *step) evaluate(formula *lens.Slot, w *lens.Write) {
 	} else if s.repair == nil || !slices.Contains(s.repair.restarted, formula.ID) {
 		return
 	}
-	v := s.t.Values(s.key.ID, &s.record.Record, space, []schema.Slot{formula.ID})[0]
+	record := &s.record.Record
+	if s.decision != nil && len(s.by.Former) > 0 {
+		then := spaceInTurn{s.decision, s.by.Turn()}
+		record, space = then.of(s.key.Table, s.record), then
+	}
+	v := s.t.Values(s.key.ID, record, space, []schema.Slot{formula.ID})[0]
 	others := slices.DeleteFunc(s.note.starts, func(set lens.Set) bool { return set.Slot == formula.ID })
 	s.note.starts = append(others, lens.Set{Slot: formula.ID, Value: encode(v)})
 }

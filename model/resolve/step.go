@@ -72,6 +72,7 @@ func (s *step) run() {
 		s.createAgain()
 	default:
 		s.writeAll(s.op.Writes)
+		s.dismissFollowed()
 	}
 }
 

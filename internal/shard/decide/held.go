@@ -11,6 +11,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -20,6 +22,7 @@ import (
 // It is then decided again under its own stamp, as of the position at which it was held. If that rejects it, nothing is logged.
 //
 // An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned.
+// One that returns and lacks an item, or is refused by a rule, is due whenever another edit has returned.
 //
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
 
@@ -223,8 +226,12 @@ func (w *work) holdsAny() bool {
 	return w.holding.hasAny
 }
 
-// noteCreates wakes the held edits that await a record which the edit just applied has created, and amends those whose creates it withdraws.
+// noteCreates wakes the held edits that await what the edit just applied has brought, and amends those whose creates it withdraws.
 func (w *work) noteCreates() {
+	isOld := w.hasReturned() || len(w.edit.Ops) > 0 && w.predatesRestore(&w.edit.Ops[0])
+	if isOld && w.holdsAny() && wake(w.tx, resolve.AnyReturn) {
+		w.hasUnblocked = true
+	}
 	for i := range w.edit.Ops {
 		if op := &w.edit.Ops[i]; op.Create && w.holdsAny() && wake(w.tx, op.Key) {
 			w.hasUnblocked = true
@@ -251,8 +258,17 @@ func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
 		} else if code != "" {
 			return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
 		}
+	} else if problem.Code == lens.RuleRefused && w.hasPassedRules() {
+		e.missing = resolve.AnyReturn
 	}
 	return w.awaitsReturn(e, problem)
+}
+
+// hasPassedRules reports whether the edit says that it was applied before a restore, and the rules are still those of the backup.
+// If they refuse it now, an edit on which it rested may have yet to return.
+func (w *work) hasPassedRules() bool {
+	isNew := func(e schema.Entry) bool { return e.Kind == schema.SetRules && uint64(e.Time) >= w.tx.Epoch() }
+	return w.hasReturned() && resolve.WasApplied(&w.edit.Ops[0]) && !slices.ContainsFunc(w.tx.Translator().Catalog().Entries(), isNew)
 }
 
 // holdOfCreate returns the code of a held edit before this one that would create a record, or "".

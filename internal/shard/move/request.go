@@ -13,8 +13,8 @@ import (
 
 // A Request identifies one call that asks for a move. Its Key is 0 if the caller gave none.
 type Request struct {
-	Subject string
-	Key     uint64
+	Subject, To string
+	Key         uint64
 }
 
 // Note leaves the request's receipt on a seat that is about to be frozen.
@@ -26,10 +26,12 @@ func (q Request) Note(tx *lead.Tx, a lens.Address) {
 }
 
 // WasUndone reports whether a seat that is here has left for the request, and has come back since.
+// The receipt alone does not say so, since the move may have been refused.
 func (q Request) WasUndone(v *space.View, key lens.Key, s seat.Seat) bool {
 	if q.Key == 0 {
 		return false
 	}
-	receipt, isFound := seat.Next(v, lens.Address{Key: key, Home: s.Home}, q.Subject, q.Key, 1)
-	return isFound && receipt.At.Position < s.Stay
+	a := lens.Address{Key: key, Home: s.Home}
+	receipt, isFound := seat.Next(v, a, q.Subject, q.Key, 1)
+	return isFound && seat.PastOf(v, a).MayHaveLeft(q.To, receipt.At.Position)
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -115,12 +116,13 @@ type dueSpaces struct {
 // RetryHeld has the shards that this node leads decide their held edits again whenever those are due, until ctx ends.
 func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none that was due
+	stopped := stops{}
 	for pause.For(ctx, catalogPoll) {
 		for shard := range uint32(c.Count()) {
 			if now := c.now(shard); !c.node.Leads(shard) {
 				delete(settled, now)
 			} else if decider.TakeUnblocked(shard) || settled[now] < c.Revision() {
-				revision, err := c.ReleaseHeld(ctx, shard)
+				revision, err := c.releaseHeld(ctx, shard, stopped)
 				if settled[now] = revision; err != nil && ctx.Err() == nil {
 					logger.Debug("held edits will be tried again", "shard", shard, "error", err)
 				}
@@ -130,28 +132,48 @@ func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger 
 }
 
 // ReleaseHeld goes once through a shard's held edits. If none was due, it returns the revision at which that was so.
-func (c *Client) ReleaseHeld(ctx context.Context, shard uint32) (settled uint64, trouble error) {
+func (c *Client) ReleaseHeld(ctx context.Context, shard uint32) (settled uint64, _ error) {
+	return c.releaseHeld(ctx, shard, stops{})
+}
+
+// stops has, by space, the position of the held edit at which a failure has ended the last try.
+type stops map[string]uint64
+
+func (c *Client) releaseHeld(ctx context.Context, shard uint32, stopped stops) (settled uint64, trouble error) {
 	step, cancel := context.WithTimeout(ctx, stepTimeout)
 	due, err := Ask(step, c, shard, readDue, struct{}{})
 	if cancel(); err != nil || len(due.Spaces) == 0 {
 		return due.Revision, err
 	}
 	for _, name := range due.Spaces {
-		for more := true; more; {
-			more, err = c.releaseSome(ctx, name)
-			trouble = errors.Join(trouble, err)
-		}
+		trouble = errors.Join(trouble, c.releaseIn(ctx, name, stopped))
 	}
 	return 0, trouble
 }
 
-// releaseSome decides again the first edits that are due in a space, as long as they have one caller. It reports whether it has.
-func (c *Client) releaseSome(ctx context.Context, name string) (bool, error) {
+// releaseIn goes through a space's due edits, and passes over any whose record is in a space that is out of service.
+// After any other failure it stops, since that may have taken long, and its next call begins behind that edit.
+func (c *Client) releaseIn(ctx context.Context, name string, stopped stops) (trouble error) {
+	after := stopped[name]
+	for delete(stopped, name); ; {
+		last, err := c.releaseSome(ctx, name, after)
+		if trouble = cmp.Or(err, trouble); last == 0 {
+			return trouble
+		} else if after = last; err != nil && !space.Is(err, space.ErrQuarantined) {
+			stopped[name] = after
+			return err
+		}
+	}
+}
+
+// releaseSome decides again the first edits that are due in a space after a position, as long as they have one caller.
+// It returns the position of the last that it has tried, or 0.
+func (c *Client) releaseSome(ctx context.Context, name string, after uint64) (last uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	due, err := c.kept(ctx, keptQuestion{Space: name, Due: true})
+	due, err := c.kept(ctx, keptQuestion{Space: name, Position: after, Due: true})
 	if err != nil || len(due) == 0 {
-		return false, err
+		return 0, err
 	}
 	by, t := due[0].Caller, c.Translator()
 	if n := slices.IndexFunc(due, func(k *decide.Kept) bool { return k.Caller != by }); n > 0 {
@@ -160,11 +182,13 @@ func (c *Client) releaseSome(ctx context.Context, name string) (bool, error) {
 	s := Submission{Subject: by.Subject, Author: by.Author, Caller: t.Catalog().Head(), Claims: by.Claims, Admin: by.Admin}
 	for _, kept := range due {
 		run := kept.Again(name, t, true)
-		if err := c.skipApplied(ctx, &run); err != nil {
-			return false, err
+		if err := c.skipApplied(ctx, &run); err != nil && s.Runs == nil {
+			return kept.Position, err
+		} else if err != nil {
+			break
 		}
 		s.Runs = append(s.Runs, run)
 	}
-	_, err = c.Submit(ctx, s)
-	return err == nil, err
+	outcomes, err := c.Submit(ctx, s)
+	return due[min(len(outcomes), len(s.Runs)-1)].Position, err
 }

@@ -43,7 +43,9 @@ type moveOrder struct {
 	Addresses []byte
 }
 
-func (o *moveOrder) request() move.Request { return move.Request{Subject: o.Subject, Key: o.Key} }
+func (o *moveOrder) request() move.Request {
+	return move.Request{Subject: o.Subject, To: o.To, Key: o.Key}
+}
 
 type moveAnswer struct {
 	Departure

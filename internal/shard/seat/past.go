@@ -49,6 +49,11 @@ func (p Past) LastExit(space string) (position uint64) {
 	return position
 }
 
+// MayHaveLeft is false if the seat is known not to have left a space after a position.
+func (p Past) MayHaveLeft(space string, after uint64) bool {
+	return p.LastExit(space) > after || len(p) == maxPast && p[0].position > after
+}
+
 // Exits returns [Past.LastExit] for each space that the seat has left.
 func (p Past) Exits() map[string]uint64 {
 	exits := map[string]uint64{}

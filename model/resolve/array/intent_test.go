@@ -164,10 +164,35 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 const strayIsTold = "a change vanishes in silence"
 
 func (e *edit) stray(parent, id string, old, new any) (isBorn bool) {
+	if holder, there := e.holderOf(id, e.job); parent == "" && holder != "" && holder != e.job && e.isReturning() {
+		e.changeIn(holder, there, old, new)
+		return false
+	}
 	w := &waiting{*e, parent, id, old, new}
 	w.edit.creates, e.hasStrayed[e.by.key], e.waiting[e.job] = false, true, append(e.waiting[e.job], w)
 	e.must(due{law: strayIsTold, lost: e.by.author, won: e.by.key, item: id}, e.by.key)
 	return false
+}
+
+// isReturning reports whether the write is that of an update which had found its items before a restore.
+func (e *edit) isReturning() bool {
+	return e.by.key == e.stamp.Op && !e.undoes && !e.op.Create && e.op.Again != nil && len(e.op.Again.Former) > 0
+}
+
+// changeIn requires a change to be made in the job to which its item has moved, as if its stray were kept.
+func (e *edit) changeIn(holder, there string, old, new any) {
+	name := holder + items.RowID(e.job, cmp.Or(items.ID(old), items.ID(new)))
+	defer func(alias string) { e.aliases[name] = alias }(e.aliases[name])
+	e.aliases[name], e.isSimple = there, false
+	sides := [2]any{old, new}
+	for i, item := range sides {
+		if item != nil {
+			moved := maps.Clone(item.(object))
+			moved[items.IDKey], sides[i] = items.Rehome(items.ID(item), e.job, holder), []any{moved}
+		}
+	}
+	e.count("changes that followed their items")
+	(&edit{trial: e.trial, by: e.by, job: holder, version: e.version, undoes: true, adopts: true}).list("", sides[0], sides[1])
 }
 
 // isSame reports whether two items are the same. No steps are the same as null.

@@ -166,7 +166,30 @@ func (a arrangement) inTurn(order []string, own *wish) []string {
 	if len(replayed) != len(order) { // an item has another id than its wish gave it
 		return order
 	}
-	return items.Place(order, placed[own], replayed)
+	return items.Place(a.aroundOwn(order, own, replayed), placed[own], replayed)
+}
+
+// aroundOwn returns an order in which the additions that have returned from a restore stand on their former sides of those that the
+// present op brings back. Two that raced may have had only those between them.
+func (a arrangement) aroundOwn(order []string, own *wish, replayed []string) []string {
+	stretchOf, stretch := map[string]int{}, 0
+	for _, id := range replayed {
+		if p := a.placementOf(id); p.wish == own && p.isBirth && len(a.by.Former) > 0 {
+			stretch++
+		} else if p.wish != nil && p.isBirth && len(p.by.Former) > 0 && a.by.Turn().Before(p.by.Turn()) {
+			stretchOf[id] = stretch
+		}
+	}
+	sorted := slices.DeleteFunc(slices.Clone(order), func(id string) bool { return a.placementOf(id).wish == own })
+	for start, end := 0, 0; start < len(sorted); start = end + 1 { // no other item is passed
+		for end = start; end < len(sorted); end++ {
+			if _, hasReturned := stretchOf[sorted[end]]; !hasReturned {
+				break
+			}
+		}
+		slices.SortStableFunc(sorted[start:end], func(x, y string) int { return stretchOf[x] - stretchOf[y] })
+	}
+	return sorted
 }
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.

@@ -171,7 +171,8 @@ const AWAITS_RETURN = "it is held until what it needs returns after the restore:
 /** Reports whether an edit that is rejected on these grounds is held, so that the server will decide it again unasked. */
 export const isHold = ({ code, reason }: Grounds): boolean =>
   code === "rule_undecided" ||
-  (["record_missing", "conflict_closed"].includes(code) && reason.startsWith(AWAITS_RETURN));
+  (["record_missing", "conflict_closed", "rule_refused"].includes(code) &&
+    reason.startsWith(AWAITS_RETURN));
 
 /** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
 const NO_ACCESS = "the token does not allow writing to ";
