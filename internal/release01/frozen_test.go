@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
-const checksum = "2f5f5eed47c148bfc786d9617fdc09a01cc0bf4813a9ae1693b107c1e0768736"
+const checksum = "4139740d69ed1f9df730a607f765c8ed2d56da1c18c912550b670df2b56b55ba"
 
 func TestTheCodeIsFrozen(t *testing.T) {
 	hash := sha256.New()

@@ -1,6 +1,10 @@
 package lens
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import (
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
 
 // IsLive reports whether r exists and is not itself deleted. It may be nil.
 func (r *Record) IsLive() bool { return r.Exists() && !r.Deleted() }
@@ -40,4 +44,19 @@ func BornKey(born uint64) string {
 		born /= uint64(len(bornDigits))
 	}
 	return string(key[:])
+}
+
+// CutBornKey undoes [BornKey] for a position that starts with such a key, and returns the rest of it.
+func CutBornKey(key string) (born uint64, rest string, ok bool) {
+	if len(key) < bornKeyBytes || key[0] != 'i' {
+		return 0, "", false
+	}
+	for _, c := range []byte(key[1:bornKeyBytes]) {
+		digit := strings.IndexByte(bornDigits, c)
+		if digit < 0 {
+			return 0, "", false
+		}
+		born = born*uint64(len(bornDigits)) + uint64(digit)
+	}
+	return born, key[bornKeyBytes:], true
 }

@@ -104,6 +104,7 @@ func (c *converter) convert(tx *lead.Tx) error {
 	c.verdicts(tx)
 	c.seats(tx)
 	c.putTraces(tx)
+	c.putRenumberings(tx)
 	if c.files(tx); tx.Head() == 0 {
 		return nil
 	}

@@ -80,3 +80,14 @@ func (c *converter) putTraces(tx *lead.Tx) {
 		t.Put(tx, cells.Key(key))
 	}
 }
+
+// putRenumberings stores what an edit that follows a move needs in order to give its positions their meaning in the new space.
+func (c *converter) putRenumberings(tx *lead.Tx) {
+	records, moves := c.view.Renumberings()
+	for key, left := range records {
+		seat.PutDepartures(tx, cells.Key(key), left)
+	}
+	for left, went := range moves {
+		(&seat.Renumbering{To: went.To, Old: went.Old, Base: went.Base}).Put(tx, left)
+	}
+}

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
@@ -182,4 +183,26 @@ func (v *View) Met() map[string]uint64 {
 		v.reader.fail(decode(string(stored), func(r *wire.Reader) { all[string(k[len(prefix):])] = r.Uint() }))
 	}
 	return all
+}
+
+// A Renumbered move is where the records that left at one position went, and how their positions changed.
+type Renumbered struct {
+	To string
+	lens.Renumbering
+}
+
+// Renumberings returns the positions at which each record has left the space, and the move at each of those.
+func (v *View) Renumberings() (map[wire.Key][]uint64, map[uint64]Renumbered) {
+	records, moves, prefix := map[wire.Key][]uint64{}, map[uint64]Renumbered{}, v.movesKey(movesAddress)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		var address numbers
+		v.reader.fail(decode(string(stored), address.read))
+		records[k.recordKey(len(prefix))] = address
+		for _, left := range address {
+			if went := new(departure); moves[left].To == "" && v.reader.decode(v.departureKey(left), went.read) {
+				moves[left] = Renumbered{went.to, went.Renumbering}
+			}
+		}
+	}
+	return records, moves
 }

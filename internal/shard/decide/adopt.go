@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -90,4 +92,31 @@ func (w *work) dropForeignCursor(op *lens.Op) bool {
 		}
 	}
 	return true
+}
+
+// wasUndoneInOldRelease reports whether an op that has returned may be one that a restore by release 0.1 has lost, which always set such
+// edits aside. That release named its epochs at random, and knew only the first and the last. So if it ever restored, or if there is
+// any order to set edits aside, every epoch from which the cluster does not descend is in doubt.
+func (w *work) wasUndoneInOldRelease(op *lens.Op, hasOrders bool) bool {
+	lineage, first := w.tx.Epochs(), w.tx.Translator().Catalog().FirstEpoch()
+	return op.Provisional && !slices.Contains(lineage, op.Again.First.Epoch) && (hasOrders || !slices.Contains(lineage, first))
+}
+
+// missedRenumbering reports whether release 0.1 moved one of a new edit's records unseen. It must then be carried, even if that has come back.
+func (w *work) missedRenumbering() bool {
+	return w.run.Redo == nil && slices.ContainsFunc(w.edit.Ops, func(op lens.Op) bool {
+		return op.Provisional && slices.ContainsFunc(w.named(&op), func(a lens.Address) bool {
+			return seat.RenumberingAfter(w.tx.View, a.Key, op.Seen.Cursor.Position).To != ""
+		})
+	})
+}
+
+// renumberSight gives back a cursor to each delete that has followed the moves of release 0.1, since it has no base to say what was seen.
+func (w *work) renumberSight(e *edit) {
+	for i, position := range w.request.Visit.Renumbered[:min(len(w.request.Visit.Renumbered), len(w.edit.Ops))] {
+		if op := &w.edit.Ops[i]; position != 0 && op.Kind() == lens.Delete && w.seatOf(op.Address).Stay <= w.tx.Layout().Converted {
+			op.Seen = lens.Sight{Cursor: lens.Cursor{Epoch: w.tx.Epochs()[0], Position: position}, Mine: op.Seen.Mine}
+			w.rewrite(e)
+		}
+	}
 }

@@ -190,6 +190,9 @@ func (w *work) apply(e *edit) *lens.Error {
 	if strings.HasPrefix(w.request.Author, lens.RevertPrefix) {
 		w.dropOutdatedReversals(e)
 	}
+	if w.request.Visit != nil {
+		w.renumberSight(e)
+	}
 	w.findItems(e)
 	w.doubtCreates(e)
 	w.passLostPositions()

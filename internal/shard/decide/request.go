@@ -3,6 +3,7 @@ package decide
 import (
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -171,7 +172,12 @@ type Visit struct {
 	Held []HeldElsewhere
 	// Erased are those of Named whose seats were found to be erased.
 	Erased []ErasedSeat
+	// Renumbered is empty unless release 0.1 has moved the edit's records. For each op it then has 0, or its cursor as a position of Space.
+	Renumbered []uint64
 }
+
+// renumberedTag is that of [Visit.Renumbered], a later field which a leader of release 0.2 ignores.
+const renumberedTag = 1
 
 // Encode returns the request for [Method].
 func (q *Request) Encode() []byte {
@@ -187,6 +193,9 @@ func (q *Request) Encode() []byte {
 		b = wire.AppendBool(b, v.IsTurnedAway)
 		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
 		b = wire.AppendList(wire.AppendList(b, v.Held, (*HeldElsewhere).append), v.Erased, (*ErasedSeat).append)
+		if len(v.Renumbered) > 0 {
+			b = wire.AppendString(wire.AppendUint(b, renumberedTag), wire.Freeze(seat.AppendNumbers(nil, v.Renumbered)))
+		}
 	}
 	return b
 }
@@ -203,6 +212,9 @@ func (q *Request) decode(encoded []byte) error {
 		}
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()
+		}
+		if later := r; later.More() && later.Uint() == renumberedTag {
+			q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(later.Text())))
 		}
 	}
 	return r.End()

@@ -50,7 +50,7 @@ func (w *work) setAside() (isSetAside bool, _ Stop) {
 	for i := range w.edit.Ops {
 		again := w.edit.Ops[i].Again
 		covers := func(order SetAside) bool { return order.covers(again.First.Epoch, w.edit.Time, w.tx.Epochs(), orders) }
-		if again.Rejected == "" && slices.ContainsFunc(orders, covers) {
+		if again.Rejected == "" && (slices.ContainsFunc(orders, covers) || w.wasUndoneInOldRelease(&w.edit.Ops[i], len(orders) > 0)) {
 			again.Rejected, isSetAside = lens.Restored, true
 		}
 	}

@@ -122,6 +122,9 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 			return nil, NotStopped
 		}
 	}
+	if visit == nil && w.missedRenumbering() {
+		return nil, w.sendElsewhere(e)
+	}
 	isApart := false
 	for i := range w.edit.Ops {
 		if w.refersToFrozen(&w.edit.Ops[i]) {

@@ -90,7 +90,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 func (t *Traveller) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(wire.AppendAddress(&t.Address, b), t.Moved), t.Erased)
 	b = wire.AppendString(wire.AppendEffect(&lens.Effect{Kind: lens.Put, Whole: &t.Record.Record}, b), t.ledger)
-	return wire.AppendList(seat.AppendPrograms(t.past.Append(b), t.held), t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
+	return wire.AppendList(seat.AppendNumbers(t.past.Append(b), t.held), t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
 		return (*receipt).Append(wire.AppendUint(wire.AppendString(b, (*receipt).Subject), (*receipt).Writer))
 	})
 }
@@ -106,7 +106,7 @@ func (t *Traveller) read(r *wire.Reader) {
 		}
 	}
 	t.past.Read(r)
-	t.held = seat.ReadPrograms(r)
+	t.held = seat.ReadNumbers(r)
 	t.Receipts = wire.ReadList(r, func(receipt **seat.Receipt, r *wire.Reader) {
 		*receipt = &seat.Receipt{Subject: r.Text(), Writer: r.Uint()}
 		(*receipt).Read(r)

@@ -37,6 +37,8 @@ type Place struct {
 	// IsCutOff says that some move on the way there has cut off the writers of the space that it left, or that the first
 	// was before that space met the subject who is looking.
 	IsCutOff bool `json:",omitempty"`
+	// IsRenumbered says that some space on the way there has a [seat.Renumbering] of it.
+	IsRenumbered bool `json:",omitempty"`
 	// Held is what the spaces on the way there hold of the writes of the program that asked: see [decide.HeldElsewhere].
 	Held []byte `json:",omitempty"`
 	// Holders are the spaces that were holding such writes when the record left them. They need not be on the way.
@@ -84,6 +86,7 @@ var readSeats = query.Read[seatQuestion, []Place]{
 				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
 			place.IsCutOff = !place.IsHere() && (!place.Follows || q.Subject != "" && !decide.HadMet(v, q.Subject, place.Left))
+			place.IsRenumbered = seat.IsConverted(a.Home) && len(seat.Departures(v, a.Key)) > 0
 			places = append(places, place)
 		}
 		return places, in.Err()
@@ -129,6 +132,7 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from, subj
 		}
 		for j, i := range asked {
 			answers[j].IsCutOff = places[i].IsCutOff || answers[j].IsCutOff
+			answers[j].IsRenumbered = places[i].IsRenumbered || answers[j].IsRenumbered
 			answers[j].Held = append(places[i].Held, answers[j].Held...)
 			places[i], addresses[i] = answers[j], answers[j].addressOf(addresses[i].Key)
 		}
@@ -138,8 +142,8 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from, subj
 
 // A finding is where an edit's records were found.
 type finding struct {
-	Place // of its first op's record
-	apart bool
+	Place               // of its first op's record
+	apart, isRenumbered bool
 	// allowed says that the edit may be applied wherever its records are.
 	allowed bool
 	places  map[lens.Address]Place
@@ -164,9 +168,13 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	} else if verdict != nil {
 		return decide.Reply{}, k.bringHome(&run, verdict)
 	}
-	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
+	renumbered, cursors, err := k.renumber(ctx, run, found)
+	if err != nil {
+		return decide.Reply{}, err
+	}
+	reply, err := k.send(ctx, found.Space, []Run{renumbered}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: found.allowed, Named: found.named, Held: found.held, Erased: found.erased,
+		Allowed: found.allowed, Named: found.named, Held: found.held, Erased: found.erased, Renumbered: cursors,
 	})
 	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
 		// Its author may have had the record, in a history that a restore has lost.
@@ -241,6 +249,7 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	found := &finding{Place: places[0], allowed: !slices.ContainsFunc(places, isForbidden), places: map[lens.Address]Place{}}
 	for i, a := range search.Named {
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
+		found.isRenumbered = found.isRenumbered || places[i].IsRenumbered
 		if found.named = append(found.named, places[i].addressOf(a.Key)); len(places[i].Held) > 0 {
 			found.held = append(found.held, decide.HeldElsewhere{Key: a.Key, Writes: string(places[i].Held)})
 		}

@@ -80,26 +80,26 @@ func (p Past) ForgetHolders(program uint64) {
 	}
 }
 
-// AppendPrograms appends the numbers of some programs.
-func AppendPrograms(b []byte, programs []uint64) []byte {
+// AppendNumbers appends a list of numbers, such as those of programs.
+func AppendNumbers(b []byte, programs []uint64) []byte {
 	return wire.AppendList(b, programs, func(n *uint64, b []byte) []byte { return wire.AppendUint(b, *n) })
 }
 
-// ReadPrograms undoes [AppendPrograms].
-func ReadPrograms(r *wire.Reader) []uint64 {
+// ReadNumbers undoes [AppendNumbers].
+func ReadNumbers(r *wire.Reader) []uint64 {
 	return wire.ReadList(r, func(n *uint64, r *wire.Reader) { *n = r.Uint() })
 }
 
 // Append appends the past's bytes.
 func (p Past) Append(b []byte) []byte {
 	return wire.AppendList(b, p, func(e *exit, b []byte) []byte {
-		return AppendPrograms(wire.AppendUint(wire.AppendString(b, e.space), e.position), e.held)
+		return AppendNumbers(wire.AppendUint(wire.AppendString(b, e.space), e.position), e.held)
 	})
 }
 
 // Read undoes Append.
 func (p *Past) Read(r *wire.Reader) {
-	*p = wire.ReadList(r, func(e *exit, r *wire.Reader) { *e = exit{r.Text(), r.Uint(), ReadPrograms(r)} })
+	*p = wire.ReadList(r, func(e *exit, r *wire.Reader) { *e = exit{r.Text(), r.Uint(), ReadNumbers(r)} })
 }
 
 // PastOf returns the past of a seat that is here.

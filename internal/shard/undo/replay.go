@@ -16,6 +16,8 @@ type replay struct {
 	*Planner
 	table schema.Slot
 	slots []*lens.Slot
+	// isRecalled is that of the [record].
+	isRecalled bool
 	// actual is what the field has really held, and wanted what the last op that stands left in it.
 	actual, wanted lens.Values
 	// standing has the last cell of each slot that such ops have written, oldest first.
@@ -30,7 +32,7 @@ type replay struct {
 
 // replayField returns the end of the replay of a slot's field.
 func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
-	y := &replay{Planner: p, table: r.Table, slots: slot.Field()}
+	y := &replay{Planner: p, table: r.Table, slots: slot.Field(), isRecalled: r.isRecalled}
 	var steps []*resolve.PastStep
 	for i := range r.Steps {
 		if step := &r.Steps[i]; slices.ContainsFunc(step.Cells, y.has) || len(y.writesOf(step)) > 0 {
@@ -160,7 +162,11 @@ func with(values lens.Values, s *lens.Slot, from lens.Values) lens.Values {
 // differing counts the slots in which two states of the field differ.
 func (y *replay) differing(a, b lens.Values) (count int) {
 	for _, s := range y.slots {
-		if !s.IsMemory() && !items.Equal(s.Def.Type, a[s.Index].Value, b[s.Index].Value) {
+		one, other := a[s.Index].Value, b[s.Index].Value
+		if y.isRecalled {
+			one, other = s.Bare(one), s.Bare(other)
+		}
+		if !s.IsMemory() && !items.Equal(s.Def.Type, one, other) {
 			count++
 		}
 	}

@@ -30,6 +30,8 @@ type Planner struct {
 	referred map[schema.Slot]map[string][]reference
 	// doomed has the records that are to be deleted, in the order in which that was first supposed.
 	doomed []*record
+	// logged is nil until [Planner.readLog] has been needed.
+	logged map[lens.Key]resolve.Past
 	// Work counts the bytes of the records and histories that have been loaded.
 	Work int
 }
@@ -61,6 +63,8 @@ type record struct {
 	lens.Key
 	now *lens.Record
 	resolve.Past
+	// isRecalled says that a part of that is from the log. Items that had gone by the upgrade come back under new ids.
+	isRecalled bool
 	// existence is nil until it has been worked out.
 	existence *existence
 }
@@ -72,14 +76,21 @@ func (p *Planner) load(key lens.Key) *record {
 		return r
 	}
 	if whole := p.view.Whole(key); whole.Exists() {
-		r = &record{Key: key, Past: whole.Past(), now: p.redact(whole.Record.Clone())}
-		r.Start = p.redacted(r.Start)
-		for i := range r.Steps {
-			r.Steps[i].Cells = p.redacted(r.Steps[i].Cells)
+		r = &record{Key: key, Past: p.redactedPast(whole.Past()), now: p.redact(whole.Record.Clone())}
+		if p.mayPredateUpgrade(r) {
+			p.recall(r)
 		}
 	}
 	p.records[key] = r
 	return r
+}
+
+func (p *Planner) redactedPast(past resolve.Past) resolve.Past {
+	past.Start = p.redacted(past.Start)
+	for i := range past.Steps {
+		past.Steps[i].Cells = p.redacted(past.Steps[i].Cells)
+	}
+	return past
 }
 
 func (p *Planner) redacted(cells []lens.Cell) []lens.Cell {

@@ -194,7 +194,9 @@ func (y *replay) writesThrough(w write, start lens.Values) (writes []write, resu
 		if y.hasLostItsIDs(s) {
 			continue // the other form is written instead
 		}
-		w.slot, w.base, w.value = s, start[s.Index].Value, y.wanted[s.Index].Value
+		if w.slot, w.base, w.value = s, start[s.Index].Value, y.wanted[s.Index].Value; y.isRecalled && s.HasItems() {
+			w.value = asNewItems(s.Def.Type, w.value, w.base)
+		}
 		if pathIn(w.table, s) != "" && !items.Equal(s.Def.Type, w.base, w.value) && (w.value != nil || !s.Def.Required) {
 			writes, result = append(writes, w), with(result, s, y.wanted)
 		}

@@ -63,17 +63,17 @@ function stubsOf(row: Uint8Array): Keyed[] | undefined {
   const edits = decode(row);
   if (edits.every(([, { ops }]) => ops.every(isStub))) return undefined;
   const last = edits.filter(([, { applied, ops }]) => applied && ops.length > 0).slice(-1);
-  return last.map(([key, edit]): Keyed => {
-    const { table, id, home, provisional, seen } = edit.ops[0];
-    const again: Again = { key: keyOfOp(edit, edit.ops[0], 0), rejected: "lost" };
-    return [
-      key,
-      {
-        ...edit,
-        ops: [{ table, id, home, provisional, writes: [], seen: { cursor: seen.cursor }, again }],
-      },
-    ];
-  });
+  return last.map(([key, edit]) => [key, stubOf(edit)]);
+}
+
+/** Leaves of an applied edit only what the server needs to say whether a restore has lost it. */
+export function stubOf(edit: DecidedEdit): DecidedEdit {
+  const { table, id, home, provisional, seen } = edit.ops[0];
+  const again: Again = { key: keyOfOp(edit, edit.ops[0], 0), rejected: "lost" };
+  return {
+    ...edit,
+    ops: [{ table, id, home, provisional, writes: [], seen: { cursor: seen.cursor }, again }],
+  };
 }
 
 /** How many rows, and how many milliseconds, `latelyApplied` goes back. */

@@ -63,6 +63,8 @@ export interface Edit {
   through?: number;
   /** It has been applied after this position. */
   after?: number;
+  /** The device's count of restores when the cluster was last known to hold it. */
+  restores?: number;
   /** Either says that the stored records hold it already. */
   absorbed?: boolean;
   inFormer?: boolean;

@@ -6,10 +6,11 @@
 
 import { entry } from "../base/data.js";
 import { decodeUtf8 } from "../base/platform.js";
-import type { Bundle } from "../lens/index.js";
+import type { Bundle, Numbered } from "../lens/index.js";
 import { addToHistory, type DecidedEdit } from "../store/history.js";
 import { ARRIVALS, CONFLICTS, CONVERTED, DAMAGED, DEVICE, DISMISSED } from "../store/layout.js";
 import { FENCE, FORMAT, QUEUE, REJECTED, SPACES, WHOLE, WRITERS } from "../store/layout.js";
+import { UNKNOWN_EPOCH, type WrittenEdit } from "../store/layout.js";
 import { noteArrival } from "../store/places.js";
 import type { Transaction } from "../store/rows.js";
 import { encodeRecord } from "../wire/record.js";
@@ -17,6 +18,7 @@ import { convertConflicts } from "./conflicts.js";
 import { EditConverter } from "./edits.js";
 import * as old from "./frozen.js";
 import { convertRecord } from "./records.js";
+import { releasedEdits } from "./released.js";
 import { OldStore } from "./source.js";
 
 /** The buckets that this release lacks, or fills with other rows. */
@@ -91,7 +93,12 @@ function convertEdits(tx: Transaction, store: OldStore): void {
 
 /** Converts the applied edits that are kept in case of a restore. */
 function convertHistory(tx: Transaction, store: OldStore, frugal: boolean): void {
-  const [{ rows, epoch }, converter] = [store, new EditConverter(store)];
+  const [{ rows }, converter] = [store, new EditConverter(store)];
+  const released = new Map(Array.from(releasedEdits(store), (each) => [numberOf(each[1]), each]));
+  // A held edit that was retried lives on in its retry.
+  const noteRetry = ({ ops }: WrittenEdit) =>
+    ops[0]?.again && released.delete(numberOf(ops[0].again.key));
+  for (const [, edit] of [...tx.all(QUEUE), ...tx.all(REJECTED)]) noteRetry(edit);
   for (const bucket of tx.bucketNames().filter((name) => name.startsWith("applied "))) {
     for (const row of frugal ? [] : rows.all(bucket).values()) {
       const [chunk, edits] = [old.Chunk.read("", row), [] as [string, DecidedEdit][]];
@@ -100,6 +107,10 @@ function convertHistory(tx: Transaction, store: OldStore, frugal: boolean): void
         if (!key) continue;
         const edit: old.Edit = JSON.parse(decodeUtf8(chunk.body(i)));
         const written = converter.convert(edit, false);
+        noteRetry(written);
+        // The device may have heard of a restore, and have yet to learn whether that lost the edit.
+        const epoch =
+          edit.restores === rows.get(DEVICE, "")?.restores ? store.epoch : UNKNOWN_EPOCH;
         // Release 0.1 kept only a position that the edit came after.
         const at = written.ops.map(() => ({ epoch, position: (edit.after ?? edit.seen) + 1 }));
         edits.push([key, { ...written, applied: { at } }]);
@@ -108,4 +119,7 @@ function convertHistory(tx: Transaction, store: OldStore, frugal: boolean): void
     }
     tx.clear(bucket);
   }
+  if (!frugal) addToHistory(tx, released.values());
 }
+
+const numberOf = ({ writer, seq }: Numbered) => `${writer} ${seq}`;
