@@ -240,7 +240,8 @@ export class World {
       await until(`${node.url}/readyz`, async () => {
         const dead = this.nodes.find(({ child }) => !running.has(child));
         if (dead) throw new Error(`a node has stopped: ${dead.said}`);
-        return fetch(`${node.url}/readyz`).then(
+        // Node's first fetch never settles if its connection is closed at once, as by a node that refuses to start.
+        return within("an answer", fetch(`${node.url}/readyz`), 5).then(
           async (reply) => (await reply.text(), reply.ok),
           () => false,
         );
