@@ -180,7 +180,7 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	}
 	orders := model.TakeOver(model.WithOrders(in.Orders, in.LastSetAside), epoch, restored.Epochs, in.Began)
 	if in.SetAside {
-		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli()), Since: in.Began}
+		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli()), Since: in.Began, Heads: in.Heads}
 	}
 	if in.RevokeAll && by.HasToken() {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, by)

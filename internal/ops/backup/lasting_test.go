@@ -272,3 +272,22 @@ func TestARecoveredNodeIsNotReadyWhileItCannotReadItsFileStore(t *testing.T) {
 	s.awaitStuckRecovery()
 	must.Do(t, errors.Join(os.Remove(store+"/lists"), s.cluster.WaitReady(s.ctx)))
 }
+
+func TestDamageThatWasMadeOfflineStaysAsideWhenAnOlderBackupIsRestored(t *testing.T) {
+	old, storages, ana, bo := withRecord(t)
+	monday := old.backUpTo()
+	old.retitle(bo, "Kept")
+	old.sync(ana)
+	must.Get(ana.Space(crew).Update("inspections", "a", fields{"title": "Damage"}))
+	time.Sleep(time.Millisecond) // which is how finely edits are dated
+	tuesday := old.backUpTo()
+	old.sync(ana)
+	second := start(t, local.Config{Shards: 1})
+	second.run(true, "Restored backup", "restore", tuesday, "--set-aside")
+	second.setsAside(second.tablet(clones(storages, 0)[0]), "Kept")
+
+	third := start(t, local.Config{Shards: 1})
+	third.run(true, "Restored backup", "restore", monday, "--since", second.URLs[0])
+	third.sync(third.tablet(clones(storages, 1)[0]))
+	third.setsAside(third.tablet(clones(storages, 0)[0]), "Kept")
+}

@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -173,5 +175,38 @@ func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool)
 	if b.SetAside || len(b.Orders) > 0 { // a node of release 0.2 refuses these
 		end.Orders, end.Began = b.Orders, uint64(max(b.Began.UnixMilli(), 0))
 	}
+	if b.SetAside {
+		var err error
+		if end.Heads, err = b.heads(); err != nil {
+			return err
+		}
+	}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
+}
+
+// heads returns where each space's log ends in the backup, or nothing if the cluster's orders have no room for that.
+func (b *Backup) heads() (string, error) {
+	heads := map[string]uint64{}
+	for part := range b.Parts {
+		file, err := os.Open(PartPath(b.parts, part))
+		if err != nil {
+			return "", err
+		}
+		_, err = inspect(file, func(item command.Item) {
+			if h, isHeader, _ := store.HeaderIn(item); isHeader { // inspect reports one that is damaged
+				heads[strings.Clone(item.Space)] = max(heads[item.Space], h.Head)
+			}
+		})
+		if err := errors.Join(err, file.Close()); err != nil {
+			return "", err
+		}
+	}
+	text, room := model.JoinHeads(heads), model.MaxHeadsBytes
+	for _, order := range b.Orders {
+		room -= len(order.Heads)
+	}
+	if len(text) > room {
+		return "", nil
+	}
+	return text, nil
 }

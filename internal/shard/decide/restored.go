@@ -1,9 +1,11 @@
 package decide
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -16,25 +18,39 @@ func (w *work) hasReturned() bool {
 
 // A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
 // Since is when its backup began, or 0. Origin is set if it is a later restore that has taken over the order of that epoch.
-type SetAside struct{ Epoch, Time, Since, Origin uint64 }
+type SetAside struct {
+	Epoch, Time, Since, Origin uint64
+	// Heads is that of [model.SetAside].
+	Heads string
+}
 
 // epochSlack is how far the name of an epoch may be ahead of its time. Each recovery adds up to a minute, and clocks differ.
 const epochSlack = uint64(time.Hour / time.Millisecond)
 
-// covers reports whether the restore set aside an edit that was made at some time, and first applied in an epoch. The lineage says so
+// covers reports whether the restore set aside an op of a space that was made at some time. The lineage says so
 // of the epochs that the cluster descends from. Any other has been lost whole, and only its name can tell, unless it is known to be that of
 // a later restore. In doubt its edits are set aside, which keeps them.
 //
-// A cluster that does not descend from the restore may lack edits which that one kept. Only their dates can tell those.
-func (s SetAside) covers(epoch, made uint64, lineage []uint64, all []SetAside) bool {
-	own := slices.Index(lineage, s.Epoch)
-	if (s.Origin != 0 || own < 0) && made != 0 && made < s.Since {
+// A cluster that does not descend from the restore may lack edits which that one kept. Their dates and their positions tell those.
+func (s SetAside) covers(space string, again *lens.Again, made uint64, lineage []uint64, all []SetAside) bool {
+	own, epoch := slices.Index(lineage, s.Epoch), again.First.Epoch
+	if (s.Origin != 0 || own < 0) && made != 0 && made < s.Since && s.mayHave(space, again, all) {
 		return false
 	} else if at := slices.Index(lineage, epoch); at >= 0 {
 		return at < own
 	}
 	isLater := slices.ContainsFunc(all, func(other SetAside) bool { return other.Epoch == epoch && other.Time >= s.Time })
 	return s.Origin == 0 && !isLater && epoch < s.Time+epochSlack
+}
+
+// mayHave reports whether the backup of the first restore with this order reached a place at which an op had been applied.
+func (s SetAside) mayHave(space string, again *lens.Again, all []SetAside) bool {
+	first := slices.IndexFunc(all, func(other SetAside) bool { return other.Epoch == cmp.Or(s.Origin, s.Epoch) && other.Heads != "" })
+	if first < 0 {
+		return true
+	}
+	isReached := func(c lens.Cursor) bool { return c.Position <= model.HeadIn(all[first].Heads, space) }
+	return isReached(again.First) || slices.ContainsFunc(again.Former, isReached)
 }
 
 // setAside marks the ops of an edit that has returned, if the restore that lost it was to set such edits aside. The resolver then
@@ -49,7 +65,7 @@ func (w *work) setAside() (isSetAside bool, _ Stop) {
 	}
 	for i := range w.edit.Ops {
 		again := w.edit.Ops[i].Again
-		covers := func(order SetAside) bool { return order.covers(again.First.Epoch, w.edit.Time, w.tx.Epochs(), orders) }
+		covers := func(order SetAside) bool { return order.covers(w.tx.Name(), again, w.edit.Time, w.tx.Epochs(), orders) }
 		if again.Rejected == "" && (slices.ContainsFunc(orders, covers) || w.wasUndoneInOldRelease(&w.edit.Ops[i], len(orders) > 0)) {
 			again.Rejected, isSetAside = lens.Restored, true
 		}

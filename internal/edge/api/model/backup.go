@@ -31,6 +31,8 @@ type SetAside struct {
 	Since uint64 `json:"since,omitempty"`
 	// Origin is set if this is a later restore that has taken over the order of that epoch. Since is then 0 unless its own backup is older.
 	Origin uint64 `json:"origin,omitempty"`
+	// Heads, unless it is empty, says where each space's log ended in its backup: see [HeadIn]. An order with an Origin has none of its own.
+	Heads string `json:"heads,omitempty"`
 }
 
 // Lists are what no recovery may undo. Orders are all the restores that have set edits aside, of which release 0.2 kept only the last.
@@ -80,6 +82,8 @@ type RestoreEnd struct {
 	Orders       []SetAside `json:"orders,omitempty"`
 	// Began is when the backup did, in Unix milliseconds.
 	Began uint64 `json:"began,omitempty"`
+	// Heads is for [SetAside.Heads].
+	Heads string `json:"heads,omitempty"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
 	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.

@@ -24,7 +24,7 @@ func TakeOver(orders []SetAside, epoch uint64, lineage []uint64, began uint64) [
 			return cmp.Or(o.Origin, o.Epoch) == order.Epoch && (o.Epoch == epoch || slices.Contains(lineage, o.Epoch))
 		})
 		if order.Origin == 0 && !isInForce {
-			if order.Origin, order.Epoch = order.Epoch, epoch; began >= order.Since {
+			if order.Origin, order.Epoch, order.Heads = order.Epoch, epoch, ""; began >= order.Since {
 				order.Since = 0
 			}
 			all = WithOrders(all, order)
