@@ -25,6 +25,10 @@ func photoPath(space string) string { return "/v1/spaces/" + space + "/files/" +
 // storyWithPhoto gives a space the usual story, and the photo.
 func (s *site) storyWithPhoto(space string) {
 	s.story(space)
+	s.uploadPhoto(space)
+}
+
+func (s *site) uploadPhoto(space string) {
 	must.Do(s.t, must.Get(http.Post(s.URLs[0]+photoPath(space)+"/upload", "image/jpeg", strings.NewReader(photo))).Body.Close())
 }
 

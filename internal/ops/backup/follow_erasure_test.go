@@ -158,3 +158,22 @@ func TestAnOldErasureCostsNoLaterRestorePoint(t *testing.T) {
 		})
 	}
 }
+
+func TestAnErasedFileThatIsUploadedAgainCostsNoRestorePoint(t *testing.T) {
+	t.Parallel()
+	s, destination := start(t, local.Config{Shards: 1, Migrations: migrations}), newDestination(t)
+	must.Get(s.Publish(s.ctx, model.File{Name: "006-scan.yaml", Source: "{version: 6, steps: [{add: inspections.scan, type: file}]}"}))
+	attach := func(id string) {
+		set := fields{"title": id, "scan": fmt.Sprintf("sha256:%s:%d:image/jpeg", photoHash, len(photo))}
+		must.Get(s.Submit(s.ctx, crew, model.Edits{Version: 6, Writer: id, Edits: []model.Edit{edit(1, "create", id, set)}}))
+		s.uploadPhoto(crew)
+	}
+	attach("x")
+	must.Get(s.EraseRecord(s.ctx, crew, "inspections", "x", 6, model.Erase{}))
+	f := s.follower(destination, backup.Retention{Keep: time.Hour})
+	s.round(f)
+	attach("y")
+	if s.round(f); len(s.points(destination)) != 2 {
+		t.Errorf("%d points are kept", len(s.points(destination)))
+	}
+}

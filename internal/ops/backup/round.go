@@ -37,15 +37,19 @@ type round struct {
 	lastErasures uint64
 }
 
-// erasureMarks has, for every space, a text that changes whenever erased values or files leave it. The list of erasures would not do,
+// erasureMarks has, for every space, a text that changes whenever erased values leave it. The list of erasures would not do,
 // since an erasure is listed when it begins, and a field's can take long.
 type erasureMarks struct {
 	Rewrites map[string]string `json:"rewrites"`
+	// ErasedFiles has the space of each, by a hash of both. One that is uploaded again leaves the set, and that is no erasure.
+	ErasedFiles map[string]string `json:"erasedFiles,omitempty"`
 	// States is what release 0.2 writes and compares. It also changes with erasures that remove nothing.
 	States map[string]string `json:"marks"`
 }
 
-func newErasureMarks() erasureMarks { return erasureMarks{map[string]string{}, map[string]string{}} }
+func newErasureMarks() erasureMarks {
+	return erasureMarks{map[string]string{}, map[string]string{}, map[string]string{}}
+}
 
 func (m erasureMarks) add(item command.Item) {
 	extend := func(marks map[string]string, text string) {
@@ -56,7 +60,7 @@ func (m erasureMarks) add(item command.Item) {
 	switch file, _ := files.In(item); {
 	case file.Erased:
 		extend(m.States, item.Key+item.Value)
-		extend(m.Rewrites, item.Key+item.Value)
+		m.ErasedFiles[checksum([]byte(item.Space + file.Hash))[:16]] = strings.Clone(item.Space)
 	case isState:
 		extend(m.States, item.Key+item.Value)
 		if count := erase.DecodeState(item.Value).Rewrites; count > 0 {
@@ -72,6 +76,11 @@ func (m erasureMarks) erasedSince(earlier erasureMarks) bool {
 	is, was := m.Rewrites, earlier.Rewrites
 	if was == nil {
 		is, was = m.States, earlier.States
+	}
+	for file, space := range m.ErasedFiles {
+		if _, isKnown := earlier.States[space]; isKnown && earlier.Rewrites != nil && earlier.ErasedFiles[file] == "" {
+			return true
+		}
 	}
 	for space := range earlier.States {
 		if is[space] != was[space] {
@@ -109,6 +118,7 @@ func (r *round) run(ctx context.Context, client *admin.Client, info *model.Backu
 	c := contents{Manifest: *m, Parts: make([][]string, len(m.Parts)), Files: r.files, FileObjects: map[string]string{}, erasureMarks: newErasureMarks()}
 	for _, marks := range r.marks {
 		maps.Copy(c.Rewrites, marks.Rewrites)
+		maps.Copy(c.ErasedFiles, marks.ErasedFiles)
 		maps.Copy(c.States, marks.States)
 	}
 	for _, file := range r.files {
