@@ -85,17 +85,17 @@ func (r *Record) Past() Past {
 	return past
 }
 
-// RevertedAcross ranges over the slots that a revert wrote after their fields had been written in another version's form, each with
-// the catalog's revision at the time. Lenses gave such a write its value or its base, so a repair cannot make it right.
+// RevertedAcross ranges over the slots that a revert wrote after their fields had been written in another version's form, or had followed
+// a formula, each with the catalog's revision at the time. Those gave such a write its value or its base, so a repair cannot make it right.
 func (r *Record) RevertedAcross(t *lens.Translator) iter.Seq2[schema.Slot, uint64] {
 	return func(yield func(schema.Slot, uint64) bool) {
 		if !r.hasRevert() {
 			return
 		}
-		written := map[schema.Slot]bool{}
+		written, typed := map[schema.Slot]bool{}, map[schema.Slot]bool{}
 		for _, c := range r.start() {
 			for set := range c.All {
-				written[set.Slot] = true
+				written[set.Slot], typed[set.Slot] = true, !c.Fill
 			}
 		}
 		for _, raw := range r.entries(0) {
@@ -106,7 +106,8 @@ func (r *Record) RevertedAcross(t *lens.Translator) iter.Seq2[schema.Slot, uint6
 			for _, slot := range e.written() {
 				written[slot] = true
 				isAcross := func(form *lens.Slot) bool { return written[form.ID] && form.ID.Version() != slot.Version() }
-				if s := t.Slot(slot); s != nil && e.stamp.IsRevert() && slices.ContainsFunc(s.Field(), isAcross) && !yield(slot, e.revision) {
+				mayBeComputed := func(form *lens.Slot) bool { return isAcross(form) || form.HasFormula() && !typed[form.ID] }
+				if s := t.Slot(slot); s != nil && e.stamp.IsRevert() && slices.ContainsFunc(s.Field(), mayBeComputed) && !yield(slot, e.revision) {
 					return
 				}
 			}

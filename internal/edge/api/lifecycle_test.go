@@ -187,6 +187,20 @@ func TestAReviewListsTheEditsThatAFormulaMayHaveMisled(t *testing.T) {
 	s.get("/v1/admin/catalog/review?version=2").has(`{"edits": [{"position": 1, "why": "wrote"}]}`)
 }
 
+func TestAReviewListsTheEditsOfAVersionThatRestoresTheLens(t *testing.T) {
+	t.Parallel()
+	metres := func(by int) model.File {
+		return version(2, fmt.Sprintf("{convert: inspections.cm, to: {m: number}, up: cm / %d.0, down: m * %[1]d.0}", by))
+	}
+	s := startWith(t, version(1, "{create: inspections, fields: {cm: number}}"), metres(10))
+	s.write(1, "old", 1, create("a", `{"cm": 120}`))
+	must.Get(s.client().Rollback(t.Context(), 2, nil))
+	must.Get(s.client().Publish(t.Context(), model.File{Name: "3.yaml", Source: "{version: 3, parent: 1, steps: [{restore: inspections.m, from: 2}]}"}))
+	s.write(3, "new", 1, update("a", `{"m": 13}`))
+	s.post("amend", model.Amend{File: metres(100)}).has(`{}`)
+	s.get("/v1/admin/catalog/review?version=2").has(`{"edits": [{"position": 2, "why": "wrote"}]}`)
+}
+
 func TestAnImpactHasTheFieldsThatOnlyRetiredVersionsShare(t *testing.T) {
 	t.Parallel()
 	s := startWith(t, version(1, "{create: inspections, fields: {title: string, fax: string}}"),

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -32,14 +33,14 @@ func Only(t *lens.Translator, version uint32) (fields []schema.Field) {
 }
 
 // Partly returns the further fields of a version and its descendants, of which other versions see only a part: a lens of
-// theirs keeps the rest in a slot that no version shows, or gives two values of an enum one older spelling.
+// theirs keeps the rest in a slot that no version shows, or gives two values one older spelling.
 func Partly(t *lens.Translator, version uint32) (fields []schema.Field) {
 	catalog, known := t.Catalog(), Only(t, version)
 	var richer []schema.Slot
 	for _, number := range catalog.Descendants(version) {
 		v := catalog.Version(number)
-		for _, l := range v.Lenses {
-			if hidesPart(v, &l) {
+		for _, l := range (&Trial{proposed: t}).lensesOf(v) {
+			if hidesPart(v, l.Lens) || l.Kind == schema.Convert && l.losesOnTheWayDown() {
 				richer = append(richer, l.Introduces...)
 			}
 		}
@@ -70,6 +71,17 @@ func hidesPart(v *schema.Version, l *schema.Lens) bool {
 	return slices.ContainsFunc(l.Consumes, func(s schema.Slot) bool {
 		return s.Version() == v.Number && !slices.ContainsFunc(v.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Introduces, s) })
 	})
+}
+
+// losesOnTheWayDown reports whether some made-up value of the newer side does not come back from the older.
+func (l *subject) losesOnTheWayDown() bool {
+	g := newGenerator(l.Lens)
+	for round := range l.rounds() {
+		if l.newer.send(g.values(l.newer, round)).outcome == model.Inexact {
+			return true
+		}
+	}
+	return false
 }
 
 // Counts is a shard's part of what a change touches.

@@ -91,9 +91,21 @@ func functionsOf(v *schema.Version) (all []function) {
 	return all
 }
 
+// heirsOf returns a version's descendants, and those of each version that has restored a field from any of them, with its lens.
+func heirsOf(catalog *schema.Catalog, version uint32) []uint32 {
+	heirs := catalog.Descendants(version)
+	isInherited := func(f schema.Field) bool { return slices.Contains(heirs, f.Slot.Version()) }
+	for _, v := range catalog.Versions() {
+		if !slices.Contains(heirs, v.Number) && slices.ContainsFunc(v.Tables, func(t schema.Table) bool { return slices.ContainsFunc(t.Fields, isInherited) }) {
+			heirs = slices.Concat(heirs, catalog.Descendants(v.Number))
+		}
+	}
+	return heirs
+}
+
 func incidentOf(t *lens.Translator, version uint32) incident {
 	catalog := t.Catalog()
-	in := incident{t: t, line: catalog.Descendants(version), amended: math.MaxUint64}
+	in := incident{t: t, line: heirsOf(catalog, version), amended: math.MaxUint64}
 	var earlier []function
 	for _, e := range catalog.Entries() {
 		if e.Number != version || e.Version == nil {
@@ -201,8 +213,9 @@ func (p *reviewer) take(change *wire.Change, at *Place) error {
 		if why == "" {
 			return nil
 		}
-		// An HTTP writer has no lenses of its own. The cursor of an edit that has followed its record is from another log.
-		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && (change.Via != "" || logged.Seen <= at.Amended) {
+		// An HTTP writer has no lenses of its own. The cursor of an edit that has followed its record, or was made before a restore, is from another log.
+		isForeign := change.Via != "" || e.Ops[0].Seen.Cursor.Epoch != e.Stamp.Epoch
+		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && (isForeign || logged.Seen <= at.Amended) {
 			p.Edits = append(p.Edits, model.Suspect{Space: change.Space, Logged: logged, Why: why, Late: late})
 			p.bytes -= len(e.Body)
 		}

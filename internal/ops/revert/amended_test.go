@@ -72,3 +72,20 @@ func TestAnArrayThatALensRebuildsIsListedAndLeftWhole(t *testing.T) {
 		revert bot j.pipes:unwritable
 		ana v1 sees jobs/j {"pipes": [{"name": "a", "cm": 1}, {"name": "b", "cm": 1}]}`)
 }
+
+func TestAnAmendmentListsAFormulasValueThatARevertHasWritten(t *testing.T) {
+	minutes := func(by string) model.File {
+		return model.File{Name: "002.yaml", Source: `{version: 2, steps: [{add: jobs.minutes, type: int, from: hours * ` + by + `}]}`}
+	}
+	s := start(t, withoutMigrations)
+	must.Get(s.as("admin").Publish(t.Context(), model.File{Name: "001.yaml", Source: `{version: 1, steps: [{create: jobs, fields: {hours: int}}]}`}, minutes("6")))
+	s.do(`ana v1 create jobs/follows {"hours": 2}
+		ana v2 create jobs/typed {"hours": 2, "minutes": 125}
+		bot v2 update jobs/follows {"minutes": 0}
+		bot v2 update jobs/typed {"minutes": 0}
+		revert bot`)
+	must.Get(s.as("admin").Amend(t.Context(), minutes("60")))
+	if listed := must.Get(s.as("admin").Unrepaired(t.Context(), 2)); len(listed) != 1 || listed[0].ID != "follows" {
+		t.Errorf("listed %+v", listed)
+	}
+}
