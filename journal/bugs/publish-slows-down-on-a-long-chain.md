@@ -10,4 +10,4 @@
 
 **Test.** [long_chain_test.go](../../internal/ops/check/long_chain_test.go) counts the work, and [chain_test.go](../../model/schema/migration/chain_test.go) has the refusal.
 
-**Cost.** A node still compiles the whole catalog for each version that it publishes. So one command that published 499 of these timed out after 330, in two minutes on busy cores, and had to be run again.
+**Cost.** A node still compiles the whole catalog for each version that it publishes. So one command that published 499 of these timed out after 330, in two minutes on busy cores. [The command now goes on by itself](long-publish-times-out.md).

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"net/url"
 
@@ -34,8 +36,19 @@ func (c *Client) Catalog(ctx context.Context) (model.Catalog, error) {
 }
 
 // Publish publishes those of the files that are not published yet.
+// Hundreds of versions can take longer than the client or a proxy waits for an answer, so it asks again for as long as the catalog grows.
 func (c *Client) Publish(ctx context.Context, files ...model.File) (model.Evolved, error) {
-	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/publish", model.Publish{Files: files, AllowLoss: c.AllowLoss})
+	for entries := 0; ; {
+		evolved, err := Post[model.Evolved](ctx, c, "/v1/admin/catalog/publish", model.Publish{Files: files, AllowLoss: c.AllowLoss})
+		if late, ok := errors.AsType[net.Error](err); !(ok && late.Timeout()) && !isFromProxy(err, http.StatusGatewayTimeout) {
+			return evolved, err
+		}
+		catalog, unread := c.Catalog(ctx)
+		if unread != nil || len(catalog.Entries) == entries {
+			return evolved, err
+		}
+		entries = len(catalog.Entries)
+	}
 }
 
 // Amend replaces the lens functions of the file's version.
