@@ -10,8 +10,8 @@
 
 With `--twins same`, ids leave the ignored columns out. An independent test showed that at first the same file was then doubled by `--twins new`. So every run now asks for that id too.
 
-**A part is still open.** A twin that has moved away or been erased is not found, since a space lists no such ids, unless it was imported with `--twins same`. By reasoning, nor is one that release 0.2 made and somebody has since edited.
+A twin that had moved away or been erased was at first not found, since a space lists no such ids. The import now asks for those by the hash with which they begin. By reasoning, it still cannot find a record that release 0.2 made and that has since been edited, moved or erased, since its id has no such hash.
 
-**Test.** `TestAChangeInAnIgnoredColumnDoublesNoRecord` in `internal/ops/cli/import_again_test.go`. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix. `import_known_test.go` has the open part.
+**Test.** `TestAChangeInAnIgnoredColumnDoublesNoRecord` in `internal/ops/cli/import_again_test.go`. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix. `TestAChangeInAnIgnoredColumnBringsBackNoMovedOrErasedRecord` failed before the last part.
 
-**Cost.** Such an import reads the collection, with its deleted records, and asks for two more ids for each row. In single runs of 50,000 rows, a first import went from 5.0 to 7.6 s, and a second from 3.0 to 7.8 s. A file that has only the day's new tickets needs `--twins new`.
+**Cost.** Such an import reads the collection, with its deleted records, and asks for two more ids and a hash for each row. In single runs of 50,000 rows, a first import went from 5.0 to 7.6 s, and a second from 3.0 to 7.8 s. A file that has only the day's new tickets needs `--twins new`.

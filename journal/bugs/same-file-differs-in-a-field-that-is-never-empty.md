@@ -9,8 +9,8 @@ The same test showed that a row whose upsert had made a filter hide its record w
 
 **Fix.** An empty cell says nothing of such a field. A hidden record is compared with its whole history, which includes what other versions wrote while it was hidden.
 
-**A part is still open.** Such a row is still bad if it fills a field that follows a formula, since a history lacks that value. Passing over those fields was tried, and undone: a value that was not stored then counted as "already there".
+Such a row was still bad if it filled a field that follows a formula, since a history lacks that value. Passing over those fields was tried, and undone: a value that was not stored then counted as "already there". An upsert that takes a record out of sight now writes those fields too.
 
-**Test.** `TestEveryRecipeStoresARowOrReportsIt` in `internal/ops/importer/recipes_test.go`. `internal/ops/cli/import_known_test.go` has the open part, which that test also meets with `-seeds 300`.
+**Test.** `TestEveryRecipeStoresARowOrReportsIt` in `internal/ops/importer/recipes_test.go`. `TestTheSameFileSucceedsOnceAFilterHidesARecordWithAFormula` in `internal/ops/cli/import_upsert_test.go` failed before the last part.
 
 **Cost.** None.

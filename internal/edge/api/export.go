@@ -25,7 +25,8 @@ type exporter struct {
 	version     *schema.Version
 	moves       moveLedger
 	sent        sentIDs
-	writing     sync.Mutex // guards the call's stream
+	stirred     map[string]uint64 // the moment of each space that had a move between its pages
+	writing     sync.Mutex        // guards the call's stream
 }
 
 // A caller that sends pulseHeader is sent a space at each exportPulse, so that it can tell a slow page from a node that has frozen.
@@ -47,6 +48,7 @@ func (s *Server) export(c *call) error {
 		return reads.Unpublished(catalog, number)
 	}
 	e := &exporter{Server: s, call: c, collections: version.Collections(), version: version, sent: sentIDs{limit: sentInMemory, dir: s.TempDir, pages: map[shelf][]sentPage{}}}
+	e.stirred = map[string]uint64{}
 	defer e.sent.close()
 	if c.r.Header.Get(pulseHeader) != "" {
 		defer e.pulse()()
@@ -56,6 +58,9 @@ func (s *Server) export(c *call) error {
 		err = e.sendAll()
 	} else if err = checkSpace(only); err == nil {
 		err = e.sendSpace(only) // a record that comes or goes has not been there throughout
+	}
+	if err == nil {
+		err = e.checkEntries()
 	}
 	if err != nil {
 		return err
@@ -125,6 +130,7 @@ func (e *exporter) shelfOf(space, collection string) shelf {
 func (e *exporter) sendSpace(space string) error {
 	q := e.about(space, "")
 	q.CountMoves, q.Moment = true, new(reads.Moment)
+	var moveSteps uint64
 	for _, q.Collection = range e.collections {
 		for after := new(string); after != nil; {
 			q.AfterKey = *after
@@ -135,6 +141,10 @@ func (e *exporter) sendSpace(space string) error {
 			if err != nil {
 				return err
 			}
+			if q.Moment.Position != 0 && page.MoveSteps != moveSteps {
+				e.stirred[space] = q.Moment.Position
+			}
+			moveSteps = page.MoveSteps
 			after, q.Moment = page.Body.Next, cmp.Or(page.Moment, q.Moment) // a node of release 0.2 knows only the present
 		}
 	}
@@ -146,7 +156,7 @@ func (e *exporter) sendPage(q *reads.Question, page *reads.Answer[model.Records]
 		return err
 	}
 	var data []byte
-	var ids []string
+	var ids, entries []string
 	on := e.shelfOf(q.Space, q.Collection)
 	for line := range bytes.Lines(page.Bytes) {
 		var members map[string]json.RawMessage
@@ -156,21 +166,21 @@ func (e *exporter) sendPage(q *reads.Question, page *reads.Answer[model.Records]
 		}
 		isRepeat, err := e.wasSent(e.moves.byRow[shelved{on, row.ID}], row)
 		if err == nil && !isRepeat {
-			ids = append(ids, row.ID)
+			ids, entries = append(ids, row.ID), append(entries, page.Entries[row.ID]...)
 			data, err = appendExported(data, q, line, page.Body.Untranslated[row.ID])
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return e.send(q, ids, data)
+	return e.send(q, ids, entries, data)
 }
 
-// send streams the lines of some records.
-func (e *exporter) send(q *reads.Question, ids []string, data []byte) error {
+// send streams the lines of some records, whose lists have some entries.
+func (e *exporter) send(q *reads.Question, ids, entries []string, data []byte) error {
 	e.writing.Lock()
 	defer e.writing.Unlock()
-	return cmp.Or(e.sent.add(e.shelfOf(q.Space, q.Collection), ids), e.call.stream(ndjson, data))
+	return cmp.Or(e.sent.add(e.shelfOf(q.Space, q.Collection), ids), e.sent.add(entriesOf(q.Space), entries), e.call.stream(ndjson, data))
 }
 
 func appendExported(data []byte, q *reads.Question, record []byte, untranslated []lens.Untranslated) ([]byte, error) {

@@ -162,5 +162,5 @@ func (e *exporter) sendIfShown(j *journey, row lens.Name) error {
 		return err
 	}
 	data, err := appendExported(nil, &q, answer.Bytes, answer.Body)
-	return errors.Join(err, e.send(&q, []string{row.ID}, data))
+	return errors.Join(err, e.send(&q, []string{row.ID}, answer.Entries[row.ID], data))
 }

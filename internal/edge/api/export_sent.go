@@ -61,6 +61,11 @@ func (s *sentIDs) add(to shelf, ids []string) (err error) {
 }
 
 func (s *sentIDs) has(on shelf, id string) (bool, error) {
+	count, err := s.count(on, id)
+	return count > 0, err
+}
+
+func (s *sentIDs) count(on shelf, id string) (count int, _ error) {
 	sought := appendIDHash(nil, id)
 	for _, page := range s.pages[on] {
 		if id < page.first || id > page.last {
@@ -70,15 +75,15 @@ func (s *sentIDs) has(on shelf, id string) (bool, error) {
 		if page.from >= s.spilled {
 			copy(hashes, s.latest[page.from-s.spilled:])
 		} else if _, err := s.file.ReadAt(hashes, page.from); err != nil {
-			return false, err
+			return 0, err
 		}
 		for hash := range slices.Chunk(hashes, idHashBytes) {
 			if bytes.Equal(hash, sought) {
-				return true, nil
+				count++
 			}
 		}
 	}
-	return false, nil
+	return count, nil
 }
 
 func (s *sentIDs) close() {

@@ -29,8 +29,10 @@ func (r pacedRecorder) Write(page []byte) (int, error) {
 }
 
 // export returns an export of every space at version 2.
-func (s *server) export(afterPage func(string)) string {
-	out, request := pacedRecorder{httptest.NewRecorder(), afterPage}, httptest.NewRequest(http.MethodGet, s.url+"/v1/admin/export?version=2", nil)
+func (s *server) export(afterPage func(string)) string { return s.exportOf("", afterPage) }
+
+func (s *server) exportOf(space string, afterPage func(string)) string {
+	out, request := pacedRecorder{httptest.NewRecorder(), afterPage}, httptest.NewRequest(http.MethodGet, s.url+"/v1/admin/export?version=2&space="+space, nil)
 	request.Header.Set("Authorization", "Bearer "+s.token)
 	s.node.ServeHTTP(out, request)
 	return out.Body.String()
@@ -121,10 +123,18 @@ func TestAnExportFetchesARecordThatHasMovedAndThenChangedItsCollection(t *testin
 	}
 }
 
-// exportMovingVisit returns how often an export has a visit that goes to another job, after which its former job leaves the space.
+// exportMovingVisit returns how often an export has a visit that goes to another job, after which a job leaves the space.
+// It returns -1 if the export breaks off.
 // By then the export has read the jobs a and m0 to m998, but not y or z.
-func exportMovingVisit(t *testing.T, from, to string) int {
+func exportMovingVisit(t *testing.T, space, from, to, leaving string) (count int) {
 	t.Parallel()
+	defer func() {
+		if why := recover(); why == http.ErrAbortHandler {
+			count = -1
+		} else if why != nil {
+			panic(why)
+		}
+	}()
 	s := startTwoVersions(t, `{create: jobs, fields: {visits: {type: list, of: {who: string}}}}`, `{add: jobs.x, type: int}`)
 	office, others := s.desk("office", "north:a"), op("create", "jobs", to, `{}`)
 	for i := range reads.DefaultPageItems {
@@ -133,14 +143,25 @@ func exportMovingVisit(t *testing.T, from, to string) int {
 	office.send(1, others, op("create", "jobs", from, `{"visits": [{"id": "v", "who": "Ana"}]}`))
 	disturb := sync.OnceFunc(func() {
 		office.send(1, `{"op": "update", "collection": "jobs.visits", "id": "v", "parent": "`+to+`"}`).verdicts("applied")
-		must.Get(s.client().Move(t.Context(), office.space, "jobs", from, 1, "north:b"))
+		must.Get(s.client().Move(t.Context(), office.space, "jobs", leaving, 1, "north:b"))
 	})
-	return strings.Count(s.export(func(string) { disturb() }), "Ana")
+	return strings.Count(s.exportOf(space, func(string) { disturb() }), "Ana")
 }
 
 func TestAnExportHasAnItemWhoseFormerParentThenMoves(t *testing.T) {
-	if count := exportMovingVisit(t, "y", "z"); count != 1 {
+	if count := exportMovingVisit(t, "", "y", "z", "y"); count != 1 {
 		t.Errorf("it is there %d times", count)
+	}
+}
+
+func TestAnExportHasAnItemOnceOrFailsIfEitherParentMoves(t *testing.T) {
+	t.Parallel()
+	for _, c := range [][4]string{{"", "z", "a", "z"}, {"", "z", "a", "a"}, {"", "a", "z", "a"}, {"", "a", "z", "z"}, {"", "y", "z", "z"}, {"north:a", "z", "a", "z"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			if count := exportMovingVisit(t, c[0], c[1], c[2], c[3]); count != 1 && count != -1 {
+				t.Errorf("it is there %d times", count)
+			}
+		})
 	}
 }
 

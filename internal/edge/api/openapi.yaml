@@ -184,7 +184,12 @@ paths:
             schema:
               type: object
               required: [ids]
-              properties: { ids: { type: array, maxItems: 1000, items: { type: string } } }
+              properties:
+                ids: { type: array, maxItems: 1000, items: { type: string } }
+                marks:
+                  type: array
+                  description: Each asks for the ids of 32 characters that begin with it, of records that have moved or been erased. They count as ids for the limit.
+                  items: { type: string, pattern: "^[0-9a-f]{16}$" }
       responses:
         "200": { description: Those of the ids that are taken., content: *ids }
         default: *problem
@@ -1020,7 +1025,7 @@ paths:
                   lastSetAside: &lastSetAside
                     type: object
                     description: The epoch and the time of the last restore which set lost edits aside, if there was one.
-                    properties: { epoch: { type: integer }, time: { type: integer }, since: { type: integer }, origin: { type: integer } }
+                    properties: { epoch: { type: integer }, time: { type: integer }, since: { type: integer }, origin: { type: integer }, heads: { type: string } }
                   orders: &orders { type: array, description: Every such restore that is known., items: *lastSetAside }
         default: *problem
 
@@ -1169,6 +1174,7 @@ paths:
                 lastSetAside: *lastSetAside
                 orders: *orders
                 began: { type: integer, description: The Unix millisecond in which the backup began. }
+                heads: { type: string, description: "Where each space's log ends in the backup, as the command spells that." }
                 revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
                 erasing: { type: boolean, description: Keep devices and programs waiting until this is sent again without it. }
       responses: *restored

@@ -214,8 +214,13 @@ func (s *Server) known(c *call) error {
 		return err
 	}
 	tooLong := func(id string) bool { return len(id) > lens.MaxIDBytes }
-	if q.IDs = slices.DeleteFunc(in.IDs, tooLong); len(q.IDs) > model.MaxIDs {
+	isNoMark := func(mark string) bool {
+		return len(mark) != model.MarkDigits || strings.Trim(mark, "0123456789abcdef") != ""
+	}
+	if q.IDs, q.Marks = slices.DeleteFunc(in.IDs, tooLong), in.Marks; len(q.IDs)+len(q.Marks) > model.MaxIDs {
 		return model.TooLarge.With("a request may ask about %d ids", model.MaxIDs)
+	} else if slices.ContainsFunc(q.Marks, isNoMark) {
+		return model.BadRequest.With("a mark is %d hexadecimal digits, in lower case", model.MarkDigits)
 	}
 	answer, err := askSpace(s, c, reads.Known, q)
 	if err != nil {

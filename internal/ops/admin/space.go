@@ -169,8 +169,20 @@ func (c *Client) UploadFile(ctx context.Context, space, hash, path string) error
 
 // Known returns those of the ids that records of a collection have taken.
 func (c *Client) Known(ctx context.Context, space, collection string, version uint32, ids []string) ([]string, error) {
-	path := fmt.Sprintf("%s?version=%d", spacePath(space, "known", collection), version)
-	known, err := Post[model.IDs](ctx, c, path, model.IDs{IDs: ids})
+	return c.askKnown(ctx, space, collection, version, model.IDs{IDs: ids})
+}
+
+// Marked returns the ids with any of some marks whose records have moved or been erased.
+func (c *Client) Marked(ctx context.Context, space, collection string, version uint32, marks []string) ([]string, error) {
+	ids, err := c.askKnown(ctx, space, collection, version, model.IDs{IDs: []string{}, Marks: marks})
+	if Is(err, model.BadRequest) { // a node of release 0.2 cannot tell
+		return nil, nil
+	}
+	return ids, err
+}
+
+func (c *Client) askKnown(ctx context.Context, space, collection string, version uint32, question model.IDs) ([]string, error) {
+	known, err := Post[model.IDs](ctx, c, fmt.Sprintf("%s?version=%d", spacePath(space, "known", collection), version), question)
 	return known.IDs, err
 }
 

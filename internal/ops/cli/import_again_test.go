@@ -260,3 +260,16 @@ func TestARowThatIsRefusedTakesNoItem(t *testing.T) {
 		d.holds(before)
 	})
 }
+
+func TestAChangeInAnIgnoredColumnBringsBackNoMovedOrErasedRecord(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.succeed("a.csv", "title,exported\nValve,Monday\nPump,Monday\n", "2 records imported", "--ignore=exported")
+		must.Get(d.client.EraseRecord(d.Context(), d.space, "parts", d.idOf("Pump"), 1, model.Erase{}))
+		d.moved(d.idOf("Valve"))
+		const file = "title,exported\nValve,Tuesday\nPump,Tuesday\n"
+		d.refuse("a.csv", file, "only an ignored column tells it", "--ignore=exported")
+		d.succeed("a.csv", file, "2 already there", "--ignore=exported", "--twins=same")
+		d.holds("")
+		d.succeed("a.csv", file, "2 records imported", "--ignore=exported", "--twins=new")
+	})
+}

@@ -244,3 +244,25 @@ func TestARowKeepsAValueWhoseFormulaReadsAnotherRow(t *testing.T) {
 		}
 	})
 }
+
+func TestARowKeepsAValueWhoseFormulaReadsOneThatIsMended(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.alike, type: int, join: {group: parts.title == title}, from: size(group.id)}")
+		d.publish(3, "{add: parts.spare, type: int, join: {group: parts.title == title}, from: size(group.id) - alike}")
+		d.succeed("a.csv", "id,title\n1,Valve\n2,Pump\n", "2 records imported")
+		for _, says := range []string{"2 updated", "2 already there"} {
+			d.succeed("a.csv", "id,title,alike,spare\n1,Valve,1,0\n2,Valve,,\n", says, "--upsert", "--version=3")
+		}
+	})
+}
+
+func TestTheSameFileSucceedsOnceAFilterHidesARecordWithAFormula(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.alike, type: int, join: {group: parts.title == title}, from: size(group.id)}, {filter: parts, where: active != false}")
+		d.succeed("a.csv", "id,title\n1,Valve\n2,Valve\n", "2 records imported", "--version=2")
+		for _, says := range []string{"1 updated", "1 already there"} {
+			d.succeed("a.csv", "id,alike,active\n1,2,false\n", says, "--upsert", "--version=2")
+		}
+		d.refuse("a.csv", "id,alike,active\n1,3,false\n", "parts does not show", "--upsert", "--version=2")
+	})
+}

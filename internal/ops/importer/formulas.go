@@ -64,6 +64,15 @@ func (n *node) followers(written []string) (paths []string) {
 	return paths
 }
 
+// toPin returns the computed fields to write although they are as a row has them. If the row takes its record out of sight, that is all
+// of them, since only the record's history can then show that it has the row's values.
+func (p *plan) toPin(row, stored *node, written []string) []string {
+	if len(written) == 0 || len(row.computed) == 0 || row.table == nil || row.table.List != nil || p.checkShown(row, stored) == nil {
+		return row.followers(written)
+	}
+	return slices.DeleteFunc(slices.Clone(row.computed), func(path string) bool { return row.values[path] == nil || slices.Contains(written, path) })
+}
+
 // exposed returns the fields that were as an upserted row has them, but whose formulas read records that other rows may change.
 func (r *run) exposed(it *item) []string {
 	if !r.Upsert || r.DryRun || it.err != nil || it.record == nil {
@@ -85,12 +94,13 @@ func (r *run) mendExposed(ctx context.Context, space *spaceState, rows []*item) 
 			return err
 		}
 		it.ops, it.seen = nil, seen
-		for _, path := range it.row.differences(it.record) {
-			if op := it.record.op(lens.Update); slices.Contains(paths, path) {
-				op.Set = map[string]any{path: it.row.values[path]}
-				it.ops, it.differs = append(it.ops, op), append(it.differs, path)
-			}
+		changed := slices.DeleteFunc(it.row.differences(it.record), func(path string) bool { return !slices.Contains(paths, path) })
+		for _, path := range slices.Concat(changed, it.row.followers(changed)) {
+			op := it.record.op(lens.Update)
+			op.Set = map[string]any{path: it.row.values[path]}
+			it.ops = append(it.ops, op)
 		}
+		it.differs = append(it.differs, changed...)
 	}
 	return r.submit(ctx, space, rows)
 }

@@ -182,7 +182,10 @@ func (r *run) checkShown(item, stored *node) error {
 	if len(item.table.Where) == 0 {
 		return nil
 	}
-	create := lens.NamedOp{Op: lens.Create.String(), Collection: item.name, ID: "item", Parent: "parent", Set: map[string]any{}}
+	create := lens.NamedOp{Op: lens.Create.String(), Collection: item.name, ID: "item", Set: map[string]any{}}
+	if item.table.List != nil {
+		create.Parent = "parent"
+	}
 	for path := range item.fields {
 		if v, isGiven := item.values[path]; v != nil {
 			create.Set[path] = v

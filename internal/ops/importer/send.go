@@ -193,6 +193,9 @@ func (r *run) taken(ctx context.Context, space string, items []*item) (map[recor
 // lookUp finds what a space has of some rows.
 func (r *run) lookUp(ctx context.Context, space *spaceState, rows []*item) error {
 	taken, err := r.taken(ctx, space.name, rows)
+	if err == nil {
+		err = r.seekTwins(ctx, space, rows)
+	}
 	for _, it := range rows {
 		if admin.Is(err, model.Forbidden) && space.name != r.Space {
 			it.err = err
@@ -211,9 +214,10 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 			it.row.id, it.exists, it.ops = id, true, nil
 		}
 	}
-	if err := cmp.Or(r.readRecord(ctx, space, it), r.noteTwins(ctx, space, it)); err != nil {
+	if err := r.readRecord(ctx, space, it); err != nil {
 		return err
 	}
+	r.noteTwins(space, it)
 	has := map[recordID]bool{}
 	for item := range it.record.below() {
 		has[item.key()] = true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 )
 
@@ -23,25 +24,24 @@ const (
 
 var isMadeID = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
-// markDigits is the length of a mark.
-const markDigits = 16
-
 // mark is what twins share. It begins their made ids, so it outlasts any edit.
 func (n *node) mark() string {
 	content := n.content(false)
 	for _, path := range n.computed { // a record shows these even if its row had none
 		delete(content, path)
 	}
-	return fmt.Sprintf("%0*x", markDigits, xxh3.HashString(expr.ToJSON(content)))
+	return fmt.Sprintf("%0*x", model.MarkDigits, xxh3.HashString(expr.ToJSON(content)))
 }
 
-func (n *node) marked(madeID string) string { return n.mark() + madeID[markDigits:] }
+func (n *node) marked(madeID string) string { return n.mark() + madeID[model.MarkDigits:] }
 
-// twins are the records with made ids that a space had before this run, deleted ones included.
+// twins are the records with made ids that a space had before this run, even those that have been deleted, moved or erased.
 type twins struct {
 	byMark map[string][]string
 	// hasRow has those that a row of this source stands for.
 	hasRow map[string]bool
+	// isSought has the marks for which a record has been found that had moved or been erased.
+	isSought map[string]bool
 }
 
 // ignoresColumns reports whether the source has an ignored column with a heading.
@@ -55,22 +55,47 @@ func (r *run) ignoresColumns() bool {
 }
 
 // noteTwins notes whether a new row has an earlier twin, or else that the row has found its own.
-func (r *run) noteTwins(ctx context.Context, space *spaceState, it *item) error {
+func (r *run) noteTwins(space *spaceState, it *item) {
 	if r.Twins == NewRecord && it.row.id == it.sharedID {
 		it.err = fmt.Errorf("the record %q was imported with --twins %s, so it may have come from this very row: give the rows ids", it.row.id, SameRecord)
 	}
-	if !it.hasMadeID() || !r.ignoresColumns() || r.Twins == NewRecord {
-		return nil
-	} else if space.byMark == nil {
-		space.twins = twins{map[string][]string{}, map[string]bool{}}
+	if r.mayHaveTwins(it) && it.exists {
+		space.hasRow[it.row.id] = true
+	} else if r.mayHaveTwins(it) {
+		it.hasTwins = space.byMark[it.row.mark()] != nil
+	}
+}
+
+func (r *run) mayHaveTwins(it *item) bool {
+	return it.hasMadeID() && r.ignoresColumns() && r.Twins != NewRecord
+}
+
+// seekTwins learns of the earlier twins of some rows. A space lists no record that has gone, so it is asked for those by their marks.
+func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) error {
+	var marks []string
+	for _, it := range rows {
+		if r.mayHaveTwins(it) {
+			marks = append(marks, it.row.mark())
+		}
+	}
+	if marks != nil && space.byMark == nil {
+		space.twins = twins{map[string][]string{}, map[string]bool{}, map[string]bool{}}
 		if err := r.loadTwins(ctx, space); err != nil {
 			return err
 		}
 	}
-	if it.exists {
-		space.hasRow[it.row.id] = true
-	} else {
-		it.hasTwins = space.byMark[it.row.mark()] != nil
+	slices.Sort(marks)
+	for some := range slices.Chunk(slices.DeleteFunc(slices.Compact(marks), func(mark string) bool { return space.isSought[mark] }), model.MaxIDs) {
+		ids, err := r.Client.Marked(ctx, space.name, r.Collection, r.Version, some)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if isMadeID.MatchString(id) {
+				mark := id[:model.MarkDigits]
+				space.byMark[mark], space.isSought[mark] = append(space.byMark[mark], id), true
+			}
+		}
 	}
 	return nil
 }
@@ -82,7 +107,7 @@ func (r *run) loadTwins(ctx context.Context, space *spaceState) error {
 			return err
 		} else if stored, _ := r.shape.read(id, record); isMadeID.MatchString(id) {
 			// An id lacks the mark if an earlier release made it, or its row had no ignored value.
-			for _, mark := range slices.Compact([]string{id[:markDigits], stored.mark()}) {
+			for _, mark := range slices.Compact([]string{id[:model.MarkDigits], stored.mark()}) {
 				space.byMark[mark] = append(space.byMark[mark], id)
 			}
 		}

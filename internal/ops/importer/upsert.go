@@ -66,7 +66,7 @@ func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 	if len(op.Set) > 0 || op.Parent != "" || op.Position != "" {
 		p.ops = slices.Insert(p.ops, first, op)
 	}
-	for _, path := range row.followers(differs) { // only an op that sets nothing else surely writes a value that is on show
+	for _, path := range p.toPin(row, stored, differs) { // only an op that sets nothing else surely writes a value that is on show
 		p.ops = append(p.ops, lens.NamedOp{Op: op.Op, Collection: op.Collection, ID: op.ID, Set: map[string]any{path: stored.values[path]}})
 	}
 	return differs

@@ -31,7 +31,7 @@ import (
 func All() []query.Runner {
 	return []query.Runner{
 		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan,
-		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events, Movers, Whereabouts,
+		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events, Movers, Whereabouts, Reparented,
 	}
 }
 
@@ -56,8 +56,8 @@ type Question struct {
 	Writer string `json:",omitempty"`
 	// Revert is what [RevertPlan] is to plan.
 	Revert *model.Revert `json:",omitempty"`
-	// IDs are those that [Known] is asked about.
-	IDs []string `json:",omitempty"`
+	// IDs and Marks are those that [Known] is asked about.
+	IDs, Marks []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.
 	Deleted, Bases bool
 	// WithChildren asks [History] for the record's children too, which the version shows in collections of their own.
@@ -106,6 +106,8 @@ type Answer[T any] struct {
 	MoveSteps uint64 `json:",omitempty"`
 	// Moment is that of the question, brought up to date.
 	Moment *Moment `json:",omitempty"`
+	// Entries names those of the lists in each record shown, if there is a Moment.
+	Entries map[string][]string `json:",omitempty"`
 	// IsStranger says that the asker may write to the space, which has yet to meet it.
 	IsStranger bool `json:",omitempty"`
 	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
@@ -123,7 +125,8 @@ type scene struct {
 	lines []byte
 	err   error // from writing lines
 
-	move uint64 // see [Answer]
+	move         uint64 // see [Answer]
+	shownEntries map[string][]string
 
 	worked  int            // bytes of records: see meter.go
 	shown   int            // bytes of translated values
@@ -153,7 +156,7 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) query.Read
 				s.findStrays()
 			}
 			a.Body, a.Problem = run(s)
-			a.Move = s.move
+			a.Move, a.Entries = s.move, s.shownEntries
 		}
 		if q.CountMoves {
 			a.MoveSteps = move.Steps(s.View)

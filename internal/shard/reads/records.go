@@ -29,6 +29,7 @@ var Record = define("record", func(s *scene) ([]lens.Untranslated, *model.Proble
 	s.use(weigh(document))
 	if s.stopped == nil {
 		s.write(document)
+		s.noteEntries(s.ID)
 	}
 	return untranslated, nil
 })
@@ -109,6 +110,9 @@ func (s *scene) records(room *pageRoom) model.Records {
 			s.lines, s.stopped, page.Next = s.lines[:written], nil, &last
 			break
 		}
+		if shown {
+			s.noteEntries(id)
+		}
 		if last = id; shown && len(untranslated) > 0 {
 			page.Untranslated[id] = untranslated
 		}
@@ -139,6 +143,16 @@ var Known = define("known", func(s *scene) (model.IDs, *model.Problem) {
 			return isOwned || s.Record(table.Slot, id) != nil
 		}) {
 			known.IDs = append(known.IDs, id)
+		}
+	}
+	for _, mark := range slices.Compact(slices.Sorted(slices.Values(s.Marks))) {
+		for _, table := range tables {
+			for key := range seat.After(s.View, lens.Key{Table: table.Slot, ID: mark + strings.Repeat("\x00", len(mark))}) { // seats sort by length first
+				if key.Table != table.Slot || len(key.ID) != 2*len(mark) || !strings.HasPrefix(key.ID, mark) {
+					break
+				}
+				known.IDs = append(known.IDs, key.ID)
+			}
 		}
 	}
 	return known, nil

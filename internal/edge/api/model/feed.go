@@ -61,7 +61,12 @@ type FeedProgress struct {
 // IDs is a request to tell which of some ids are taken, and also its answer.
 type IDs struct {
 	IDs []string `json:"ids"`
+	// Marks each ask for the ids that begin with it and are twice as long, of records that have moved or been erased. An import makes such ids.
+	Marks []string `json:"marks,omitempty"`
 }
+
+// MarkDigits is the length of a mark, in hexadecimal digits. They are too many to guess, so marks tell nobody of an erased id.
+const MarkDigits = 16
 
 // MaxIDs is how many one request may have.
 const MaxIDs = 1000
