@@ -159,7 +159,6 @@ test-upgrade: test-upgrade-records test-upgrade-stories test-upgrade-devices
 test-upgrade-devices: export SHAPESHIFT_OLD := $(RELEASE_01)
 test-upgrade-devices: build lab-godevice $(SDK) $(RELEASE_01)/$(SDK)
 	cd lab/bugs && node --test --test-reporter=spec --test-name-pattern='release 0\.1' twins.test.js upgraded-*.test.js
-	cd lab/bugs && node --test --test-reporter=spec restores-and-upgrades-still-open.test.js
 
 test-upgrade-records: $(RELEASE_01)/$(BIN)
 	cp internal/ops/upgrade/testdata/record.go $(RELEASE_01) && go run -C $(RELEASE_01) record.go 400 histories.zst
@@ -286,6 +285,7 @@ faultnode:
 # The long run of the fault suite. docs/testing.md says how long it takes.
 faults: build faultnode
 	$(BIN) fleet faults --runs 200
+	$(BIN) fleet faults --runs 10 --reverts --rate 600
 	$(BIN) fleet faults --runs 4 --faults 4 --kinds long-dead-node,long-paused-node,long-one-link,long-stuck-store
 	$(BIN) fleet faults --faults 2 --kinds long-dead-zone,long-stuck-store --zones 3 --nodes 6 --lasting 6m --rate 600
 	$(BIN) fleet faults --runs 4 --faults 4 --kinds replaced-machine-wakes

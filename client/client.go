@@ -216,6 +216,9 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 		}
 		unplaced := c.unplaced()
 		err := c.session.Sync(ctx)
+		if err == nil && locked(c, &c.arrivals) != nil { // the barrier covers the catalog too
+			err = c.awaitNoEntry()
+		}
 		if err = cmp.Or(c.place(unplaced, err == nil), err); err == nil && locked(c, &c.owesRequeue) {
 			err = c.requeueForToken()
 		}
