@@ -35,3 +35,7 @@ One probe of the first audit also gave up waiting for a request of 40 MB, with a
 - **It accepts `id_taken` for a move** only if the id of one of that job's children has been created through two spaces.
 - **The check of ordinary use requires a conflict for a delete that hides a permit,** from the first deleter, outside a restore. With the dispatcher's conflicts taken out of one recorded season, it found 3 untold losers where it had found none.
 - **A recent `keep` is grounds for a conflict only if its user is one of the two sides.** With both changes, seed 95001 has no error and 8 needless conflicts in 20,096 saves.
+
+## A rival word that is typed in two edits
+
+`promises-clashes-5` called one conflict needless, in episode 483 of seed 1. One person had cut "pump" and typed other words there in further edits, while another replaced "pump". Those are rival words, but the check knew only rivals that one edit makes. It now allows the conflict if the loser cut the same word, and one of her words stands next to the replacement. It does not require it.

@@ -208,8 +208,22 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         replacing.filter((y) => x.a !== y.a && x.act.remove === y.act.remove).map((y) => [x, y]),
       ),
       isBy = (side, x) => side.subject.startsWith(`${x.a}-`),
+      // The loser may also have cut the word in one edit, and typed hers in that place in another.
+      isRetyped = ({ lost, won }, y) => {
+        const hers = applied.filter((x) => isBy(lost, x)),
+          words = won.value.split(" "),
+          at = words.indexOf(y.act.add);
+        return (
+          isBy(won, y) &&
+          at >= 0 &&
+          hers.some(({ act }) => act.remove === y.act.remove) &&
+          hers.some(({ act }) => act.add && [words[at - 1], words[at + 1]].includes(act.add))
+        );
+      },
       needless = conflicts.find(
-        ({ lost, won }) => !rivals.some(([x, y]) => isBy(lost, x) && isBy(won, y)),
+        (c) =>
+          !rivals.some(([x, y]) => isBy(c.lost, x) && isBy(c.won, y)) &&
+          !replacing.some((y) => !isBy(c.lost, y) && isRetyped(c, y)),
       );
     if (needless) fail("P12", "a text in which no words are rivals has a conflict", show(needless));
     for (const pair of rivals)
