@@ -202,6 +202,58 @@ story("a row of a plain value can be deleted after an offline upgrade", async ()
   assert.deepEqual((await w.get(1, "jobs", "j")).crew, ["C", "B"]);
 });
 
+story("so can one that was removed and added again", async () => {
+  const w = await World.start([
+    `{create: jobs, fields: {hazards: {type: array, of: string}}}`,
+    `{extract: jobs.hazards, into: hazards, parent: job}`,
+  ]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: { hazards: ["dog", "gas"] } });
+  const ana = (await w.device(1)).off();
+  for (const hazards of [["dog"], ["dog", "gas"]]) await ana.s.jobs.update("j", { hazards });
+  await ana.launch(await w.schema(2));
+  await ana.s.hazards.delete(ana.s.hazards.list().find(({ value }) => value === "gas").id);
+  await ana.sync();
+  assert.deepEqual([(await w.get(1, "jobs", "j")).hazards, ana.db.conflicts], [["dog"], []]);
+});
+
+story("a corrected value's row can be moved and changed after an offline upgrade", async () => {
+  const w = await World.start([
+    "{create: jobs, fields: {lead: string}}",
+    [
+      "{wrap: jobs.lead, into: crew}",
+      "{extract: jobs.crew, into: crew, parent: job}",
+      "{add: crew.role, type: string}",
+    ],
+  ]);
+  const ana = await w.device(1);
+  await ana.transact(({ jobs }) =>
+    [{ id: "a", lead: "Jon" }, { id: "b" }, { id: "c" }].map((job) => jobs.create(job)),
+  );
+  await ana.sync();
+  await ana.off().s.jobs.update("a", { lead: "John" });
+  await ana.launch(await w.schema(2));
+  const [{ id }] = ana.s.crew.list();
+  for (const change of [{ job: "b" }, { job: "c" }, { role: "welder" }])
+    await ana.s.crew.update(id, change);
+  await ana.sync();
+  const rows = (await w.list(2, "crew")).map(({ job, value, role }) => [job, value, role]);
+  assert.deepEqual([rows, ana.db.conflicts], [[["c", "John", "welder"]], []]);
+});
+
+story(
+  "a value that a program sends back under a wrong lens is right after the amendment",
+  async () => {
+    const metres = (n) =>
+      `{convert: jobs.cm, to: {m: number}, up: "double(cm) / ${n}.0", down: "int(m * ${n}.0)"}`;
+    const w = await World.start(["{create: jobs, fields: {title: string, cm: int}}", metres(10)]);
+    await w.post(1, { op: "create", collection: "jobs", id: "j", set: { cm: 120 } });
+    const { id, ...job } = await w.get(2, "jobs", "j");
+    await w.post(2, { op: "update", collection: "jobs", id, set: { ...job, title: "Valve 4" } });
+    w.amend(2, metres(100));
+    assert.deepEqual(await w.get(1, "jobs", "j"), { id, title: "Valve 4", cm: 120 });
+  },
+);
+
 story(
   "a row of an array gets its defaults, and a patch leaves the rest of its object",
   async () => {

@@ -152,6 +152,7 @@ export class World {
   quarantine(space, quarantined) {
     return fetch(`${this.url}/v1/admin/spaces/${space}/quarantine`, {
       method: "POST",
+      headers: this.admin ? { authorization: `Bearer ${this.admin}` } : {},
       body: show({ quarantined }),
     });
   }

@@ -224,16 +224,31 @@ func (b *builder) write(g given) error {
 }
 
 // isSentBack reports whether a program that gives no base has only repeated what a field shows, although to write that would change
-// what another version shows, such as a finer figure or a text that a lens failed on. An op that sets nothing else does mean that.
+// what another version shows, now or after an amendment. An op that sets nothing else does mean that.
 func (b *builder) isSentBack(g given, raw value.Raw) bool {
 	_, isSaid := lookUp(b.name.Base, g.path)
 	if !b.Program || isSaid || b.kind > Update || len(g.route) == 0 || g.hasItems || len(b.given) == 1 && !b.repeats || !b.read() ||
 		raw != encoded(g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born))) {
 		return false
 	}
+	if g.isTranslatedIn(b.seen().Record(b.op.Table, b.op.ID).Cells) {
+		return true
+	}
 	after := slices.Clone(b.shown)
 	b.Apply(b.op.Table, after, &Cell{Set: Set{g.ID, raw}})
 	return slices.ContainsFunc(g.Field(), func(s *Slot) bool { return s != g.Slot && !after[s.Index].Equal(b.shown[s.Index]) })
+}
+
+// isTranslatedIn reports whether a slot has its value through a lens, after some cells.
+func (s *Slot) isTranslatedIn(cells []Cell) bool {
+	for _, c := range slices.Backward(cells) {
+		if c.Slot == s.ID {
+			return c.Wide != nil
+		} else if slices.ContainsFunc(s.Field(), func(other *Slot) bool { return other.ID == c.Slot && (c.Wide != nil || other.Sets(s)) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // sawOnlyBase notes that only a base shows what the author had seen of a slot, unless a cursor can be trusted to say that.

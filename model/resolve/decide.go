@@ -178,8 +178,10 @@ func (d *decision) decideOp() *lens.Error {
 	case s.record.Exists():
 		s.run()
 		d.followItems(s)
+		s.closeOrphan()
 	default:
 		d.placeInTurn(s)
+		d.reportOrphan(s)
 	}
 	if err != nil {
 		return err

@@ -30,14 +30,18 @@ func (d *decision) moveItem(from *step) *lens.Error {
 // move hands an item over to another record, with its claims and its conflicts. It changes no value if the item is there already.
 func (d *decision) move(from *step, move *lens.ItemMove) {
 	trace := d.find(from.key, move.Slot, move.Item)
-	if there := items.Rehome(trace.ID, from.key.ID, move.To.ID); move.To.Key == from.key || !trace.IsHere && d.holds(move.To.Key, move.Slot, there) {
+	there, alias := items.Rehome(trace.ID, from.key.ID, move.To.ID), ""
+	if trace.ID != move.Item {
+		alias = items.Rehome(move.Item, from.key.ID, move.To.ID)
+	}
+	if move.To.Key == from.key || !trace.IsHere && d.holds(move.To.Key, move.Slot, there) {
 		f, scene := d.sceneIn(move.To.Key, move.Slot)
 		to, hidden := d.step(move.To.Key), f.Hides(scene, d.t.Slot(move.Slot), there)
 		for _, c := range hidden {
 			to.report(c)
 		}
 		if len(hidden) == 0 {
-			to.actFirst(&itemNote{slot: move.Slot, shares: there})
+			to.actFirst(&itemNote{slot: move.Slot, shares: there, alias: alias})
 		}
 		return
 	}
@@ -58,7 +62,7 @@ func (d *decision) move(from *step, move *lens.ItemMove) {
 			to.report(array.Rehome(catalog, c, from.key.ID, to.key.ID))
 		}
 	}
-	to.actFirst(&itemNote{slot: move.Slot, arrives: parcel.Rehome(catalog, from.key.ID, to.key.ID), order: move.Order})
+	to.actFirst(&itemNote{slot: move.Slot, arrives: parcel.Rehome(catalog, from.key.ID, to.key.ID), order: move.Order, alias: alias})
 	view := d.by.View(d.lineage, d.aboutField(lens.Key{}, move.Slot))
 	for worker := range parcel.Work {
 		if !view.Saw(worker) && !slices.Contains(to.carried, worker) {
@@ -173,6 +177,8 @@ type itemNote struct {
 	lands   []lens.Write
 	// shares is the id of an item that is moved to the record which has it.
 	shares string
+	// alias is the id by which the mover knows the item that arrives or is shared, if that is not its own.
+	alias string
 	// expired is all that is left of a move once it has left the history.
 	expired *passage
 }
@@ -232,6 +238,12 @@ func (s *step) act(n *itemNote) (parcel *array.Parcel) {
 	default:
 		w := n.lands[0]
 		result = f.items.Write(scene, &array.Write{Slot: slot, Base: w.Base.Apply(w.Value).Decode(), Value: w.Value.Decode(), Purpose: array.Land})
+	}
+	if id := n.shares; n.alias != "" {
+		if n.arrives != nil {
+			id = n.arrives.ID()
+		}
+		result.Book = f.items.Alias(result.Book, slot, n.alias, id)
 	}
 	s.adopt(f, &own, nil, result)
 	s.claims.fields = append(s.claims.fields, own)
@@ -293,6 +305,9 @@ func (n *itemNote) encode() string {
 			return wire.AppendString(append(binary.AppendUvarint(b, uint64(w.Slot)), w.Value...), w.Base)
 		})
 	}
+	if n.alias != "" {
+		e.Text(n.alias)
+	}
 	return wire.Freeze(e.Bytes)
 }
 
@@ -313,6 +328,9 @@ func decodeItemNote(s string) *itemNote {
 		n.lands = wire.ReadList(&d.Reader, func(w *lens.Write, in *wire.Reader) {
 			w.Slot, w.Value, w.Base = schema.Slot(in.Uint32()), in.Value(), value.Diff(in.Text())
 		})
+	}
+	if d.More() {
+		n.alias = d.Text()
 	}
 	mustBeSound(d.Err())
 	return n

@@ -73,6 +73,7 @@ type screen struct {
 	stored    opSet // those in the copy, under the pending ones
 	// hidden has, for each topic with a pending write that hides what arrives under it, the most that could have been seen.
 	hidden map[string]opSet
+	typed  map[string]bool // the topics that those writes change
 }
 
 // could reports whether an op may have been on screen. A pending change to a set may show as a difference, and then hides nothing.
@@ -106,6 +107,13 @@ type deed struct {
 
 // follows reports whether a deed was saved after another, in the same launch.
 func (d *deed) follows(o *deed) bool { return d.key.Writer == o.key.Writer && d.number > o.number }
+
+// sawThrough reports whether the author's address showed an owner's part, beside her pending changes to other parts.
+func (d *deed) sawThrough(o claimant) bool {
+	view, i := d.screens[d.id], slices.Index(parts, o.fact)
+	return i >= 0 && view.stored[o.key] && !view.typed[o.fact] &&
+		slices.ContainsFunc(d.changes, func(c fieldChange) bool { return c.name == "address" && pieceOf(c.shown, i) == o.value })
+}
 
 // mayKnow reports whether a deed's author may have read another in a lost history, although that counts as made after it.
 func (d *deed) mayKnow(o *deed) bool {
@@ -257,6 +265,9 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 		law(book.isTold(d, d), doubtsAreTold, d.key, c, "when the figure was", now)
 	}
 	overdraws := !d.isIncrement && min(now, number(c.value)) >= 0 && now+number(c.value)-base < 0
+	if overdraws && book.isCalm && d.settle == nil && !d.isRepeated && slices.ContainsFunc(j.sums, func(a addition) bool { return a.user != d.user && !view.any[a.key] }) {
+		law(book.isTold(d, d), doubtsAreTold, d.key, c, "overdraws", now)
+	}
 	// A form that is older than its user's own addition may repeat that, even if her additions since have come to nothing.
 	isOwnUnshown := func(a addition) bool { return a.user == d.user && !view.any[a.key] }
 	if d.isCreate || explained < 4 || !d.isIncrement && now != base && slices.ContainsFunc(j.sums, isOwnUnshown) || overdraws {
@@ -323,7 +334,7 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 		} else if x.isCopy && slices.ContainsFunc(j.past, func(facts map[string]string) bool { return x.holds(facts[x.fact]) }) && book.isCalm {
 			law(book.isTold(o.deed, x.deed), copiesAreTold, x.key, x.intent, "undid", o.key)
 		}
-		if o.value == "" || view.could(x.topic, o.key) || book.showed(o, x.deed) {
+		if o.value == "" || view.could(x.topic, o.key) || book.showed(o, x.deed) || x.sawThrough(o) {
 			continue
 		}
 		c := book.told[[2]lens.OpKey{o.key, x.key}]

@@ -147,7 +147,7 @@ func (w *worker) hasPassed(id string, e *pending.Edit) bool {
 
 // look returns the ops that a worker has on screen. A pending write may hide what has arrived under it.
 func (c *crew) look(w *worker, id string) *screen {
-	s := &screen{sure: opSet{}, any: opSet{}, stored: w.trace[id], hidden: map[string]opSet{}}
+	s := &screen{sure: opSet{}, any: opSet{}, stored: w.trace[id], hidden: map[string]opSet{}, typed: map[string]bool{}}
 	maps.Copy(s.sure, w.trace[id])
 	maps.Copy(s.any, w.trace[id])
 	var own []*deed
@@ -163,6 +163,9 @@ func (c *crew) look(w *worker, id string) *screen {
 	for _, d := range own {
 		s.sure[d.key], s.any[d.key] = true, s.any[d.key] || d.settle == nil // a pending settlement does not show
 		for _, change := range d.changes {
+			for _, x := range change.intents() {
+				s.typed[x.topic] = true
+			}
 			for _, topic := range append(topicsOf(change.name), change.name) {
 				s.hidden[topic] = maps.Clone(d.screens[id].hidden[topic])
 				if s.hidden[topic] == nil {

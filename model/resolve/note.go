@@ -49,7 +49,10 @@ func (n *note) encode() string {
 	}
 	if len(n.rejections) > 0 {
 		b = wire.AppendList(b, n.rejections, func(r *slotRejection, b []byte) []byte {
-			return wire.AppendUint(wire.AppendUint(b, r.slot), r.kind)
+			if b = wire.AppendUint(wire.AppendUint(b, r.slot), r.kind); r.kind == field.Held {
+				b = wire.AppendList(b, r.held, wire.AppendOpKey)
+			}
+			return b
 		})
 	}
 	return wire.Freeze(b)
@@ -73,7 +76,9 @@ func decodeNote(s string) (n note) {
 	}
 	if in.More() {
 		n.rejections = wire.ReadList(&in, func(r *slotRejection, in *wire.Reader) {
-			r.slot, r.kind = schema.Slot(in.Uint32()), field.Rejection(in.Uint32())
+			if r.slot, r.kind = schema.Slot(in.Uint32()), field.Rejection(in.Uint32()); r.kind == field.Held {
+				r.held = wire.ReadList(in, func(op *lens.OpKey, in *wire.Reader) { *op = wire.ReadOpKey(in) })
+			}
 		})
 	}
 	mustBeSound(in.Err()) // a later release may add to the end

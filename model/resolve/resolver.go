@@ -21,7 +21,8 @@ type Resolver struct {
 	eras     []*era // by revision
 	// amendments are in order of revision.
 	amendments []amendment
-	entities   map[schema.Slot]bool // the tables that hold them
+	entities   map[schema.Slot]bool        // the tables that hold them
+	embedded   map[schema.Slot]schema.Slot // by table, the link of each list of the newest version
 	// referrers has, for each table, the references to it in any version, each with the table that it is in.
 	referrers map[schema.Slot][]schema.Link
 
@@ -52,6 +53,7 @@ func New(t *lens.Translator, lineage Lineage) *Resolver {
 		entities: map[schema.Slot]bool{}, fields: map[fieldKey]*compiledField{},
 	}
 	res.findEras(catalog)
+	res.findEmbedded(catalog)
 	for _, v := range catalog.Versions() {
 		for i := range v.Tables {
 			table := v.Tables[i].Slot

@@ -79,3 +79,37 @@ func TestAColleaguesPartStaysOnShowWhenAnEarlierWriteIsRejected(t *testing.T) {
 		t.Errorf("Ana sees %v", shown["w"])
 	}
 }
+
+// The op's cursor for the whole stays where the pending write was made.
+func TestToChangeAPartThatShowsThroughAPendingWriteIsNoConflict(t *testing.T) {
+	f := cutFields[2]
+	r := f.start([]string{"Elm", "York", "YO1"})
+	r.save(r.ana, f.whole, values{"w": "Oak York YO1"})
+	r.save(r.bo, f.apart, values{"b": "Hull"})
+	r.bo.Sync()
+	r.ana.Pull()
+	if shown, _, _ := r.ana.Get(f.whole, "c", "r"); shown["w"] != "Oak Hull YO1" {
+		t.Fatalf("Ana sees %v", shown["w"])
+	}
+	r.save(r.ana, f.whole, values{"w": "Oak Leeds YO1"})
+	r.ana.Sync()
+	if got, conflicts := r.read(); !sameMembers(got, []string{"oak", "leeds", "yo1"}) {
+		t.Errorf("it reads %v", got)
+	} else if len(conflicts) > 0 {
+		t.Error("Bo has lost a city that Ana had on show")
+	}
+}
+
+func TestToChangeAPartThatAPendingWriteHidesIsAConflict(t *testing.T) {
+	f := cutFields[2]
+	r := f.start([]string{"Elm", "York", "YO1"})
+	r.save(r.ana, f.whole, values{"w": "Oak Hull YO1"})
+	r.save(r.bo, f.apart, values{"b": "Hull"})
+	r.bo.Sync()
+	r.ana.Pull()
+	r.save(r.ana, f.whole, values{"w": "Oak Leeds YO1"})
+	r.ana.Sync()
+	if _, conflicts := r.read(); len(conflicts) != 1 || conflicts[0].Lost.Author != "bo" {
+		t.Errorf("the conflicts are %v", conflicts)
+	}
+}

@@ -74,6 +74,7 @@ func (s *step) run() {
 		s.writeAll(s.op.Writes)
 		s.dismissFollowed()
 	}
+	s.closeCarried()
 }
 
 // revives reports whether the step undeletes an entity, for an op on a record that refers to it.
@@ -198,7 +199,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 			return view.Saw(s.by)
 		},
 	}
-	write.View.HasBase = w.Base != ""
+	write.View.HasBase, write.Provisional = w.Base != "", s.op != nil && s.op.Provisional
 	write.BeforeBirth = s.claims.birth != nil && !s.by.Program && !write.View.Saw(s.claims.birth)
 	if w.Base != "" {
 		write.Base = w.Base.Apply(w.Value).Decode()

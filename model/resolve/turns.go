@@ -199,7 +199,9 @@ func (s *step) closeDoubts(f *compiledField, r *turns) {
 	for i := range s.record.Conflicts {
 		c := &s.record.Conflicts[i]
 		isReplayed := func(op lens.OpKey) bool {
-			return slices.ContainsFunc(r.steps, func(turn *step) bool { return turn.by.Op == op && (c.Lost.Op == c.Won.Op || len(turn.by.Former) > 0) })
+			return slices.ContainsFunc(r.steps, func(turn *step) bool {
+				return turn.by.Op == op && (c.Lost.Op == c.Won.Op || len(turn.by.Former) > 0) && turn.note.rejections == nil
+			})
 		}
 		isOfField := len(c.Lost.Sets) > 0 && !slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool { return !f.has(set.Slot) })
 		if c.Kind == lens.Overwrite && isOfField && isReplayed(c.Lost.Op) && isReplayed(c.Won.Op) {

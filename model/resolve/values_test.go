@@ -38,6 +38,8 @@ func TestTheLawsOfValuesCatchPlantedBugs(t *testing.T) {
 type knowledge struct {
 	cursor, surely uint64
 	atMost         map[*fact]uint64
+	// typed are the facts that those writes had changed. The others in their fields may show through.
+	typed map[*fact]bool
 }
 
 type fieldChange struct {
@@ -229,7 +231,8 @@ func (j *valuesJudge) setFact(own *owner, shown string, edit *meaning) {
 		values := j.allowed(o.spelling)
 		stays := slices.Contains(values, o.value)
 		if !stays || len(values) > 1 {
-			j.lose(s.fact, o, edit, !stays && (!o.whole || !slices.Contains(old[s], shown)))
+			showedThrough := !whole && o.at <= edit.knew.cursor && !edit.knew.typed[s.fact] && o.spelling == s && o.value == shown
+			j.lose(s.fact, o, edit, !stays && !showedThrough && (!o.whole || !slices.Contains(old[s], shown)))
 		}
 		o.doubtful = o.doubtful || !stays || len(values) > 1 || whole && o.whole || j.lenient && o.spelling != s
 		return !stays && !o.whole
@@ -312,7 +315,7 @@ type form struct {
 func (w *valuesWorld) open(p *person) form {
 	_, _, view := p.Get(p.version, "c", "r")
 	cursor := p.Copy().Cursor.Position
-	knew := knowledge{cursor, cursor, map[*fact]uint64{}}
+	knew := knowledge{cursor, cursor, map[*fact]uint64{}, map[*fact]bool{}}
 	isBare := true
 	for _, e := range p.Edits {
 		under := w.meant[e.Key(0)]
@@ -323,8 +326,9 @@ func (w *valuesWorld) open(p *person) form {
 		for _, change := range under.changes {
 			c := w.fields[change.name]
 			facts := []*fact{}
-			for _, s := range c.spellings {
+			for i, s := range c.spellings {
 				facts = append(facts, s.fact)
+				knew.typed[s.fact] = knew.typed[s.fact] || pieceOf(change.shown, i) != pieceOf(change.value, i)
 			}
 			if c.kind == "text" { // a pending change to a set hides nothing
 				facts = append(facts, c.thing)

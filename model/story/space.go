@@ -229,13 +229,14 @@ func (s *Space) hasRejected(writer uint64, since lens.Cursor) bool {
 	return false
 }
 
-// rejections gives an author's rejected edits after a cursor. One that is held may yet be applied.
+// rejections gives an author's rejected edits after a cursor.
 func (s *Space) rejections(author string, since lens.Cursor) resolve.Rejections {
-	return func(yield func(lens.Code, []lens.Op) bool) {
+	return func(yield func(resolve.RejectedEdit) bool) {
 		for i := len(s.Log) - 1; i >= 0 && s.Log[i].Position > since.Position; i-- {
 			var edit wire.Edit
-			e := s.Log[i].Read()
-			if s.Log[i].Author == author && e.Code != "" && e.Code != lens.RuleUndecided && edit.Decode(e.Body) == nil && !yield(e.Code, edit.Ops) {
+			e, number := s.Log[i].Read(), lens.Numbered{Writer: s.Log[i].Writer, Seq: s.Log[i].Seq}
+			if s.Log[i].Author == author && e.Code != "" && s.receipts[number].Code != "" && edit.Decode(e.Body) == nil &&
+				!yield(resolve.RejectedEdit{Numbered: number, Code: e.Code, IsHeld: s.receipts[number].Code == lens.RuleUndecided, Ops: edit.Ops}) {
 				return
 			}
 		}

@@ -139,6 +139,8 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 		}
 	}
 	switch {
+	case isApart && visit == nil && w.awaitsHeldCreate(e):
+		return cmp.Or(w.objection(e, false), rejection(lens.RecordMissing, "%s does not exist", w.name(e.missing))), NotStopped
 	case isApart && visit == nil:
 		if !anchor.IsHere() && !anchor.Erased && !w.run.Forbidden {
 			files.Lend(w.tx, w.unerasedPart(e))
@@ -253,6 +255,18 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 func (w *work) lacksItsCreate() bool {
 	op := &w.edit.Ops[0]
 	return len(w.edit.Ops) == 1 && !op.Needs.IsZero() && !w.openMarks().Exists(op.Key)
+}
+
+// awaitsHeldCreate reports whether the edit rests on a create that this space holds, and notes its record as missing. No other space
+// can apply the edit before that create, so it is held behind it, wherever its other records are.
+func (w *work) awaitsHeldCreate(e *edit) bool {
+	for i := 0; !e.hasForeign && i < len(w.edit.Ops); i++ {
+		if op := &w.edit.Ops[i]; !op.Needs.IsZero() && w.holdOfCreate(e, op.Key) != "" && new(w.seatOf(op.Address)).IsHere() && !w.openMarks().Exists(op.Key) {
+			e.missing = op.Key
+			return true
+		}
+	}
+	return false
 }
 
 // condemnFiles has the files erased that only the erased part of a late edit named.

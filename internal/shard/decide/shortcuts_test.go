@@ -304,11 +304,11 @@ func (f *fullSteps) decide(t *testing.T, resolver *resolve.Resolver, layout *mar
 		}
 	}
 	rejections := func(op *lens.Op) resolve.Rejections {
-		return func(yield func(lens.Code, []lens.Op) bool) {
+		return func(yield func(resolve.RejectedEdit) bool) {
 			for _, k := range slices.Backward(f.kept()) {
 				var kept wire.Edit
 				wasShown := k.Writer == e.Stamp.Op.Writer || slices.ContainsFunc(op.Seen.Mine, func(n lens.Numbered) bool { return n.Writer == k.Writer && n.Seq >= k.Seq })
-				if wasShown && op.Seen.Cursor.Position < k.Position && k.Position < f.head && kept.Decode(k.Body) == nil && !yield(k.Code, kept.Ops) {
+				if wasShown && op.Seen.Cursor.Position < k.Position && k.Position < f.head && kept.Decode(k.Body) == nil && !yield(resolve.RejectedEdit{Code: k.Code, Ops: kept.Ops}) {
 					return
 				}
 			}

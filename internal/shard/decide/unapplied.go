@@ -58,7 +58,7 @@ func (w *work) rejectedAt(before lens.Numbered) (positions []uint64) {
 	return positions
 }
 
-// rejections gives the last rejected edits of an op's author that the op's cursor has not reached. One that is held may yet be applied.
+// rejections gives the last rejected edits of an op's author that the op's cursor has not reached.
 func (w *work) rejections(op *lens.Op) resolve.Rejections {
 	positions := w.rejectedAt(lens.Numbered{Writer: w.run.Writer, Seq: w.run.Seq})
 	for _, mine := range op.Seen.Mine {
@@ -66,11 +66,12 @@ func (w *work) rejections(op *lens.Op) resolve.Rejections {
 	}
 	positions = slices.DeleteFunc(positions, func(position uint64) bool { return position <= op.Seen.Cursor.Position })
 	slices.Sort(positions)
-	return func(yield func(lens.Code, []lens.Op) bool) {
+	return func(yield func(resolve.RejectedEdit) bool) {
 		for _, position := range slices.Backward(positions[max(len(positions)-maxUnappliedEdits, 0):]) {
 			kept := KeptAt(w.tx.View, position)
 			isOwn := kept != nil && kept.Subject == w.request.Subject && kept.Author == w.request.Author
-			if isOwn && kept.Reapplied == 0 && !kept.IsHeld() && !yield(kept.Code, kept.ops()) {
+			if isOwn && kept.Reapplied == 0 &&
+				!yield(resolve.RejectedEdit{Numbered: lens.Numbered{Writer: kept.Writer, Seq: kept.Seq}, Code: kept.Code, IsHeld: kept.IsHeld(), Ops: kept.ops()}) {
 				return
 			}
 		}

@@ -216,7 +216,7 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		alias := items.ID(item)
 		p := pathOf(alias)
 		e := r.book.get(r.keyOf(p.top()))
-		if e == nil || e.aliases == nil || r.hasGhost(p) {
+		if e == nil || e.aliases == nil || r.mayMeanGhost(p, base) {
 			continue
 		}
 		id := e.aliases[r.name(r.form, p)]
@@ -267,6 +267,17 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		}
 	}
 	return renamed(withoutAll(base, surplus), found), renamed(withoutAll(value, surplus), found)
+}
+
+// mayMeanGhost reports whether an id may stand for the removed item that has it. It cannot if the author had it on show in a base
+// although she knew of that removal, as when she has added an equal value again.
+func (r *resolution) mayMeanGhost(p path, base any) bool {
+	if !r.hasGhost(p) {
+		return false
+	}
+	view := r.view(r.by)
+	return r.child(base, p.last().key) == nil ||
+		!slices.ContainsFunc(r.node(r.form, p).claims, func(c claim) bool { return c.kind == removed && view.Saw(c.by) })
 }
 
 // findTwins finds the new items that a colleague has added too: those with the key, or the chosen id, of an item which the author

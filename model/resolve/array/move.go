@@ -68,13 +68,13 @@ func (f *Field) Hides(scene *Scene, slot *lens.Slot, id string) []lens.Conflict 
 func (f *Field) Share(scene *Scene, slot *lens.Slot, id string) Result {
 	r := f.resolutionIn(scene, slot)
 	if p := (path{{key: r.unalias(id)}}); r.at(r.before[r.form], p) != nil {
-		n := r.node(r.form, p)
+		n, mayOvertake := r.node(r.form, p), r.by.IsLate() || r.by.CrossesRestore()
 		n.claims = slices.DeleteFunc(n.claims, func(c claim) bool {
-			return r.by.IsLate() && c.isSharedMove() && !c.by.IsColleague(r.by) && !r.isLater(&c)
+			return mayOvertake && c.isSharedMove() && !c.by.IsColleague(r.by) && !r.isLater(&c)
 		})
 		if own := (claim{by: r.by, kind: added, vague: true}); !slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == added && !c.by.IsColleague(r.by) }) {
 			n.add(own)
-		} else if r.by.IsLate() { // the move that it took back may be yet to return
+		} else if mayOvertake { // the move that it took back may be yet to return
 			n.claims = append(n.claims, own)
 		}
 	}
@@ -91,6 +91,13 @@ func (r *resolution) unalias(id string) string {
 		return e.aliases[""]
 	}
 	return id
+}
+
+// Alias returns a book in which one id of an outermost item also stands for another.
+func (f *Field) Alias(book Book, slot *lens.Slot, alias, id string) Book {
+	r := (&Scene{Book: book}).start().resolution(f.familyOf(slot), nil, f.familyOf(slot).form(slot.ID))
+	r.noteAlias(path{{key: alias}}, id)
+	return r.book.Book
 }
 
 // LacksGuess reports whether a move rests on a guess at its item which the record lacks.

@@ -54,7 +54,7 @@ func (r *resolution) misses(c *claim) bool {
 		return true
 	case w.Keeps && c.kind != words && c.kind != share && c.by.IsColleague(w.By) && !equal(r.now[w.Slot].Value, w.Base) && !r.baseShows(c):
 		return true // its author chose only against the winner's value, whatever else was on show
-	case w.View.Saw(c.by):
+	case w.View.Saw(c.by), r.showedThrough(c):
 		return false
 	case w.By.Create && c.by.Op.Writer == w.By.Op.Writer && !w.Replaces && equal(r.now[w.Slot].Value, w.Base): // its own edit was on show
 		return false

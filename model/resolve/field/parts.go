@@ -192,6 +192,23 @@ func (r *resolution) reportShiftedRemoval() {
 	}
 }
 
+// showedThrough reports whether a claimed part was on show beside its author's pending write of the whole, which holds back the
+// cursor of every part. It was if the record's cursor had reached it, the base has it, and that write has changed only other parts.
+func (r *resolution) showedThrough(c *claim) bool {
+	view, part := &r.w.View, r.Index(c.slot)
+	if len(view.older) == 0 || c.kind != exact || !view.lineage.shows(r.w.By.Seen.Cursor, c.by) {
+		return false
+	}
+	isPending := func(slot int) bool {
+		return slices.ContainsFunc(r.book.claims, func(own claim) bool {
+			return r.Index(own.slot) == slot && (own.ofWhole || slot == part) && view.made(own.by) && !view.lineage.shows(r.w.By.Seen.Cursor, own.by)
+		})
+	}
+	return slices.ContainsFunc(r.cutters, func(h *hop) bool {
+		return h.from[0] == r.w.Slot && slices.Contains(h.to, part) && r.baseShows(c) && !isPending(part) && slices.ContainsFunc(h.to, isPending)
+	})
+}
+
 // missesAPart reports whether the author had not seen a write that was made to one part alone.
 func (r *resolution) missesAPart() bool {
 	return slices.ContainsFunc(r.book.claims, func(c claim) bool {

@@ -62,13 +62,13 @@ func (a *Actor) Follows(other *Actor) bool {
 }
 
 // mayGiveWay is false if the op gives way to none that has been applied.
-func (a *Actor) mayGiveWay() bool { return a.IsLate() || a.crossesRestore() }
+func (a *Actor) mayGiveWay() bool { return a.IsLate() || a.CrossesRestore() }
 
 // mayRestOn reports whether an op's author may have read another op in a lost history, although that ranks after all of that history.
 // An op does so if its device never heard its verdict there, or has had to retry it since.
 func (a *Actor) mayRestOn(other *Actor) bool {
 	read := a.Seen.Cursor
-	if !a.crossesRestore() || a.Create || a.Kept.Position != 0 || lens.CompareEpochs(read.Epoch, other.Made().Epoch) >= 0 {
+	if !a.CrossesRestore() || a.Create || a.Kept.Position != 0 || lens.CompareEpochs(read.Epoch, other.Made().Epoch) >= 0 {
 		return false
 	}
 	for _, at := range other.Former {
@@ -76,11 +76,11 @@ func (a *Actor) mayRestOn(other *Actor) bool {
 			return at.Position <= read.Position
 		}
 	}
-	return a.IsColleague(other) && other.crossesRestore() && compareCursors(other.Seen.Cursor, read) < 0
+	return a.IsColleague(other) && other.CrossesRestore() && compareCursors(other.Seen.Cursor, read) < 0
 }
 
-// crossesRestore reports whether the op was made in another epoch than that in which it is applied.
-func (a *Actor) crossesRestore() bool {
+// CrossesRestore reports whether the op was made in another epoch than that in which it is applied.
+func (a *Actor) CrossesRestore() bool {
 	return a.Seen.Cursor.Epoch != 0 && a.Seen.Cursor.Epoch != a.Epoch
 }
 

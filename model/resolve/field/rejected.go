@@ -19,6 +19,8 @@ const (
 	Rejected
 	// Refused is the rejection by a rule, which may have been about that very value. The next write may then be its correction.
 	Refused
+	// Held says that the write may yet be applied, which then ends the doubt.
+	Held
 )
 
 // IsCarried reports whether a value of some type keeps something of the write that was rejected in this way, which had led from the

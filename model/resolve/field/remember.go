@@ -114,7 +114,7 @@ func (r *resolution) supersedes(earlier *claim) bool {
 	}
 	// Across a restore, which ops give way to a claim depends on how far its author had read, and in which history.
 	read, before := by.Seen.Cursor, other.Seen.Cursor
-	if (by.crossesRestore() || other.crossesRestore()) && (read.Epoch != before.Epoch || read.Position < before.Position) {
+	if (by.CrossesRestore() || other.CrossesRestore()) && (read.Epoch != before.Epoch || read.Position < before.Position) {
 		return false
 	}
 	// Two shares are different work, and a lost history may have shown the second without the first.

@@ -20,6 +20,8 @@ type Write struct {
 	Keeps bool
 	// BeforeBirth says that the author had not seen the create of the record, and so saw only its own writes there.
 	BeforeBirth bool
+	// Provisional says that the author's copy is from release 0.1, which did not note who had cut a word.
+	Provisional bool
 
 	By *Actor
 	// View is what the author had seen of the slot.

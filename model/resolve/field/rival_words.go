@@ -35,11 +35,11 @@ func (r *resolution) reportRivalWords(c change, merged any) {
 		}
 		for _, rival := range rivals {
 			// Words that were merely added beside one which somebody else has cut are no replacement of it.
-			if removers == nil && r.wroteWholeText(rival) || slices.ContainsFunc(removers, func(by *Actor) bool { return !by.IsColleague(rival) }) {
+			if removers == nil && (r.w.Provisional || r.wroteWholeText(rival)) || slices.ContainsFunc(removers, func(by *Actor) bool { return !by.IsColleague(rival) }) {
 				losses = addPieceLoss(losses, rival, c.slot, rivalry.Ours)
 			}
 		}
-		if removers == nil && !r.w.By.crossesRestore() { // the words may have come from a rejected edit
+		if removers == nil && !r.w.By.CrossesRestore() { // the words may have come from a rejected edit
 			unclaimed = append(unclaimed, rivalry.Theirs...)
 		}
 	}

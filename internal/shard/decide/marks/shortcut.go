@@ -64,7 +64,7 @@ func (v *view) made(by author) bool {
 }
 
 func (v *view) isFirstCreate(n uint32, index int) bool {
-	if v.records[n].state != missing || !v.op.Needs.IsZero() || !v.hasNeededParents() {
+	if v.records[n].state != missing || !v.op.Needs.IsZero() || !v.hasNeededParents() || v.layout.resolver.CreatesOrphan(v.op) {
 		return false
 	}
 	for i := range v.op.Writes {
