@@ -58,7 +58,8 @@ func TestAWriteOnTopTellsAColleagueOfWhatWasCovered(t *testing.T) {
 				}
 				w.sync(ana, bo)
 				told := slices.ContainsFunc(bo.Conflicts(), func(c client.Conflict) bool { return c.ID == "j" })
-				if told != c.isLost || (len(ana.Rejected()) == 1) != rejected {
+				sawIt := name == "a part of her field" && !rejected // his city shows beside her pending street
+				if told != (c.isLost && !sawIt) || (len(ana.Rejected()) == 1) != rejected {
 					t.Errorf("Bo's conflicts are %+v, and %d edits are rejected", bo.Conflicts(), len(ana.Rejected()))
 				}
 			})

@@ -107,6 +107,14 @@ func (j *Judge) createsBlindly(t *lens.Translator, o *op, before *lens.Record, a
 	return slices.ContainsFunc(above, wasDeleted) || slices.ContainsFunc(rejected, func(o *op) bool { return o.Kind() == lens.Delete })
 }
 
+// isAboutOrphan reports whether a doubt is only about the parent that a create has left out, in a table that some version shows as a list.
+func (r *record) isAboutOrphan(o *op, c *conflict) bool {
+	return o.Create && len(c.Lost.Sets) == 1 && slices.ContainsFunc(r.Last.Catalog().Versions(), func(v *schema.Version) bool {
+		table := v.TableBySlot(o.Table)
+		return table != nil && table.List != nil && table.Link.Slot == c.Lost.Sets[0].Slot && o.Text(table.Link.Slot) == ""
+	})
+}
+
 // judgeConflict requires a reason for a conflict, and that both its authors are told.
 func (r *record) judgeConflict(c *conflict) {
 	r.tally.Conflicts++
@@ -122,7 +130,7 @@ func (r *record) judgeConflict(c *conflict) {
 			r.fail("P12", "%v is said to have strayed at the item %s, and has not", lost, c.Item)
 		}
 	case lost == won:
-		if !lost.isDoubtful {
+		if !lost.isDoubtful && !r.isAboutOrphan(lost, c) {
 			r.fail("P12", "%v is in doubt, although its bases were what its author saw: %s", lost, r.describeDoubt(lost, c))
 		}
 	case c.Kind == lens.Hidden && c.Item == "":

@@ -120,8 +120,8 @@ func (s step) heeds(f *fieldWatch, cut *lens.Hop, c change) (surely, perhaps boo
 		return catalog.IsAncestor(version, other.by.version) && !s.by.saw(other.by, c.slot)
 	}
 	surely = !catalog.Withdrawn(version) || catalog.IsAncestor(version, s.by.version) ||
-		slices.ContainsFunc(f.standing, func(p piece) bool { return isMissed(p.change) })
-	return surely, surely || slices.ContainsFunc(f.writes, isMissed)
+		slices.ContainsFunc(f.standing, func(p piece) bool { return isMissed(p.change) && !hasPiece(c.base, p.text) })
+	return surely, surely || s.by.Program || slices.ContainsFunc(f.writes, isMissed)
 }
 
 // mergesText reports whether a slot merges as text, or sets one that does.

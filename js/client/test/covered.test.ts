@@ -88,7 +88,7 @@ const CASES = {
     { extra: { a: 3, b: 0 } },
     true,
   ],
-  "a part that waits for her verdict to show": [
+  "a part that shows beside her edit": [
     1,
     { address: "Oak, York" },
     { address: "Elm, Hull" },
@@ -110,9 +110,8 @@ test.each(Object.keys(CASES).flatMap((name) => [[name, true] as const, [name, fa
     await ana.jobs.update("j", second);
     const lost = await release();
     expect(ana.db.rejected).toHaveLength(Number(rejected));
-    // The lost side of a whole has the record's other parts as they now are.
-    const value = name.includes("waits") && !rejected ? ["Oak, Hull"] : Object.values(theirs);
-    expect([...new Set(lost)]).toEqual(isLost ? value : []);
+    const sawIt = name.includes("shows beside") && !rejected;
+    expect([...new Set(lost)]).toEqual(isLost && !sawIt ? Object.values(theirs) : []);
   },
 );
 

@@ -158,12 +158,21 @@ export const markOf = (tag) => ({ id: `mark-${tag.split("#")[0]}`, title: tag })
 /** The tag among the ops of an edit, as the log or the SDK shows them. */
 export const tagIn = (ops) => ops.find((op) => op.id.startsWith("mark-"))?.set?.title;
 
-/** The text of a write with the parts that have changed since its base, unless it changes one of those too. */
+/** Whether a text differs from a base only by new pieces between the same separators. An accession is cut by a pattern instead. */
+function keepsPlaces(fact, base, text) {
+  const [old, pieces] = [base, text].map((each) => each.split(WHOLES.get(fact).between));
+  const isInPlace = (piece, i) => piece === old[i] || !old.includes(piece);
+  return fact !== "accession" && pieces.length === old.length && pieces.every(isInPlace);
+}
+
+/** The text of a write with the present value of each part that it leaves alone, unless it clashes and pieces may have moved. */
 function besideOthers({ fact, base, value }, present) {
   if ([base, value, present].some((text) => typeof text !== "string")) return value;
   const [was, is, theirs] = [base, value, present].map((text) => replaced({}, fact, text));
-  const others = WHOLES.get(fact).parts.filter((part) => was[part] !== theirs[part]);
-  if (others.some((part) => was[part] !== is[part])) return value;
+  const changed = WHOLES.get(fact).parts.filter((part) => was[part] !== theirs[part]);
+  const others = changed.filter((part) => was[part] === is[part]);
+  const mayClash = [value, present].every((text) => keepsPlaces(fact, base, text));
+  if (others.length < changed.length && !mayClash) return value;
   const whole = others.reduce((facts, part) => replaced(facts, part, theirs[part]), is)[fact];
   return whole === null || whole === present ? value : whole;
 }
