@@ -142,3 +142,59 @@ knownBug(
     assert.equal((await w.get(2, "jobs", "j")).minutes, 62, "the sum has another start");
   },
 );
+
+const last = (side) => `bindings.filter(b, b.side == "${side}").map(b, b.target).last()`;
+const BINDINGS = [
+  {
+    convert: "jobs",
+    from: ["start", "end"],
+    to: { bindings: { type: "array", of: { side: "string", target: "string" } } },
+    up: '[{"side": "start", "target": start}, {"side": "end", "target": end}].filter(b, b.target != null)',
+    down: { start: last("start"), end: last("end") },
+  },
+  "{extract: jobs.bindings, parent: job, key: side}",
+];
+
+for (const isRedone of [false, true])
+  story(
+    `an old app's value ${isRedone ? "conflicts with" : "stands over"} a row that it had replaced`,
+    async () => {
+      const w = await World.start([
+        "{create: jobs, fields: {start: string, end: string}}",
+        BINDINGS,
+      ]);
+      await w.post(1, job("create", { start: "Leeds" }));
+      const [bo, ana] = [await w.device(1), await w.device(2)];
+      w.backup();
+      await ana.s.bindings.create({ job: "j", side: "start", target: "York" });
+      await ana.s.bindings.create({ job: "j", side: "end", target: "Bath" });
+      await w.settle();
+      await bo.s.jobs.update("j", { start: "Hull" });
+      await w.settle();
+      for (const user of w.devices) user.off();
+      await w.restore();
+      await bo.sync();
+      const via = { job: "j", side: "via", target: "Ely" };
+      if (isRedone) await w.post(2, { op: "create", collection: "bindings", id: "b", set: via });
+      await w.settle();
+      if (isRedone) {
+        assert.deepEqual(
+          (await w.conflicts(1)).map(({ lost }) => lost.value),
+          ["Hull"],
+        );
+        return assert.ok(ana.s.bindings.list().some(({ target }) => target === "Ely"));
+      }
+      const { start, end } = bo.s.jobs.get("j");
+      const rows = ana.s.bindings.list().map(({ target }) => target);
+      assert.deepEqual([start, end, rows.toSorted()], ["Hull", "Bath", ["Bath", "Hull"]]);
+      await released(w);
+    },
+  );
+
+knownBug("a formula's last child is the same after a restore", /another is last/, async () => {
+  const w = await World.start([JOBS, "{add: jobs.visitor, type: string, from: visits.who.last()}"]);
+  await w.post(1, job("create", {}));
+  const add = (who) => (s) => s.jobs.update("j", ({ visits }) => void visits.push({ who }));
+  await returnInReverse(w, 2, add("Al"), add("Bo"));
+  assert.equal((await w.get(2, "jobs", "j")).visitor, "Bo", "another is last");
+});

@@ -70,3 +70,43 @@ func (s *step) dismissFollowed() {
 		}
 	}
 }
+
+// underLaterWholes revises the result of a returning write to items, so that it changes no value beyond a convert which somebody
+// has written who had seen it.
+func (s *step) underLaterWholes(f *compiledField, scene *array.Scene, result array.Result) array.Result {
+	if len(s.by.Former) == 0 || s.writesFromNote() {
+		return result
+	} else if s.decision != nil && s.note.items == "" {
+		s.noteLaterWholes(f)
+	}
+	if s.note.items != "" {
+		n := decodeItemNote(s.note.items)
+		for i := 0; i < len(n.lands) && f.has(n.slot); i++ {
+			result = f.items.Repeat(scene, result, s.t.Slot(n.lands[i].Slot), n.by)
+		}
+	}
+	return result
+}
+
+// noteLaterWholes notes the slots of such values, without the values, and the last op that has written one.
+func (s *step) noteLaterWholes(f *compiledField) {
+	if !slices.ContainsFunc(f.slots, f.items.IsBeyondConvert) {
+		return
+	}
+	n := itemNote{slot: f.id(0)}
+	entries, _ := s.turnsAt(f)
+	for _, e := range entries {
+		later := e.actor()
+		for i := 0; e.op != nil && i < len(e.op.Writes) && s.by.Turn().Before(later.Turn()); i++ {
+			slot := e.op.Writes[i].Slot
+			if view := later.View(s.lineage, aboutSlot(slot)); !f.has(slot) || !f.items.IsBeyondConvert(s.t.Slot(slot)) || !view.Saw(s.by) {
+				continue
+			} else if n.by = later; !slices.ContainsFunc(n.lands, func(w lens.Write) bool { return w.Slot == slot }) {
+				n.lands = append(n.lands, lens.Write{Set: lens.Set{Slot: slot, Value: encode(nil)}})
+			}
+		}
+	}
+	if n.by != nil {
+		s.note.items = n.encode()
+	}
+}

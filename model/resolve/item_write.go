@@ -50,7 +50,7 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	write := s.itemWrite(w, scene.Now)
 	write.MeetsWhole = s.meetsWhole(own, w.Slot)
 	if f.items.Has(write.Slot) {
-		s.adopt(f, own, w, f.items.Write(scene, write))
+		s.adopt(f, own, w, s.underLaterWholes(f, scene, f.items.Write(scene, write)))
 		return
 	} else if result, ok := f.items.Merge(scene, write); ok {
 		s.adopt(f, own, w, result)
