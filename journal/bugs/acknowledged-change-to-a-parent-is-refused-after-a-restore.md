@@ -6,8 +6,8 @@
 
 **Cause.** [The new test of a changed parent's children](parent-leaves-its-child-invalid.md) met the visit as the backup had it.
 
-**Fix.** An edit that was applied before a restore has had that test, and is spared it.
+**Fix.** We first spared that test to an edit that says it was applied before a restore. [That left the child invalid](returning-claim-leaves-a-child-invalid.md), so the edit is now [held until the child's has returned](rule-refuses-an-edit-that-returns-early.md).
 
 **Test.** [rules-that-read-a-parent.test.js](../../lab/bugs/rules-that-read-a-parent.test.js).
 
-**Cost.** By reasoning, the visit is invalid until Bo returns. And in a restored cluster, a modified client could escape this one test by claiming that its edit returns.
+**Cost.** Ana's edit is listed as held until Bo returns.

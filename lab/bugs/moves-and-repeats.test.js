@@ -293,3 +293,27 @@ story("a held edit is released although an earlier one waits for a quarantined s
   await w.quarantine(OTHER, false);
   await w.until(async () => (await there(w, "records/jobs/moving?version=1")).status === "done");
 });
+
+story("the drag of an entry whose create is held is held with it", async () => {
+  const w = await World.start([JOBS]);
+  await w.post(
+    1,
+    op("create", "jobs", "j", { title: "Pump", readings: [{ id: "a" }, { id: "b" }] }),
+  );
+  w.publishRules(1, {
+    name: "broken",
+    collection: "jobs",
+    on: "update",
+    allow: "int(after.title) > 0",
+  });
+  const ana = (await w.device(1)).off();
+  await ana.s.jobs.update("j", ({ readings }) => void readings.push({ id: "c" }));
+  await ana.s.jobs.update("j", ({ readings }) => void readings.unshift(readings.pop()));
+  await ana.sync();
+  w.publishRules(1);
+  await w.until(() => ana.db.rejected.length === 0);
+  assert.deepEqual(
+    (await w.get(1, "jobs", "j")).readings.map(({ id }) => id),
+    ["c", "a", "b"],
+  );
+});

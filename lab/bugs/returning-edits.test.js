@@ -240,3 +240,30 @@ story(
     assert.equal((await w.get(1, "jobs", "k")).status, "done");
   },
 );
+
+story("a pending drag waits for a colleague's entry", async () => {
+  const [w, ana, bo] = await start();
+  await change(ana, "j", { visits: [{ id: "a" }, { id: "b" }] });
+  w.backup();
+  await change(ana, "j", ({ visits }) => void visits.push({ id: "c" }));
+  await visit(bo);
+  await bo.s.jobs.update("j", ({ visits }) => void visits.unshift(visits.pop()));
+  await w.restore();
+  await visit(bo, ana);
+  await released(w, bo);
+  assert.equal(await order(w), "c a b");
+});
+
+story("the pending drag of an erased entry holds nothing up", async () => {
+  const [w, , bo] = await start();
+  await change(bo, "j", { visits: [{ id: "a" }, { id: "b" }, { id: "c" }] });
+  await bo.s.jobs.update("j", (job) => {
+    job.status = "done";
+    job.visits.unshift(job.visits.pop());
+  });
+  await w.http("records/visits/c/erase?version=2", {});
+  w.backup();
+  await w.restore();
+  await visit(bo);
+  assert.deepEqual([await order(w), (await w.get(1, "jobs", "j")).status], ["a b", "done"]);
+});

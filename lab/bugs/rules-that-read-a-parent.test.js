@@ -45,6 +45,7 @@ story("a change to a parent returns after a restore, ahead of the one to its chi
   bo.off();
   await w.restore();
   await ana.sync();
+  assert.equal((await w.get(1, "jobs", "j")).most, 100, "the child is invalid meanwhile");
   await bo.sync();
   await w.until(() => ana.db.rejected.length === 0);
   const { most, visits } = await w.get(1, "jobs", "j");

@@ -17,7 +17,7 @@ var AnyReturn = lens.Key{ID: "any"}
 // awaitItem rejects the returning move of an item that neither of its records has ever had, if the caller can hold it.
 func (d *decision) awaitItem() *lens.Error {
 	move, from := d.op.Move, d.op.Key
-	if d.edit.AwaitsReturn == nil || !WasApplied(d.op) || !d.isFromBeforeRestore() {
+	if d.edit.AwaitsReturn == nil || !WasApplied(d.op) || !d.edit.IsFromBeforeRestore(d.op) {
 		return nil
 	}
 	trace := d.find(from, move.Slot, move.Item)

@@ -39,18 +39,18 @@ func (d *decision) checkExpiredParents() *lens.Error {
 	return nil
 }
 
-// isFromBeforeRestore reports whether a device made the present op on a copy from another epoch, and nobody has retried or applied it since.
-func (d *decision) isFromBeforeRestore() bool {
-	op, read, isHeld := d.op, d.op.Seen.Cursor.Epoch, d.edit.First != 0
-	isVouchedFor := d.edit.IsReapplied || !isHeld && op.Again != nil && op.Again.First.Position == 0
-	return read != 0 && read != d.by.Epoch && !op.Program && !op.Provisional && !isVouchedFor
+// IsFromBeforeRestore reports whether a device made one of the ops on a copy from another epoch, and nobody has retried or applied it since.
+func (e *Edit) IsFromBeforeRestore(op *lens.Op) bool {
+	read, isHeld := op.Seen.Cursor.Epoch, e.First != 0
+	isVouchedFor := e.IsReapplied || !isHeld && op.Again != nil && op.Again.First.Position == 0
+	return read != 0 && read != e.Stamp.Epoch && !op.Program && !op.Provisional && !isVouchedFor
 }
 
 // checkSuccessors rejects an op from before a restore, if a record that it names has been created anew since. Only a create that
 // returns from the lost history is surely of the record that its author meant. Whoever retries or applies the op then vouches for that.
 func (d *decision) checkSuccessors() *lens.Error {
 	op, read := d.op, d.op.Seen.Cursor.Epoch
-	if !d.isFromBeforeRestore() {
+	if !d.edit.IsFromBeforeRestore(d.op) {
 		return nil
 	}
 	isNew := func(create *field.Actor) bool {

@@ -27,8 +27,6 @@ type Judge struct {
 	// Claims are those of the writer's token. An admin is bound only by the rules about values.
 	Claims map[string]any
 	Admin  bool
-	// WasApplied says that the edit returns after a restore. The edits to children on which it rested may have yet to, so those are not tested.
-	WasApplied bool
 
 	steps   int                  // how much work is left to the edit, in the steps of package expr
 	touched map[lens.Key]version // the records as the ops so far have left them
@@ -114,9 +112,7 @@ func (j *Judge) Edit(ops []lens.Op, effects []lens.Effect, edit lens.Stamp) Verd
 		j.judge(&outer)
 		j.judgeParents(&outer)
 	}
-	if !j.WasApplied {
-		j.judgeChildren()
-	}
+	j.judgeChildren()
 	return j.verdict
 }
 

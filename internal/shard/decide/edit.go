@@ -253,12 +253,13 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 	w.repair(true)
 	w.place(e)
 	ops, rejected := w.edit.Ops, w.standing.rejected
-	return w.resolver.Decide(w.marks, &resolve.Edit{
+	edit := &resolve.Edit{
 		Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, Rejections: w.rejections, Expired: w.expired(),
 		IsReapplied:      w.run.Redo != nil && !w.run.Redo.Held,
-		AwaitsReturn:     func(key lens.Key) bool { return w.holdOfCreate(e, key) == lens.RecordMissing },
 		FollowsRejection: func(op int, _ schema.Slot) bool { return ops[op].Seen.Cursor.Position < rejected },
-	})
+	}
+	edit.AwaitsReturn = func(key lens.Key) bool { return w.holdOfCreate(e, key) != "" || w.mayReturn(edit, key) }
+	return w.resolver.Decide(w.marks, edit)
 }
 
 // repair decides the histories of the edit's records again, if a lens that resolved them has been amended, and logs the results.
@@ -324,7 +325,6 @@ func (w *work) obeyRules(isJudged bool, effects []lens.Effect) *lens.Error {
 			w.judge.Claims, _ = w.request.Claims.Decode().(map[string]any)
 		}
 	}
-	w.judge.WasApplied = w.hasReturned() && resolve.WasApplied(&w.edit.Ops[0]) && len(w.tx.Epochs()) > 1
 	if verdict := w.judge.Edit(w.edit.Ops, effects, w.stamp); verdict.Code != "" {
 		return &lens.Error{Code: verdict.Code, Reason: verdict.Reason}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -148,4 +149,11 @@ func (w *work) awaitsReturn(e *edit, problem *lens.Error) *lens.Error {
 // predatesRestore reports whether a device made an op on a copy from an earlier epoch, whose records may have been lost.
 func (w *work) predatesRestore(op *lens.Op) bool {
 	return !op.Program && op.Seen.Cursor.Epoch != 0 && op.Seen.Cursor.Epoch != w.tx.Epoch()
+}
+
+// mayReturn reports whether a record that an edit lacks may be a colleague's, which a restore has lost.
+func (w *work) mayReturn(edit *resolve.Edit, key lens.Key) bool {
+	return slices.ContainsFunc(edit.Ops, func(op lens.Op) bool {
+		return op.Key == key && op.Needs.IsZero() && edit.IsFromBeforeRestore(&op) && !w.isErased(op.Address)
+	})
 }
