@@ -2,6 +2,7 @@ package lens
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -16,6 +17,7 @@ type Translator struct {
 	below    map[schema.Slot][]schema.Link // see [Translator.Below]
 	bonds    bonds
 	head     uint32
+	earlier  sync.Map // by revision: see [Translator.At]
 }
 
 // A version is a [schema.Version], compiled.

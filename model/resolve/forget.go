@@ -132,7 +132,7 @@ func (e *entry) closedUnder(r *Record) []lens.ConflictID {
 }
 
 // resolvedSlots returns the slots in which an entry's cells are not its writes, or in which it replaced a value of some earlier cells
-// that was not its base. Another lens might have merged the two.
+// that was not its base. Another lens might have merged the two. So it is with an increment of a figure that came through a lens.
 func (res *Resolver) resolvedSlots(e *entry, before []lens.Cell) []schema.Slot {
 	slots := slices.Clone(e.effect.Omitted)
 	for i := range e.effect.Cells {
@@ -143,7 +143,9 @@ func (res *Resolver) resolvedSlots(e *entry, before []lens.Cell) []schema.Slot {
 		s, isRival := res.t.Slot(w.Slot), func(c lens.Cell) bool { return res.sameField(c.Slot, w.Slot) }
 		if s == nil || len(s.Field()) == 1 || w.Base == "" || slices.Contains(slots, w.Slot) || !slices.ContainsFunc(before, isRival) {
 			continue
-		} else if encode(res.t.FoldField(s, before)[s.Index].Value) != w.Base.Apply(w.Value) {
+		}
+		isOtherForm := func(c lens.Cell) bool { return c.Slot != w.Slot && isRival(c) }
+		if w.Increment && slices.ContainsFunc(before, isOtherForm) || encode(res.t.FoldField(s, before)[s.Index].Value) != w.Base.Apply(w.Value) {
 			slots = append(slots, w.Slot)
 		}
 	}

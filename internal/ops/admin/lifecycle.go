@@ -34,12 +34,18 @@ func (c *Client) Impact(ctx context.Context, version uint32) (model.Impact, erro
 
 // Unrepaired returns all the records that an amendment of a version cannot repair.
 func (c *Client) Unrepaired(ctx context.Context, version uint32) (all []model.Unrepaired, _ error) {
+	isListed := map[model.Unrepaired]bool{}
 	for after := new(string); after != nil; {
 		page, err := Get[model.UnrepairedRecords](ctx, c, about("unrepaired", version, *after))
 		if err != nil {
 			return nil, err
 		}
-		all, after = append(all, page.Unrepaired...), page.Next
+		for _, record := range page.Unrepaired {
+			if !isListed[record] {
+				all, isListed[record] = append(all, record), true
+			}
+		}
+		after = page.Next
 	}
 	return all, nil
 }

@@ -64,6 +64,10 @@ type incident struct {
 	wrong              []function
 	// spoiled has a slot of each of them, and the figures whose formulas read those.
 	spoiled []schema.Slot
+	// amendments are the revisions of all of the version's.
+	amendments []uint64
+	// references are all those to entities, and misdirected those that depend on a wrong function.
+	references, misdirected []reference
 }
 
 // A function is a lens or a formula, as far as a review needs to know it.
@@ -115,7 +119,7 @@ func incidentOf(t *lens.Translator, version uint32) incident {
 		if e.Kind == schema.Publish {
 			in.published, in.wrong = e.Revision, functions
 		} else {
-			in.amended = e.Revision
+			in.amended, in.amendments = e.Revision, append(in.amendments, e.Revision)
 			in.wrong = slices.DeleteFunc(slices.Clone(earlier), func(f function) bool {
 				return slices.ContainsFunc(functions, func(kept function) bool { return kept.source == f.source })
 			})
@@ -126,6 +130,8 @@ func incidentOf(t *lens.Translator, version uint32) incident {
 		in.spoiled = append(in.spoiled, f.slots[0])
 	}
 	in.spoiled = resolve.WithDependents(t, in.spoiled)
+	in.references = referencesToEntities(catalog)
+	in.misdirected = slices.DeleteFunc(slices.Clone(in.references), func(r reference) bool { return !in.isSpoiled(r) })
 	return in
 }
 
@@ -133,6 +139,9 @@ func incidentOf(t *lens.Translator, version uint32) incident {
 func (in *incident) suspicion(version uint32, ops []lens.Op) (why model.Suspicion) {
 	hasFunction := slices.Contains(in.line, version)
 	for _, op := range ops {
+		if in.namesFormerEntity(&op) {
+			why = model.Saw
+		}
 		for _, f := range in.wrong {
 			if in.t.Catalog().Slot(f.slots[0]).Table != op.Table {
 				continue

@@ -28,9 +28,17 @@ type Listed struct {
 	Next    *Place
 }
 
+func (page *Listed) add(v *space.View, key lens.Key) {
+	collection := v.Translator().Catalog().Version(key.Table.Version()).TableBySlot(key.Table).Collection()
+	if record := (model.Unrepaired{Space: v.Name(), Collection: collection, ID: strings.Clone(key.ID)}); !slices.Contains(page.Records, record) {
+		page.Records = append(page.Records, record)
+	}
+}
+
 // Unrepaired lists the records with a write that was decided with a wrong lens of a version, and that has since left the record's
 // history. No clock can rule that out, since a busy space drops its histories early. It also lists those in which a revert may have
-// worked out a write with such a lens. [Review] says which lenses are wrong.
+// worked out a write with such a lens, and the entities that an amendment has parted from their records, which another page may repeat.
+// [Review] says which lenses are wrong.
 var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *space.Reader, q Inquiry) (page Listed, _ error) {
 	in, catalog, deadline := incidentOf(r.Translator(), q.Version), r.Translator().Catalog(), time.Now().Add(maxSweep)
 	var tables []schema.Slot
@@ -47,10 +55,12 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 		v := r.Space(name)
 		for key := range v.Keys(after) {
 			if slices.Contains(tables, key.Table) && in.hasDecided(v.Whole(key)) {
-				collection := catalog.Version(key.Table.Version()).TableBySlot(key.Table).Name
-				page.Records = append(page.Records, model.Unrepaired{Space: name, Collection: collection, ID: strings.Clone(key.ID)})
+				page.add(v, key)
 			}
-			if len(page.Records) == maxUnrepaired || time.Now().After(deadline) {
+			for _, entity := range in.strandedBy(v, key) {
+				page.add(v, entity)
+			}
+			if len(page.Records) >= maxUnrepaired || time.Now().After(deadline) {
 				page.Next = &Place{Shard: q.After.Shard, Space: name, Table: key.Table, ID: strings.Clone(key.ID)}
 				return page, nil
 			}
@@ -59,10 +69,10 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 	return page, nil
 }}
 
-// hasDecided reports whether a wrong lens may have had a part in a live record's expired ops, in a revert of it,
-// or in a figure that an increment has fixed.
+// hasDecided reports whether a wrong lens may have had a part in a record's expired ops, in a revert of it,
+// or in a figure that an increment has fixed. A deleted record counts, since it may be restored.
 func (in *incident) hasDecided(record *resolve.Record) bool {
-	return record.Public().IsLive() && (in.wasWrongFor(record.Outlived()) || in.wasWrongFor(record.RevertedAcross(in.t)) ||
+	return record.Public().Exists() && (in.wasWrongFor(record.Outlived()) || in.wasWrongFor(record.RevertedAcross(in.t)) ||
 		in.wasWrongFor(record.StartedForGood(in.t)))
 }
 

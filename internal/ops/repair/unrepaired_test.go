@@ -118,3 +118,37 @@ func TestARecordThatWasRevertedAcrossTheWrongLensIsListedWithOrWithoutItsHistory
 	s.dropHistories()
 	s.expectAllListed()
 }
+
+func TestADeletedRecordIsListed(t *testing.T) {
+	s := newBusySpace(t, " ")
+	s.race("Elm, Ely", "Elm, York", "Oak, Ely")
+	s.dropHistories()
+	s.write("cleaner", 1, lens.NamedOp{Op: "delete"})
+	s.expectAllListed()
+}
+
+func TestAnIncrementWithoutItsHistoryIsListedIfItCrossedTheWrongLens(t *testing.T) {
+	metres := func(scale string) model.File {
+		return model.File{Name: "004.yaml", Source: fmt.Sprintf(
+			"{version: 4, steps: [{convert: jobs, from: [cm], to: {m: number}, up: {m: cm / %s}, down: {cm: m * %[1]s}}]}", scale)}
+	}
+	for _, c := range []struct {
+		version uint32
+		field   string
+		base    float64
+		listed  int
+	}{{3, "cm", 100, 0}, {4, "m", 10, jobs}} {
+		t.Run(c.field, func(t *testing.T) {
+			s := newBusySpace(t, ", ")
+			sum := model.File{Name: "003.yaml", Source: "{version: 3, steps: [{add: jobs.cm, type: number, merge: sum}]}"}
+			must.Get(s.operator.Publish(t.Context(), sum, metres("10.0")))
+			s.write("cy", 3, lens.NamedOp{Op: "update", Set: map[string]any{"cm": 100}})
+			s.write("ana", c.version, lens.NamedOp{Op: "update", Set: map[string]any{c.field: c.base + 1}, Base: map[string]any{c.field: c.base}})
+			s.dropHistories()
+			must.Get(s.operator.Amend(t.Context(), metres("100.0")))
+			if listed := must.Get(s.operator.Unrepaired(t.Context(), 4)); len(listed) != c.listed {
+				t.Errorf("%d jobs are listed, and not %d", len(listed), c.listed)
+			}
+		})
+	}
+}
