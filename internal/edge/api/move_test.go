@@ -273,6 +273,15 @@ func TestMoves(t *testing.T) {
 			verdicts("forbidden", "forbidden", "forbidden")
 	})
 
+	run("a later cut covers an entry that was added after both moves", func(s *server, a, b, c string) {
+		contractor := s.desk("contractor", a)
+		contractor.send(1, create("x", `{"title": "Pump"}`))
+		s.tour("x", a, b, c)
+		contractor.send(1, photo("p", "x", "")).verdicts("applied")
+		s.do("POST", "/v1/spaces/"+b+"/records/inspections/x/move?version=1", fmt.Sprintf(`{"to": %q, "cutOff": true}`, c)).has(`{"cutOff": true}`)
+		contractor.send(1, op("delete", "inspections.photos", "p", "")).verdicts("forbidden")
+	})
+
 	run("to apply an edit again restores its record where it now is", func(s *server, a, b, _ string) {
 		s.desk("ana", a).send(1, create("x", `{"title": "Pump"}`), photo("p", "x", ""), op("delete", "inspections.photos", "p", ""),
 			op("update", "inspections.photos", "p", `{"caption": "rust"}`)).verdicts("applied", "applied", "applied", "record_deleted")

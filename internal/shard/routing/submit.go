@@ -74,9 +74,20 @@ func (s *Submission) Price() time.Duration {
 // the last outcome is not Decided or there is an error. Runs that it leaves without an outcome may
 // have been decided all the same, in whole or in part.
 func (c *Client) Submit(ctx context.Context, s Submission) ([]wire.Outcome, error) {
+	ctx, cancel := untilPaid(ctx, s.Account)
+	defer cancel()
 	k := carrier{Client: c, Submission: &s, rest: s.Runs}
 	err := k.stepWhile(ctx, func() bool { return true })
 	return k.outcomes, err
+}
+
+// untilPaid returns a context that only its deadline ends, if an account with limits is to pay for the work. The leader's answer has the
+// price, so a caller who hung up before that would never be charged.
+func untilPaid(ctx context.Context, account *budget.Account) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok && account.Subject() != "" {
+		return context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	}
+	return ctx, func() {}
 }
 
 // A carrier takes one submission to its leaders. It stores nothing, so it may stop at any step, and may race with its twins.

@@ -1,0 +1,13 @@
+# Small edits to large values escaped the budget if their caller hung up
+
+**Found by** an independent test of the core.
+
+**How it showed.** One token added single tags to sets of 40,000, in 48 spaces at once, and gave up on each request after 500 ms. It held 4.4 of five cores, and another group's ack p99 was 2.4 s.
+
+**Cause.** The work of a small request is charged from the leader's answer, for which the node did not wait once the caller had gone.
+
+**Fix.** The node waits for that answer, within the request's deadline, and keeps the subject's turn meanwhile. A subject's first burst is still allowed, and gave a p99 of 456 ms in that test.
+
+**Test.** [hangup_test.go](../../internal/shard/routing/hangup_test.go).
+
+**Cost.** An edit whose caller has hung up is more often applied.
