@@ -55,8 +55,24 @@ func (s *Service) withLists(ctx context.Context, work func(ctx context.Context, 
 
 func noteName(encoded []byte) string { return fmt.Sprintf("%.16x.json", sha256.Sum256(encoded)) }
 
+// A storedNote has the fates of files apart, since release 0.2 takes all that is under Erased for records and fields.
+type storedNote struct {
+	model.Note
+	Files []model.Erasure `json:"files,omitempty"`
+}
+
+func decodeNote(encoded []byte, note *model.Note) error {
+	var stored storedNote
+	err := json.Unmarshal(encoded, &stored)
+	stored.Erased = append(stored.Erased, stored.Files...)
+	*note = stored.Note
+	return err
+}
+
 func (s *Service) putNote(ctx context.Context, folder, name string, note model.Note) error {
-	encoded, _ := json.Marshal(note) // it has only text, times and whole numbers
+	stored := storedNote{note, slices.DeleteFunc(slices.Clone(note.Erased), func(e model.Erasure) bool { return e.File == "" })}
+	stored.Erased = slices.DeleteFunc(slices.Clone(note.Erased), func(e model.Erasure) bool { return e.File != "" })
+	encoded, _ := json.Marshal(stored) // it has only text, times and whole numbers
 	hash := fmt.Sprintf("%x", sha256.Sum256(encoded))
 	return s.Store.Put(ctx, folder+"/"+cmp.Or(name, noteName(encoded)), bytes.NewReader(encoded), int64(len(encoded)), hash)
 }
@@ -124,7 +140,7 @@ func Noted(ctx context.Context, store filestore.Store, cluster uint64) ([]model.
 				return fmt.Errorf(unread, path, err)
 			} else if name == sinceNote {
 				_ = json.Unmarshal(data.Bytes(), &notes[i]) // without it, the lists only count as incomplete
-			} else if name != noteName(data.Bytes()) || json.Unmarshal(data.Bytes(), &notes[i]) != nil {
+			} else if name != noteName(data.Bytes()) || decodeNote(data.Bytes(), &notes[i]) != nil {
 				damage[i] = fmt.Errorf(unread, path, ErrDamagedNote)
 			}
 			return nil

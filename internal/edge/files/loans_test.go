@@ -1,13 +1,17 @@
 package files_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 // startLending has the crew lend a file that only the other space's job z still names.
@@ -49,4 +53,22 @@ func TestALenderThatIsToldAsItSparesAFileJudgesItAgain(t *testing.T) {
 	s.judge(crew, f)
 	s.erase(other, "z")
 	s.reads(crew, f, "erased")
+}
+
+func TestAnEntitysCopyKeepsItsFileIfTheOriginalIsErasedAtOnce(t *testing.T) {
+	s := start(t, 1, files.Options{}, func(config *node.Config) {
+		const steps = `[{extract: jobs, key: title, into: customers, reference: customer}, {add: customers.contract, type: file}]`
+		config.Migrations = append(config.Migrations, must.Get(migration.Parse("3.yaml", fmt.Appendf(nil, "{version: 3, steps: %s}", steps))))
+	})
+	f, operator := s.put(crew, newFile(100)), admin.New(s.nodes[0].URL, s.operator().token)
+	s.write(1, 0, "create", "x", fields{"title": "Wile"})
+	var customers struct{ Records []struct{ ID string } }
+	answer, _ := s.call(0, "GET", "/v1/spaces/"+crew+"/records/customers?version=3", nil)
+	must.Do(t, json.Unmarshal(answer, &customers))
+	sign := lens.NamedOp{Op: "update", Collection: "customers", ID: customers.Records[0].ID, Set: fields{"contract": f.String()}}
+	must.Get(operator.Submit(s.ctx, crew, model.Edits{Version: 3, Writer: "office", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{sign}}}}))
+	s.move("x", crew, other)
+	must.Get(operator.EraseRecord(s.ctx, crew, "customers", sign.ID, 3, model.Erase{}))
+	s.chores()
+	s.reads(other, f, "")
 }

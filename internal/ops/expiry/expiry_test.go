@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -116,6 +118,22 @@ func TestADeletedRecordGoesWithItsListsOnceItIsOldAndNotAmongTheLatest(t *testin
 	r.deleted("youngest", nil)
 	r.pass(2)
 	r.expectJobs(3, "live", "young", "youngest")
+}
+
+// Once the log is trimmed, nothing else leads from the job's erasure to that file.
+func TestAnEntryThatExpiresLeavesItsFilesToItsParent(t *testing.T) {
+	r, photo := start(t, Config{keptDeletes: 1}), schema.FileRef{Hash: strings.Repeat("a", schema.HashDigits), Size: 1}
+	r.Do(crew, func(tx *lead.Tx) { files.Put(tx, files.File{Hash: photo.Hash, Generation: 1}) })
+	r.create("jobs", "j", map[string]any{"photos": []any{map[string]any{"id": "p", "url": photo.String()}}})
+	r.write(lens.Key{Table: r.translator.Catalog().Version(1).Table("jobs.photos").Slot, ID: "p"}, lens.DeletedSlot, lens.True)
+	r.deleted("latest", nil)
+	r.pass(aRetention)
+	r.expectJobs(2, "j", "latest")
+	r.View(crew, func(v *space.View) {
+		if notes := slices.Collect(erase.FormerFiles(v, lens.Address{Key: r.job("j")})); len(notes) != 1 || notes[0].Hash != photo.Hash {
+			t.Errorf("the job's former files are %v", notes)
+		}
+	})
 }
 
 func TestADeletedRecordStaysWhileItHidesAnything(t *testing.T) {

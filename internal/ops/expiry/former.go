@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -95,5 +96,19 @@ func (n *notes) addOp(op *lens.Op, sender string) {
 func (n *notes) add(former []erase.FormerFile) {
 	for _, f := range former {
 		n.writes = append(n.writes, f.Put)
+	}
+}
+
+// bequeath notes the former files of a record that is about to go under its parents too, whose erasure would not find it.
+func bequeath(tx *lead.Tx, k lens.Key) {
+	record := tx.Record(k.Table, k.ID)
+	for _, f := range slices.Collect(erase.FormerFiles(tx.View, lens.Address{Key: k, Home: record.Home})) {
+		for _, link := range tx.Translator().BoundAbove(k.Table) {
+			parent := lens.Key{Table: link.Table, ID: record.Text(link.Slot)}
+			if owner, _ := seat.Read(tx.View, parent).Owner(); parent.ID != "" {
+				f.Address = lens.Address{Key: parent, Home: owner.Home}
+				f.Put(tx)
+			}
+		}
 	}
 }

@@ -122,6 +122,11 @@ func (s *sweep) announce(records []lens.Key, effectsOn func(*space.View, *family
 			for _, k := range some {
 				effects = append(effects, effectsOn(tx.View, tables, k)...)
 			}
+			for i := range effects {
+				if effects[i].Kind == lens.Drop {
+					bequeath(tx, effects[i].Record.Key)
+				}
+			}
 			for part := range slices.Chunk(effects, maxEntryEffects) {
 				tx.Append(new(wire.OwnChange(part...)))
 			}

@@ -107,3 +107,13 @@ func Lend(tx *lead.Tx, body string) {
 		}
 	}
 }
+
+// LendCopied marks those of some files that the space has, as a move copies a record which names them and stays.
+func LendCopied(tx *lead.Tx, mentions Mentions) {
+	for hash := range mentions {
+		if f := Read(tx.View, hash); f.Generation != 0 && !f.IsLent {
+			f.IsLent = true
+			Put(tx, f)
+		}
+	}
+}

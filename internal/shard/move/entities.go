@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -134,4 +137,9 @@ func (p *Parcel) newEntities(v *space.View, position uint64) (puts []lens.Effect
 		puts = append(puts, put)
 	}
 	return puts
+}
+
+// lendFiles keeps an entity's erasure from taking the bytes that its copy has yet to fetch.
+func (p *Parcel) lendFiles(tx *lead.Tx) {
+	files.LendCopied(tx, files.Mentions{}.Add(wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect))))
 }

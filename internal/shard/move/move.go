@@ -111,6 +111,7 @@ func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 	announce(tx, m.Subject, readLink(tx.View, m.To).Begun, effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Freeze}))
 	parcel.Number = tx.Head()
 	begin(tx, parcel.Move, addresses)
+	parcel.lendFiles(tx)
 	return parcel, None
 }
 
@@ -308,6 +309,7 @@ func endMove(tx *lead.Tx) []lens.Address {
 func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left uint64) {
 	parcel := newParcel(tx.View, m)
 	parcel.fill(tx.View, addresses, math.MaxInt)
+	parcel.lendFiles(tx) // entities are not frozen, so they may have more by now
 	isOwn := make([]bool, len(addresses))
 	for i, a := range addresses {
 		isOwn[i] = keepsID(tx.View, a)
