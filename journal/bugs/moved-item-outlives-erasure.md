@@ -21,6 +21,8 @@ A second trial did not look for the item. It replaced the former holder's cells 
 Every one of those edits carried the erased item, since a write has the whole array. With an old app's, in 367 stories of each kind, the item was in the record's cells again. In the other 133, an amendment of a lens no longer repaired the items that stayed, since what had been written was gone.
 So to drop the past does not spare us the search in late edits, and it corrupts the neighbours. We did not keep it either.
 
+Both trials were on the first core. In the second, every version's write has the hidden ids, and [a field of items](field-of-item-cannot-be-erased.md) is erased by rewriting values, so by reading a fix is now possible. It has not been tried. `lens.Redactor` would have to take one item of one record, in ledgers, conflicts, the log, kept edits, departed copies and late edits. Both clients would need a new effect for their cells and queues, behind a capability, and the list of erasures a row for it. An array that a `convert` has made into a text, or that an old version shows as plain values, still has no ids, and would stay refused.
+
 **Test.** `lab/bugs/moved-item-outlives-erasure.test.js`, whose two cases are expected to fail.
 
 **Cost.** To be rid of the values, an admin must erase the former holder too.
