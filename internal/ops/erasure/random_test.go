@@ -2,9 +2,11 @@ package erasure_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -35,6 +37,9 @@ var (
 )
 
 const patience = 15 * time.Second
+
+// scanTries bounds how often a scan of the node's files begins again because one has been replaced under it. Such a scan has seen nothing.
+const scanTries = 20
 
 var (
 	spaces   = []string{"north:a", "south:b", "east:c"}
@@ -271,6 +276,9 @@ func (w *world) check() string {
 		}
 	}
 	marks, err := nodetest.Marks(w.dirs...)
+	for try := 1; try < scanTries && errors.Is(err, fs.ErrNotExist); try++ {
+		marks, err = nodetest.Marks(w.dirs...)
+	}
 	lacking := slices.DeleteFunc(slices.Clone(w.kept), func(mark string) bool { return slices.Contains(marks, mark) })
 	if left := slices.DeleteFunc(marks, func(mark string) bool { return !isGone(mark) }); err != nil || len(left)+len(lacking) > 0 {
 		return fmt.Sprintf("the cluster has %v, and lacks %v (%v)", left, lacking, err)
