@@ -35,7 +35,8 @@ type Edit struct {
 	IsReapplied bool
 	// Expired is the position through which the space's deletes may have expired.
 	Expired uint64
-	// AwaitsReturn, unless nil, reports whether the create of a record is held until something returns after a restore.
+	// AwaitsReturn, unless nil, reports whether a missing record may yet come, since its create is held or a restore has lost it.
+	// A caller that gives it can hold the edit.
 	AwaitsReturn func(lens.Key) bool
 	// Judge, unless nil, is called after each op for each record that it has written. before is nil for a new record.
 	// src is the space with the edit's ops so far. An error rejects the edit.
