@@ -6,8 +6,10 @@
 
 **Cause.** The work of a small request is charged from the leader's answer, for which the node did not wait once the caller had gone.
 
-**Fix.** The node waits for that answer, within the request's deadline, and keeps the subject's turn meanwhile. A subject's first burst is still allowed, and gave a p99 of 456 ms in that test.
+**Fix.** The node waits for that answer, within the request's deadline, and keeps the subject's turn meanwhile. In one run on a very busy machine the node then used 0.5 cores, and the other group's median was 3 ms.
 
-**Test.** [hangup_test.go](../../internal/shard/routing/hangup_test.go).
+**It is still open in part.** The p99 was 845 ms, against 46 ms with padded requests. By reading, the first 48 edits all begin before any is paid for. To have all of a subject's small edits take turns at the leader was not tried.
+
+**Test.** [hangup_test.go](../../internal/shard/routing/hangup_test.go). What is left is expected to fail in [heavy_known_test.go](../../internal/shard/decide/heavy_known_test.go).
 
 **Cost.** An edit whose caller has hung up is more often applied.

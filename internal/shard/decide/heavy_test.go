@@ -12,11 +12,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-func TestASubjectsLargeEditsAreDecidedOneAtATimeEvenIfItHangsUp(t *testing.T) {
+// startSlowEdit has Mallory send an edit of so many bytes, and hang up. The leader works on it until finish is called.
+func startSlowEdit(t *testing.T, size int) (_ *rig, _ func(ctx context.Context, subject, space string, bytes int) bool, finish func()) {
 	r := newRig(t, quota.Default)
 	first, hangUp := context.WithCancel(t.Context())
 	computing, finish := context.WithCancel(t.Context())
-	defer finish()
 	r.decider.SetLower(func(l *decide.Lowering) ([]lens.Op, error) {
 		if l.View.Name() == "a:slow" {
 			hangUp()
@@ -33,8 +33,14 @@ func TestASubjectsLargeEditsAreDecidedOneAtATimeEvenIfItHangsUp(t *testing.T) {
 		_, err := r.Leader.Call(ctx, shardtest.ID, decide.Method, q.Encode())
 		return err == nil
 	}
-	go isDecided(first, "mallory", "a:slow", quota.LargeValueBytes)
+	go isDecided(first, "mallory", "a:slow", size)
 	<-first.Done()
+	return r, isDecided, finish
+}
+
+func TestASubjectsLargeEditsAreDecidedOneAtATimeEvenIfItHangsUp(t *testing.T) {
+	r, isDecided, finish := startSlowEdit(t, quota.LargeValueBytes)
+	defer finish()
 	r.expect(isDecided(t.Context(), "ana", "b:hers", quota.LargeValueBytes), true)
 	r.expect(isDecided(t.Context(), "mallory", "c:small", 10), true)
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)
