@@ -39,3 +39,7 @@ One probe of the first audit also gave up waiting for a request of 40 MB, with a
 ## A rival word that is typed in two edits
 
 `promises-clashes-5` called one conflict needless, in episode 483 of seed 1. One person had cut "pump" and typed other words there in further edits, while another replaced "pump". Those are rival words, but the check knew only rivals that one edit makes. It now allows the conflict if the loser cut the same word, and one of her words stands next to the replacement. It does not require it.
+
+## The children of an unanswered erasure
+
+The seeded check of the upgrade failed once with seed 5, on busy cores. Each of the two clusters listed one id as erased that the other did not, and both ids were their writers' last steps. The data was not kept, so the cause is reasoned: a child's create and its parent's erasure both had no answer, and either may have reached the log first. The check already left out the records of an unanswered request, but it knew an erased child only by its own id. It now leaves out that entry if the parent's erasure had no answer, and prints the unanswered requests.

@@ -42,6 +42,9 @@ function dice(name) {
   return Object.assign(roll, { of: (list) => list[roll(list.length)] });
 }
 
+/** The job of each child that has been sent. */
+const parents = new Map();
+
 /** One person at a desk, who often edits a record as it was some time ago, in the space where it then was. */
 class Writer {
   views = [];
@@ -66,6 +69,8 @@ class Writer {
   edit({ space, cursor }, version, ...ops) {
     const seq = (this.numbers[space] = (this.numbers[space] ?? 0) + 1);
     const ids = ops.map((o) => o.set?.inspection_id ?? o.id);
+    for (const child of ops[0].set?.visits ?? [ops[0]])
+      parents.set(child.id, ids[0]);
     return this.post(
       ids,
       `spaces/${space}/edits`,
@@ -289,6 +294,9 @@ const beside = (requests) => (all) => {
   return Object.fromEntries(
     Object.entries(all).flatMap(([name, value]) => {
       const [id] = name.split(" ");
+      // Which children an erasure takes depends on whether it came before their creates, and before a move.
+      if (name === `${id} erased` && isUnsure(parents.get(id), /\/erase/))
+        return [];
       if (!isUnsure(id) && !name.endsWith("rejections")) return [[name, value]];
       return /v3 inspections/.test(name) &&
         !isUnsure(id, /erase|delete|restore|status|priority/)
@@ -345,6 +353,8 @@ for (let seed = FIRST; seed <= LAST; seed++)
     t.diagnostic(
       `${Object.keys(expected).length} values, and ${unanswered.length} requests without answers`,
     );
+    for (const { ids, route, body } of unanswered)
+      t.diagnostic(`${route}: ${ids} ${body.edits?.[0].ops[0].id ?? ""}`);
 
     await start(NEW, "killed");
     await repeat(w, unanswered);
