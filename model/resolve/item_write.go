@@ -52,7 +52,7 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	if f.items.Has(write.Slot) {
 		s.adopt(f, own, w, s.underLaterWholes(f, scene, f.items.Write(scene, write)))
 		return
-	} else if result, ok := f.items.Merge(scene, write); ok {
+	} else if result, ok := f.items.Merge(scene, write); ok && !s.isHiddenByRival(write, scene.Now, result.Next) {
 		s.adopt(f, own, w, result)
 		return
 	}
@@ -75,6 +75,18 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 		s.addCell(f, w, new(result.Next.Cell(result.Cell...)))
 	}
 	s.adoptClaims(own, result)
+}
+
+// isHiddenByRival reports whether two people have filled one empty slot, and a merge would leave it showing only the first one's value,
+// as the first item of an array does. A merge that an earlier release has logged stays one.
+func (s *step) isHiddenByRival(w *array.Write, now, next lens.Values) bool {
+	if !w.MeetsWhole || w.Base != nil || w.Slot.Def.Type.Of != nil {
+		return false
+	}
+	first := encode(now[w.Slot.Index].Value)
+	wasMerged := s.logged != nil && slices.Contains(s.logged.Omitted, w.Slot.ID) &&
+		first == encode(s.t.FoldField(w.Slot, slices.Concat(s.claims.cells, s.unclaimed))[w.Slot.Index].Value)
+	return !wasMerged && first != encode(w.Value) && first == encode(next[w.Slot.Index].Value)
 }
 
 // meetsWhole reports whether the op's cursor shows that its author had not seen a colleague's claim on the whole value of a slot.

@@ -184,3 +184,25 @@ vectors:
   to replace the cleared item is still one:
     - ana v2 updates: {crew: [Ed, Cy]}
     - v1 compares: [{lost: {lead: null}, won: {lead: Ed}}]
+---
+about: Two people fill an empty field that has since become rows.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {lead: string}}]}
+  - {version: 2, steps: [{wrap: c.lead, into: crew}]}
+  - {version: 3, steps: [{extract: c.crew, into: crew, parent: job}]}
+given:
+  - v1 creates: {}
+  - bo goes offline
+vectors:
+  two old apps have a conflict, as they had before:
+    - ana v1 updates: {lead: Al}
+    - bo v1 updates: {lead: Cy}
+    - v1 compares: [{lost: {lead: Al}, won: {lead: Cy}}]
+    - v1 reads: {lead: Cy}
+    - ana keeps the lost side
+    - v2 reads: {crew: [Al]}
+  two that add to the array both stay:
+    - ana v2 updates: {crew: [Al]}
+    - bo v2 updates: {crew: [Cy]}
+    - conflicts: []
+    - v2 reads: {crew: [Al, Cy]}
