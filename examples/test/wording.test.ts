@@ -25,11 +25,12 @@ async function heldUp() {
   return { app, page, ben, cleo };
 }
 
-test.fails("a tablet that waits for an unpublished version is not listed as syncing", async () => {
-  const { app } = await heldUp();
+test("a tablet that waits for an unpublished version is listed with that reason", async () => {
+  const { app, cleo } = await heldUp();
   const listed = async () => (await app.command("devices", "--subject", "cleo")).stdout;
-  await expect.poll(listed, PATIENCE).toMatch(/version 5,.*pending +[12] edit/s);
-  expect(await listed()).not.toContain(": syncing");
+  await expect.poll(listed, PATIENCE).toMatch(/: refused.*version 5,.*behind one of version 6/s);
+  await cleo.press("Set aside");
+  await expect.poll(listed, PATIENCE).toContain(": synced");
 });
 
 test("an edit of an unpublished version is named as the hold-up, and can wait aside", async () => {

@@ -68,6 +68,7 @@ type conn struct {
 	lastSynced time.Time       // when it last said that it was synced
 	unfollowed map[string]bool // see [conn.noteUnfollowed]
 
+	holdUp atomic.Pointer[wire.Close]     // why the last push must wait for an operator or the user, if it must
 	denial atomic.Pointer[census.Refusal] // the last use of a space that its token did not allow
 }
 

@@ -208,11 +208,12 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 	if err == nil {
 		verdicts.Outcomes, err = c.submit(p)
 	}
+	var holdUp *wire.Close
 	switch last := len(verdicts.Outcomes) - 1; {
 	case errors.Is(err, routing.ErrRetired):
 		c.close(upgradeRequired("version %d is retired", c.hello.Version))
 	case errors.Is(err, space.ErrQuarantined) || errors.Is(err, routing.ErrSpent):
-		verdicts.Wait = p.wait(heldWait)
+		verdicts.Wait, holdUp = p.wait(heldWait), held("its edits must wait: %v", err)
 	case errors.Is(err, routing.ErrBadRun):
 		c.close(malformed("%v", err))
 	case errors.Is(err, budget.ErrNoRoom):
@@ -224,8 +225,9 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 		g.Logger.Debug("a push was not decided", "author", p.Author, "error", err)
 		verdicts.Wait = p.wait(retryWait)
 	case verdicts.Outcomes[last].Status == wire.Unpublished:
-		verdicts.Wait = p.wait(heldWait)
+		verdicts.Wait, holdUp = p.wait(heldWait), held("its edits wait behind one of version %d, which is not published", p.Runs[last].Version)
 	}
+	c.noteHoldUp(holdUp)
 	if errors.Is(err, errPartsLost) {
 		verdicts.Outcomes = []wire.Outcome{{Status: wire.Incomplete}}
 	} else {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -106,7 +107,14 @@ func (c *conn) whyRefused(farewell *wire.Close) *wire.Close {
 	if refusal == nil && c.tooOld != "" {
 		return upgradeRequired("%s", c.tooOld)
 	}
-	return refusal
+	return cmp.Or(refusal, c.holdUp.Load())
+}
+
+// noteHoldUp takes in why a push must wait for somebody, or nil if it need not, and tells of any change.
+func (c *conn) noteHoldUp(holdUp *wire.Close) {
+	if was := c.holdUp.Swap(holdUp); (was == nil) != (holdUp == nil) {
+		c.sightAgain(0)
+	}
 }
 
 // sightAgain tells of a device that was welcomed, if it has not been told of for this long.
@@ -138,6 +146,9 @@ func (c *conn) report(report *wire.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.work = census.Work{Time: time.Now(), Report: *report}
+	if report.Pending.Count == 0 { // the edit may have been set aside
+		c.holdUp.Store(nil)
+	}
 	if report.Synced {
 		if c.lastSynced.IsZero() && report.Took > 0 {
 			c.gateway.metrics.toSynced.Observe(float64(report.Took) / 1000)
