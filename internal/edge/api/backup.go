@@ -182,7 +182,7 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	if in.SetAside {
 		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli()), Since: in.Began, Heads: in.Heads}
 	}
-	if in.RevokeAll && by.HasToken() {
+	if in.RevokeAll {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, by)
 	}
 	if restored.Erasing && !in.Erasing {

@@ -31,7 +31,8 @@ import (
 )
 
 const (
-	folder   = "owner"
+	// Folder is where a store has the marks of the clusters that have claimed it.
+	Folder   = "owner"
 	listName = "file store"
 
 	// witnesses is how many nodes must see a mark. A check waits so long for them, and looks this often.
@@ -96,7 +97,7 @@ func (g *Guard) Check(ctx context.Context) error {
 		return nil
 	}
 	if known := g.mark.Load(); known != nil { // so the directory need not be up
-		if marks, err := g.Store.List(ctx, folder); err != nil {
+		if marks, err := g.Store.List(ctx, Folder); err != nil {
 			return err
 		} else if slices.Contains(marks, *known) {
 			return g.prove(ctx, *known, marks)
@@ -116,7 +117,7 @@ func (g *Guard) CheckMark(ctx context.Context) error {
 	if g == nil {
 		return nil
 	}
-	marks, err := g.Store.List(ctx, folder)
+	marks, err := g.Store.List(ctx, Folder)
 	if err == nil && len(slices.DeleteFunc(marks, g.isForeign)) == 0 {
 		return ErrNotShared
 	}
@@ -128,7 +129,7 @@ func (g *Guard) checkOrClaim(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	marks, err := g.Store.List(ctx, folder)
+	marks, err := g.Store.List(ctx, Folder)
 	switch {
 	case err != nil:
 		return err
@@ -193,20 +194,20 @@ func (g *Guard) claim(ctx context.Context, items uint64, fromOthers bool) error 
 	if err != nil {
 		return err
 	}
-	marks, err := g.Store.List(ctx, folder)
+	marks, err := g.Store.List(ctx, Folder)
 	if err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(marks, func(other string) bool { return !g.isForeign(other) })
 	if len(others) > 0 && !fromOthers { // two clusters have claimed it at once
-		return errors.Join(ErrForeign, g.Store.Remove(ctx, folder, mark))
+		return errors.Join(ErrForeign, g.Store.Remove(ctx, Folder, mark))
 	} else if len(others) > 0 {
-		if err := g.Store.Remove(ctx, folder, others...); err != nil {
+		if err := g.Store.Remove(ctx, Folder, others...); err != nil {
 			return err
 		}
 	}
 	if err = g.Cluster.Append(ctx, listName, items, []byte(mark)); errors.Is(err, cluster.ErrConflict) {
-		return errors.Join(err, g.Store.Remove(ctx, folder, mark))
+		return errors.Join(err, g.Store.Remove(ctx, Folder, mark))
 	}
 	g.mark.Store(nil)
 	return err
@@ -218,7 +219,7 @@ func (g *Guard) putMark(ctx context.Context) (string, error) {
 }
 
 func (g *Guard) put(ctx context.Context, name, note string) error {
-	return g.Store.Put(ctx, folder+"/"+name, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note))))
+	return g.Store.Put(ctx, Folder+"/"+name, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note))))
 }
 
 func (g *Guard) prefix() string { return fmt.Sprintf("%d-", g.Cluster.FoundingID()) }

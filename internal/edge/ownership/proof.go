@@ -55,7 +55,7 @@ func (g *Guard) probe(ctx context.Context, mark string, names []string) error {
 	if errors.Is(err, filestore.ErrFull) { // it takes no uploads, and deletions must go on, so the last probe will do, this once
 		return g.askAll(ctx, []byte(mark+" "+append(old, mark)[0]))
 	} else if err == nil && len(old) > 0 {
-		err = g.Store.Remove(ctx, folder, old...)
+		err = g.Store.Remove(ctx, Folder, old...)
 	}
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (g *Guard) ask(ctx context.Context, address string, question []byte) error 
 // Answer says whether this node's store has another node's probe.
 func (g *Guard) Answer(ctx context.Context, question []byte) ([]byte, error) {
 	mark, probe, _ := strings.Cut(string(question), " ")
-	names, err := g.Store.List(ctx, folder)
+	names, err := g.Store.List(ctx, Folder)
 	switch {
 	case err != nil:
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
@@ -79,6 +80,13 @@ func (b *Backup) notesIn(dir string) ([]model.Note, error) {
 	return files.Noted(context.Background(), filestore.Dir{Path: dir}, files.ClusterOf(b.Catalog))
 }
 
+// isBlankStore reports whether a directory is the store of a cluster which has had nothing to note, and so has nothing to add.
+func isBlankStore(dir string) bool {
+	_, unclaimed := os.Stat(filepath.Join(dir, ownership.Folder))
+	_, unlisted := os.Stat(filepath.Join(dir, "lists"))
+	return unclaimed == nil && errors.Is(unlisted, fs.ErrNotExist)
+}
+
 // LearnFromFileStores adds the lists in the old cluster's file store, if the new cluster has that, or it is a directory on this machine.
 func (b *Backup) LearnFromFileStores(ctx context.Context, restored *admin.Client) error {
 	if _, err := os.ReadDir(b.FileStore); err == nil {
@@ -97,7 +105,7 @@ func (b *Backup) LearnFromDirectory(dir string) error {
 	} else if IsArchive(dir) || isFile(filepath.Join(dir, manifestName)) {
 		return b.learnFromBackup(dir)
 	}
-	if notes, err := b.notesIn(dir); len(notes) > 0 {
+	if notes, err := b.notesIn(dir); len(notes) > 0 || isBlankStore(dir) {
 		return b.learnNotes(notes, err)
 	} else if _, err := os.Stat(filepath.Join(dir, "state")); err != nil {
 		return fmt.Errorf("%s is neither a backup nor a node's data directory, nor the cluster's file store: %w", dir, err)
@@ -118,7 +126,7 @@ func (b *Backup) LearnFromBucket(ctx context.Context, location string) error {
 	} else if notes, err := files.Noted(ctx, store, files.ClusterOf(b.Catalog)); len(notes) > 0 || err != nil {
 		return b.learnNotes(notes, err)
 	} else if err := b.learnFromBackup(location); err != nil {
-		return fmt.Errorf("it is not the cluster's file store, and %w", err)
+		return fmt.Errorf("it is not the cluster's file store, or has nothing to add and can be left out, and %w", err)
 	}
 	return nil
 }

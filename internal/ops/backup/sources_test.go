@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -128,5 +129,30 @@ func TestARestoreSendsLongListsInPieces(t *testing.T) {
 	must.Do(t, b.Restore(fresh.ctx, proxied.Client, quiet))
 	if got := len(fresh.backUp().Revoked); got != len(b.Revoked) {
 		t.Errorf("%d revocations have arrived", got)
+	}
+}
+
+func TestARestoreTakesAStoreWithNoNotesButNotAnotherClusters(t *testing.T) {
+	t.Parallel()
+	s, _ := withCustomers(t)
+	monday, blank := s.backUpTo(), t.TempDir()
+	start(t, local.Config{Shards: 1, Args: []string{"--files", blank}}).run(true, "Restored backup", "restore", monday)
+	for len(must.Get(filepath.Glob(blank+"/owner/*"))) == 0 {
+		time.Sleep(20 * time.Millisecond)
+	}
+	stranger, theirs := withCustomers(t)
+	stranger.backUpTo()
+	third := start(t, local.Config{Shards: 1})
+	third.run(false, "nor the cluster's file store", "restore", monday, "--since", theirs)
+	third.run(true, "Restored backup", "restore", monday, "--since", blank)
+}
+
+func TestARestoreWithNoAuthRevokesTheTokensThatItSaysItDoes(t *testing.T) {
+	t.Parallel()
+	s, store := withCustomers(t)
+	monday, fresh := s.backUpTo(), start(t, local.Config{Shards: 1})
+	must.Do(t, errors.Join(s.cluster.Kill(), os.RemoveAll(store)))
+	if fresh.run(true, "all but yours are", "restore", monday); len(fresh.backUp().Revoked) == 0 {
+		t.Error("no token is revoked")
 	}
 }
