@@ -1,6 +1,6 @@
 // Promised (docs/revert.md): a revert undoes only one subject's work. That holds whichever device came back first after a restore.
 import assert from "node:assert";
-import { story, World } from "./world.js";
+import { knownBug, story, World } from "./world.js";
 
 /** Each of two users writes in turn. After a restore they come back in the other order, and the edits of "bot" are reverted. */
 async function play(setUp, ...turns) {
@@ -46,3 +46,30 @@ story("the value that the script replaced comes back", async () => {
   const job = await play([], ["ana", set({ title: "Sealed" })], ["bot", set({ title: "x" })]);
   assert.deepEqual([job.title, job.isComplete], ["Sealed", true]);
 });
+
+knownBug(
+  "a revert that is repeated before a colleague returns leaves her value",
+  /is beaten/,
+  async () => {
+    const w = await World.start(["{create: jobs, fields: {title: string}}"]);
+    const write = (op, title, writer) =>
+      w.post(1, { op, collection: "jobs", id: "j", set: { title } }, { writer });
+    const revert = () =>
+      w.cli("revert", "--subject", "", "--writer", "bot", "--since", "2020-01-01T00:00:00Z");
+    await write("create", "New", "office");
+    await write("update", "x", "bot");
+    w.backup();
+    revert();
+    const ana = await w.device(1);
+    await ana.s.jobs.update("j", { title: "Sealed" });
+    await ana.sync();
+    ana.off();
+    await w.restore();
+    revert();
+    await ana.sync();
+    const { title } = await w.get(1, "jobs", "j");
+    revert();
+    assert.equal((await w.get(1, "jobs", "j")).title, "Sealed", "another run does not help");
+    assert.equal(title, "Sealed", "her title is beaten");
+  },
+);

@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/revert"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -195,10 +196,10 @@ func (s *site) shows(want map[string][]model.Document) {
 }
 
 func (s *site) tablet(subject string, version uint32) *client.Client {
-	token := s.as(subject).Token
+	token, catalog := s.as(subject).Token, must.Get(schema.Replay(must.Get(s.as("admin").Catalog(s.Context())).Entries))
 	c := must.Get(client.Open(client.Config{
 		Network: session.Network{URLs: s.urls, Token: func(context.Context) (string, error) { return token, nil }},
-		Bundle:  must.Get(migration.Catalog(migrations)).Bundle(version), Storage: client.NewMemory(), Spaces: []string{s.space},
+		Bundle:  catalog.Bundle(version), Storage: client.NewMemory(), Spaces: []string{s.space},
 	}))
 	s.Cleanup(func() { c.Close() })
 	must.Do(s, c.Sync(s.Context()))

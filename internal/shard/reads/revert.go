@@ -14,7 +14,7 @@ import (
 
 // RevertPlan plans the question's Revert for a page of the records after AfterKey. It reads their own histories, and not the log.
 var RevertPlan = define("revert plan", func(s *scene) (model.RevertPlan, *model.Problem) {
-	page := model.RevertPlan{Records: []model.Reversal{}, Version: s.t.Catalog().Head()}
+	page := model.RevertPlan{Records: []model.Reversal{}}
 	digits, id, _ := strings.Cut(s.AfterKey, "/")
 	table, err := strconv.ParseUint(digits, 10, 32)
 	if err != nil && s.AfterKey != "" {
@@ -22,6 +22,7 @@ var RevertPlan = define("revert plan", func(s *scene) (model.RevertPlan, *model.
 	}
 	s.noteMove()
 	planner, seen := undo.NewPlanner(s.View, s.Revert, s.withoutErased), *s.cursor(s.Head())
+	page.Version = planner.Caller()
 	after := lens.Key{Table: schema.Slot(table), ID: id}
 	room, late, through := s.budget(), s.timer(historyShare), after
 	for key := range s.Keys(after) {

@@ -15,9 +15,8 @@ import (
 
 // mayPredateUpgrade reports whether release 0.1 wrote a record after the selection's start.
 func (p *Planner) mayPredateUpgrade(r *record) bool {
-	isDue := func(s lens.Stamp) bool { return s.Position <= p.view.Layout().Converted && s.Time >= p.selection.Since }
-	return slices.ContainsFunc(r.Start, func(c lens.Cell) bool { return isDue(c.Stamp) }) ||
-		slices.ContainsFunc(r.Steps, func(s resolve.PastStep) bool { return isDue(s.Stamp) })
+	isDue := func(c lens.Cell) bool { return c.Position <= p.view.Layout().Converted && p.mayHoldSelectedWork(&c) }
+	return slices.ContainsFunc(r.Start, isDue) || slices.ContainsFunc(r.Steps, func(s resolve.PastStep) bool { return slices.ContainsFunc(s.Cells, isDue) })
 }
 
 // recall gives a record the part of its history that came before the upgrade, if the log has it, and if it leads to the present values.

@@ -50,7 +50,7 @@ func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 	y.actual = p.t.FoldField(slot, append(y.formulaCells(r), r.Start...))
 	y.wanted = slices.Clone(y.actual)
 	y.stand(r.Start)
-	for i, role := range p.roles(stamps) {
+	for i, role := range p.roles(slices.Concat(stamps, r.laterReverts))[:len(stamps)] {
 		step := steps[i]
 		if role == selected && y.was == nil {
 			y.was = slices.Clone(y.wanted)
@@ -70,7 +70,9 @@ func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 				p.t.Apply(r.Table, y.actual, &cell)
 			}
 		}
-		if role == kept && !y.keep(step, before) && y.was != nil {
+		if role == kept && i == 0 && y.startAgain(r, step) {
+			continue
+		} else if role == kept && !y.keep(step, before) && y.was != nil {
 			y.left = cmp.Or(y.left, model.LeftChanged)
 		}
 	}
@@ -126,7 +128,7 @@ func (y *replay) keep(step *resolve.PastStep, before lens.Values) (isClean bool)
 	isClean = y.same(y.wanted, before)
 	if writes := y.writesOf(step); !isClean && len(writes) == 1 && writes[0].Increment && !(step.Op.Program && y.mayCorrect(&writes[0])) {
 		for _, s := range y.t.Slot(writes[0].Slot).Forms() {
-			if y.t.MergeRule(s, step.Version) == schema.MergeSum && y.isExact(s, before) && y.isExact(s, y.actual) && y.isExact(s, y.wanted) {
+			if y.hasAdded(step, &writes[0], s, before) && y.isExact(s, before) && y.isExact(s, y.actual) && y.isExact(s, y.wanted) {
 				y.wanted.Put(s, figure(y.wanted, s)+(figure(y.actual, s)-figure(before, s)))
 				return true
 			}
@@ -134,6 +136,19 @@ func (y *replay) keep(step *resolve.PastStep, before lens.Values) (isClean bool)
 	}
 	copy(y.wanted, y.actual)
 	return isClean
+}
+
+// hasAdded reports whether an increment was added to a slot. If that has ceased to be a sum, only the figures can tell.
+func (y *replay) hasAdded(step *resolve.PastStep, w *lens.Write, s *lens.Slot, before lens.Values) bool {
+	return y.t.MergeRule(s, step.Version) == schema.MergeSum ||
+		s.ID == w.Slot && slices.Contains(y.pastRules(s), schema.MergeSum) && figure(before, s)+amount(w) == figure(y.actual, s)
+}
+
+// amount returns what an increment adds.
+func amount(w *lens.Write) float64 {
+	value, _ := w.Value.Decode().(float64)
+	base, _ := w.Base.Apply(w.Value).Decode().(float64)
+	return value - base
 }
 
 // mayCorrect reports whether a write starts from a wrong figure. A program spells a typed figure and an increment alike.

@@ -7,6 +7,7 @@ package undo
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -20,7 +21,9 @@ type Planner struct {
 	view      *space.View
 	t         *lens.Translator
 	selection model.Selection
-	dryRun    bool
+	// firstDue is the first position that the log has from the selection's start on.
+	firstDue uint64
+	dryRun   bool
 	// redact takes the values of erased fields out of a record.
 	redact func(*lens.Record) *lens.Record
 	// versions are in the order in which they are tried for a write: those in use first, and the newest first.
@@ -42,6 +45,13 @@ func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Recor
 		view: view, t: view.Translator(), selection: request.Selection(), dryRun: request.DryRun, redact: redact,
 		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string][]reference{},
 	}
+	first := view.Floor() + 1
+	p.firstDue = first + uint64(sort.Search(int(view.Head()-view.Floor()), func(i int) bool {
+		for change := range view.Log(first + uint64(i) - 1) { // a log can skip positions
+			return change.Time >= p.selection.Since
+		}
+		return true
+	}))
 	var unused []*schema.Version
 	for _, v := range slices.Backward(p.t.Catalog().Versions()) {
 		if !p.isInUse(v.Number) {
@@ -52,6 +62,15 @@ func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Recor
 	}
 	p.versions = append(p.versions, unused...)
 	return p
+}
+
+// Caller returns a version that edits can be sent as.
+func (p *Planner) Caller() uint32 {
+	at := slices.IndexFunc(p.versions, func(v *schema.Version) bool { return !p.t.Catalog().Retired(v.Number) })
+	if at < 0 {
+		return p.t.Catalog().Head()
+	}
+	return p.versions[at].Number
 }
 
 func (p *Planner) isInUse(version uint32) bool {
@@ -65,6 +84,8 @@ type record struct {
 	resolve.Past
 	// isRecalled says that a part of that is from the log. Items that had gone by the upgrade come back under new ids.
 	isRecalled bool
+	// laterReverts is empty unless Past has been cut short. It then has the stamps of the reverts that came afterwards.
+	laterReverts []*lens.Stamp
 	// existence is nil until it has been worked out.
 	existence *existence
 }
@@ -175,7 +196,13 @@ func (p *Planner) Plan(key lens.Key) (model.Reversal, bool) {
 
 // isForgotten reports whether a cell from before a record's history shows that the history does not reach the selection's start.
 func (p *Planner) isForgotten(r *record, c *lens.Cell) bool {
-	return c.Time >= p.selection.Since && c.Stamp != r.Birth
+	return p.mayHoldSelectedWork(c) && c.Stamp != r.Birth
+}
+
+// mayHoldSelectedWork reports whether a cell was made after the selection's start, or arrived after it and may have been merged.
+func (p *Planner) mayHoldSelectedWork(c *lens.Cell) bool {
+	s := p.t.Slot(c.Slot)
+	return c.Time >= p.selection.Since || c.Position >= p.firstDue && s != nil && !p.isIndivisible(s)
 }
 
 // Name returns a reversal that only names a record.

@@ -23,7 +23,7 @@ type write struct {
 // planFields returns the updates that put back a record's fields, and notes in its plan what they leave alone.
 func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
 	var all []write
-	for _, slot := range p.selectedFields(r) {
+	for _, slot := range p.withStartedSums(r, p.selectedFields(r)) {
 		y := p.replayField(r, slot)
 		if slot.IsOrder() && y.wanted[slot.Index].Value == nil { // no op can take a position away, but this one means the same
 			y.wanted.Put(slot, lens.BornKey(r.now.Born))
@@ -92,12 +92,24 @@ func (y *replay) describeLeft(written *lens.Slot) model.LeftAlone {
 }
 
 // isIndivisible reports whether any write to a slot's field replaces all of it, and so leaves nothing of an earlier one.
-func (y *replay) isIndivisible(written *lens.Slot) bool {
-	return !slices.ContainsFunc(y.slots, func(s *lens.Slot) bool {
+func (p *Planner) isIndivisible(written *lens.Slot) bool {
+	return !slices.ContainsFunc(written.Field(), func(s *lens.Slot) bool {
 		hasPieces := slices.Contains([]schema.Kind{schema.Array, schema.Map, schema.Object, schema.JSON}, s.Def.Type.Kind)
-		merges := slices.ContainsFunc(y.versions, func(v *schema.Version) bool { return y.t.MergeRule(s, v.Number) != "" })
-		return !s.IsMemory() && (hasPieces || merges || !slices.Contains(written.Forms(), s))
+		return !s.IsMemory() && (hasPieces || p.pastRules(s) != nil || !slices.Contains(written.Forms(), s))
 	})
+}
+
+// pastRules returns the rules by which a slot has merged at any time.
+func (p *Planner) pastRules(s *lens.Slot) (rules []schema.MergeRule) {
+	for _, v := range p.versions {
+		then, _ := p.t.MergeRuleAsOf(v.Number, v.Number, s, v.Number)
+		for _, rule := range []schema.MergeRule{then, p.t.MergeRule(s, v.Number)} {
+			if rule != "" && !slices.Contains(rules, rule) {
+				rules = append(rules, rule)
+			}
+		}
+	}
+	return rules
 }
 
 // pathIn returns what a table calls a slot, or "" if it cannot write it.
