@@ -117,7 +117,7 @@ func TestARestoreSendsLongListsInPieces(t *testing.T) {
 	t.Parallel()
 	s, _ := withCustomers(t)
 	b, fresh := s.backUp(), start(t, local.Config{Shards: 1})
-	b.Revoked = model.Revoked{}
+	b.Revoked, b.KeepTokens = model.Revoked{}, true
 	for i := range 6000 {
 		b.Revoked[fmt.Sprintf("%0200d", i)] = 1
 	}

@@ -275,6 +275,7 @@ func (k *Keeper) restoreCatalog(ctx context.Context, client *admin.Client) error
 	}
 	// The edits are made again under new keys, so they would count twice if devices sent theirs too.
 	empty.Catalog, empty.SetAside = k.state.Unfinished, true
+	empty.KeepTokens = client.Token == "" // a cluster with no auth has revoked none
 	return empty.Restore(ctx, client, quiet)
 }
 
