@@ -3,6 +3,7 @@ package client_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -178,15 +179,21 @@ func TestAWholeCopyRemovesAnEntryWithAConflictOnlyIfItMayBeOlder(t *testing.T) {
 func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 	run := oldApps(t)
 	for name, saves := range map[string][]fields{
-		"put back":             {{"due": checks()}, {"due": checks("Seal")}},
-		"dragged and reworded": {{"due": checks(), "done": checks("Seal, checked")}},
-		"renamed and reworded": {{"valves": fields{"inlet": fields{"text": "Seal, shut"}}}},
+		"put back":                 {{"due": checks()}, {"due": checks("Seal")}},
+		"put back much later":      slices.Concat([]fields{{"due": checks()}}, slices.Repeat([]fields{{"notes": "A"}, {"notes": "B"}}, 33), []fields{{"due": checks("Seal")}}),
+		"cut and pasted":           {{"due": checks()}, {"done": checks("Seal")}},
+		"cut and pasted in a list": {{"due": checks()}, {"steps": checks("Drain", "Seal")}},
+		"cut from a list":          {{"steps": checks()}, {"done": checks("Drain")}},
+		"an entry put back":        {{"steps": checks()}, {"steps": checks("Drain")}},
+		"dragged and reworded":     {{"due": checks(), "done": checks("Seal, checked")}},
+		"renamed and reworded":     {{"valves": fields{"inlet": fields{"text": "Seal, shut"}}}},
 	} {
 		for _, photo := range []any{nil, "a.jpg"} {
 			for _, syncs := range []bool{false, true} {
 				run(fmt.Sprint(name, "/", photo, "/", syncs), func(c *crew) {
 					seal := fields{"text": "Seal", "photo": photo}
 					c.boWrites(jobs, "j", fields{"due": []any{seal}, "valves": fields{"inlt": seal}})
+					c.boWrites("jobs.steps", "s", fields{"photo": photo})
 					for _, set := range saves {
 						if must.Get(c.hers.Update(jobs, "j", set)); syncs {
 							c.sync(c.ana)
@@ -196,6 +203,18 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 					c.boIsTold(photo != nil)
 				})
 			}
+		}
+	}
+	for _, photo := range []any{nil, "a.jpg"} {
+		for _, ids := range [][]string{{"j", "k"}, {"k", "j"}} {
+			run(fmt.Sprint("taken to another job in two saves", photo, ids), func(c *crew) {
+				must.Get(c.his.Create(jobs, "k", nil))
+				c.boWrites(jobs, "j", fields{"due": []any{fields{"text": "Seal", "photo": photo}}})
+				for _, id := range ids {
+					must.Get(c.hers.Update(jobs, id, fields{"due": map[string][]any{"j": checks(), "k": checks("Seal")}[id]}))
+				}
+				c.boIsTold(photo != nil)
+			})
 		}
 	}
 	run("put back on top of a rejected removal", func(c *crew) {

@@ -10,4 +10,4 @@
 
 **Test.** [hidden-values.test.js](../../lab/bugs/hidden-values.test.js), the Go client's [hidden_values_test.go](../../client/hidden_values_test.go) and [meaning.test.ts](../../js/client/test/meaning.test.ts).
 
-**Cost.** An addition to an array that has a lens reads the end of the device's history. That goes back a week, 64 ops on the record, and eight rows in the SDK or 1,024 edits in Go. After that, the item counts as new. A leader of release 0.2 ignores the guess.
+**Cost.** An addition to an array that has a lens reads the end of the device's history. At first that went back only a week and 64 ops, [which lost photos too](item-cut-and-pasted-loses-its-photo.md). A leader of release 0.2 ignores the guess.

@@ -40,14 +40,6 @@ knownBug("a restored form is not new because its values have come back", /in sil
   assert.notEqual(await outcome(), "gone", "the photo has gone in silence");
 });
 
-knownBug("an item that one save cuts and the next pastes has its photo", /in silence/, async () => {
-  const { ana, boWrites, outcome } = await crew();
-  await boWrites({ due });
-  await ana.s.jobs.update("j", { due: [] });
-  await ana.s.jobs.update("j", { done: [{ text: "Seal" }] });
-  assert.notEqual(await outcome(), "gone", "the photo has gone in silence");
-});
-
 knownBug("a fresh deep copy removes an item with an older photo", /needless/, async () => {
   const { ana, read, boWrites, outcome } = await crew();
   await boWrites({ due });

@@ -132,6 +132,78 @@ for (const [name, jobWith] of Object.entries(HOLDERS))
       },
     );
 
+const inSections = (a, b) => ({
+  sections: [
+    { name: "A", checks: a },
+    { name: "B", checks: b },
+  ],
+});
+/** Each has the values of a job with some items in one place, and then in another. */
+const PASTES = {
+  "from an array to a list": [(steps) => ({ steps }), (done) => ({ done })],
+  "from a list to an array": [(due) => ({ due }), (steps) => ({ steps })],
+  "from a list to itself": [(due) => ({ due }), (due) => ({ due })],
+  "from an array to itself": [(steps) => ({ steps }), (steps) => ({ steps: [...steps, { text: "Vent" }] })],
+  "from a section to an array": [(a) => inSections(a, []), (steps) => ({ steps })],
+  "from a section to another": [(a) => inSections(a, []), (b) => inSections([], b)],
+};
+const BETWEEN = {
+  nothing: () => {},
+  "a relaunch": (ana) => ana.launch(),
+  "a month of work": async (ana, id, t) => {
+    for (let i = 0; i < 70; i++)
+      await ana.s.jobs.update(id, { valves: { inlet: { text: `${i}`.repeat(2000) } } });
+    await ana.sync();
+    const later = Date.now() + 30 * 86_400_000;
+    t.mock.method(Date, "now", () => later);
+  },
+};
+for (const [name, [from, to]] of Object.entries(PASTES))
+  story(`to cut and paste ${name} in two saves is a conflict if a photo goes`, async (t) => {
+    const { w, ana, bo } = await crew({});
+    const [cut, paste] = [from([]), to([{ text: "Seal" }])];
+    const save = (id, values) => ana.s.jobs.update(id, values);
+    const stories = Object.entries(BETWEEN).map(([what, happen]) => [
+      what,
+      async (id) => [await save(id, cut), await happen(ana, id, t), await save(id, paste)],
+    ]);
+    stories.push(
+      ["pasted in another job", async (id) => [await save(id, cut), await save(`${id}2`, paste)]],
+      ["pasted there first", async (id) => [await save(`${id}2`, paste), await save(id, cut)]],
+    );
+    for (const [how, play] of stories)
+      for (const item of [shot, { text: "Seal" }]) {
+        const id = `${how} ${item.photo}`;
+        await bo.s.jobs.create({ id, ...from([item]) });
+        await bo.s.jobs.create({ id: `${id}2`, ...to([]) });
+        await save("k", { valves: { last: { text: id } } });
+        await w.settle();
+        ana.off();
+        await play(id);
+        t.mock.reset();
+        await w.settle();
+        const told = [ana, bo].map(({ db }) => db.conflicts.length);
+        assert.deepEqual([told, ana.db.rejected], [Array(2).fill(item.photo ? 1 : 0), []], id);
+        await bo.db.conflicts[0]?.keep("lost");
+        await w.settle();
+        assert.equal(show(bo.s.jobs.get(id)).includes('"seal.jpg'), !!item.photo, id);
+        for (const { db } of [ana, bo]) for (const each of db.conflicts) await each.dismiss();
+      }
+  });
+
+story("the same check is added to another job later with no conflict", async () => {
+  const { w, ana, bo } = await crew({ steps: [shot] });
+  await ana.s.jobs.update("j", { steps: [] });
+  await ana.s.jobs.update("k", { done: [{ text: "Vent" }] });
+  await ana.s.jobs.update("k", { steps: [{ text: "Seal" }] });
+  await w.settle();
+  await bo.s.jobs.update("k", { steps: [shot] });
+  await w.settle();
+  await ana.s.jobs.update("k", { steps: [] });
+  await w.settle();
+  assert.deepEqual(bo.db.conflicts, []);
+});
+
 story("an addition does not repeat a removal that is rejected", async () => {
   const { w, ana, bo } = await crew({ steps: [shot] });
   await ana.off().doomed(({ jobs }) => jobs.update("j", { steps: [] }));

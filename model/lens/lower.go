@@ -93,7 +93,7 @@ func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, er
 	if d.Space != nil {
 		d.doubtRemovals()
 	}
-	return d.ops, from, nil
+	return d.ops, append(from, slices.Repeat([]int{len(named) - 1}, len(d.ops)-len(from))...), nil
 }
 
 // Resolve is [Translator.Lower] for an author who has no records and has seen nothing.
@@ -144,6 +144,7 @@ func (d *draft) push(op Op) {
 	op.Program, op.Seen.Cursor = d.Program, cmp.Or(op.Seen.Cursor, d.Cursor)
 	if !isIdle(&op) {
 		d.date(&op)
+		d.noteBuried(&op)
 		d.ops = append(d.ops, op)
 	} else {
 		d.idle = Op{Address: op.Address, Program: d.Program, Seen: Sight{Cursor: d.Cursor}}

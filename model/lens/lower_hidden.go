@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -56,6 +57,8 @@ type additions struct {
 	holders map[[2]string][]string
 }
 
+func newAdditions() additions { return additions{map[string]bool{}, map[[2]string][]string{}} }
+
 func (a additions) add(record string, item worded) {
 	a.texts[item.texts] = true
 	for _, word := range item.words() {
@@ -73,54 +76,51 @@ func (a additions) mayHave(record string, item worded) bool {
 	return item.texts != "" && (a.texts[item.texts] || 2*len(elsewhere) > len(item.words()))
 }
 
-// doubtRemovals marks each removal of an item that the edit may have added again.
+// doubtRemovals marks each removal of an item that the edit, or the one before it, may have added again.
 func (d *draft) doubtRemovals() {
-	type removal struct {
-		record string
-		item   worded
-		doubt  func()
+	all := sync.OnceValue(func() []addition { return d.additionsOf(d.ops) })
+	added := sync.OnceValue(func() additions {
+		added := newAdditions()
+		for _, a := range all() {
+			added.add(a.root.ID, a.worded)
+		}
+		return added
+	})
+	before := sync.OnceValue(func() []addition { return d.additionsOf(d.Removals.Last.Ops) })
+	wasCopied := func(r removal) bool {
+		return d.Removals != nil && r.texts != "" && slices.Contains(d.Removals.Buried, r.item) &&
+			slices.ContainsFunc(before(), func(a addition) bool { return a.texts == r.texts }) &&
+			!slices.ContainsFunc(before(), func(a addition) bool { return a.itemKey == r.itemKey })
 	}
-	added, removed := additions{map[string]bool{}, map[[2]string][]string{}}, []removal(nil)
 	for i := range d.ops {
 		op := &d.ops[i]
-		if sh := d.shape(d.Version, op.Table); sh.List != nil && op.Create {
-			added.add(d.wordedEntry(sh, op.Writes, nil))
-		} else if sh.List != nil && op.Kind() == Delete {
-			parent, item := d.wordedEntry(sh, nil, d.Space.Record(op.Table, op.ID).withOwnCells().Cells)
-			removed = append(removed, removal{parent, item, func() { op.Seen.Except = append(op.Seen.Except, d.hiddenSlots(sh, op.ID)...) }})
-		}
 		for j := range op.Writes {
-			w, s := &op.Writes[j], d.Slot(op.Writes[j].Slot)
-			if s != nil && d.losesHiddenEntry(op.Key, s, w) {
+			if w, s := &op.Writes[j], d.Slot(op.Writes[j].Slot); s != nil && d.losesHiddenEntry(op.Key, s, w) {
 				op.Seen.Except = append(op.Seen.Except, Exception{Slot: s.ID})
 			}
-			if s == nil || !s.hasItems || w.Base == "" && len(d.ops) == 1 {
-				continue
-			}
-			gone, fresh := goneAndFresh(s, w)
-			for _, item := range fresh {
-				added.add(op.ID, item)
-			}
-			for id, item := range gone {
-				removed = append(removed, removal{op.ID, item, func() { w.guess(id) }})
-			}
-			if d.Earlier != nil && len(fresh) > 0 && !op.WholeCopy { // the server puts back the items that a whole copy matches
-				d.doubtEarlierRemovals(op.Key, s, w, fresh)
+		}
+		for _, r := range d.removalsOf(op) {
+			switch {
+			case !added().mayHave(r.root.ID, r.worded) && !wasCopied(r):
+			case r.write != nil:
+				r.write.guess(r.item)
+			default:
+				op.Seen.Except = append(op.Seen.Except, d.hiddenSlots(d.shape(d.Version, op.Table), op.ID)...)
 			}
 		}
 	}
-	for _, r := range removed {
-		if added.mayHave(r.record, r.item) {
-			r.doubt()
-		}
+	if d.Removals != nil {
+		d.doubtEarlierRemovals(all())
 	}
 }
+
+func outermostHolder(s *Slot) string { return fmt.Sprint(s.ID) }
 
 // goneAndFresh returns the items that a write removes and those that it adds, at any depth, by their hidden ids.
 func goneAndFresh(s *Slot, w *Write) (gone, fresh map[string]worded) {
 	gone, fresh = map[string]worded{}, map[string]worded{}
-	if collectTexts(s.Def.Type, w.Value.Decode(), fmt.Sprint(s.ID), fresh); w.Base != "" {
-		collectTexts(s.Def.Type, w.Base.Apply(w.Value).Decode(), fmt.Sprint(s.ID), gone)
+	if collectTexts(s.Def.Type, w.Value.Decode(), outermostHolder(s), fresh); w.Base != "" {
+		collectTexts(s.Def.Type, w.Base.Apply(w.Value).Decode(), outermostHolder(s), gone)
 	}
 	for id := range gone {
 		if _, stays := fresh[id]; stays {
@@ -195,7 +195,7 @@ func (d *draft) losesHiddenEntry(key Key, s *Slot, w *Write) bool {
 	all := d.FoldField(s, d.Space.Record(key.Table, key.ID).withOwnCells().Cells)
 	implied := d.FoldField(s, []Cell{{Set: Set{s.ID, encoded(all[s.Index].Value)}}})
 	saved, _ := s.Bare(w.Value.Decode()).(map[string]any)
-	gone, fresh, added := maps.Clone(entries(all, s)), map[any]bool{}, additions{map[string]bool{}, map[[2]string][]string{}}
+	gone, fresh, added := maps.Clone(entries(all, s)), map[any]bool{}, newAdditions()
 	if w.Base != "" {
 		gone, _ = s.Bare(w.Base.Apply(w.Value).Decode()).(map[string]any)
 	}

@@ -125,12 +125,11 @@ func (a age) dateWrite(sh *shape, w *Write) {
 	isHidden := func(slot schema.Slot) bool {
 		return slot != s.ID && sh.bySlot[slot] == nil && slices.Contains(s.Field(), a.Slot(slot))
 	}
-	if s == nil || !slices.ContainsFunc(a.news(a.op.Key), isHidden) || a.ShowsAsDifference(w, a.Version) ||
-		w.Value.Decode() != nil && !s.Holds(w.Value.Decode()) { // the op is yet to be validated
+	if s == nil || !slices.ContainsFunc(a.news(a.op.Key), isHidden) || a.ShowsAsDifference(w, a.Version) || !mayHold(s, w) {
 		return
 	}
 	hasItems := slices.ContainsFunc(s.Field(), (*Slot).HasItems)
-	for _, item := range a.destroyedBy(sh, s, w) {
+	for _, item := range a.destroyedBy(a.op, sh, s, w) {
 		switch {
 		case !hasItems:
 			a.missed(a.op.Key, s.ID)
@@ -144,18 +143,21 @@ func (a age) dateWrite(sh *shape, w *Write) {
 	}
 }
 
+// mayHold reports whether a slot can take a write, which is yet to be validated.
+func mayHold(s *Slot, w *Write) bool { return w.Value.Decode() == nil || s.Holds(w.Value.Decode()) }
+
 // destroyedBy returns the hidden ids of the items in which a write destroys a value that is not on show, and "" for one outside any item.
-func (a age) destroyedBy(sh *shape, s *Slot, w *Write) (ids []string) {
-	key, laid := a.op.Key, Overlay{a.now(), NewState(a.Translator)}
-	now := a.Fold(key.Table, a.now().Record(key.Table, key.ID).Cells)
+func (d *draft) destroyedBy(op *Op, sh *shape, s *Slot, w *Write) (ids []string) {
+	key, laid := op.Key, Overlay{d.now(), NewState(d.Translator)}
+	now := d.Fold(key.Table, d.now().Record(key.Table, key.ID).Cells)
 	var shown []Cell
 	for _, form := range s.Field() {
 		if form == s || sh.bySlot[form.ID] != nil {
 			shown = append(shown, Cell{Set: Set{form.ID, encoded(now[form.Index].Value)}})
 		}
 	}
-	laid.Lay(&Op{Address: a.op.Address, Writes: []Write{*w}}, Stamp{Position: draftPosition, Version: a.Version})
-	implied, after := a.FoldField(s, shown), a.FoldField(s, laid.Record(key.Table, key.ID).Cells)
+	laid.Lay(&Op{Address: op.Address, Writes: []Write{*w}}, Stamp{Position: draftPosition, Version: d.Version})
+	implied, after := d.FoldField(s, shown), d.FoldField(s, laid.Record(key.Table, key.ID).Cells)
 	for _, form := range s.Field() {
 		in := func(state Values) any {
 			if s.hasItems {

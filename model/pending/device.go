@@ -21,8 +21,8 @@ import (
 type Device struct {
 	// Subject and Author go into the stamps of pending writes.
 	Subject, Author string
-	// LatelyApplied may be nil. It returns the last ops on a record that are no longer shown on top of it, oldest first.
-	LatelyApplied func(space string, record lens.Key) []*lens.Op
+	// EarlierEdits may be nil. It gives [lens.Removals.Earlier] for a space.
+	EarlierEdits func(space string) []lens.EarlierEdit
 
 	t      *lens.Translator
 	epoch  uint64

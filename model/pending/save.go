@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
-	"iter"
 	"maps"
 	"slices"
 
@@ -27,8 +26,8 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	author.Writer, author.Former, author.Device = e.Writer, s.beforeDeletes, s.device.Author
 	author.Opened = make([]*lens.Opening, len(named))
 	openings := make([]opening, len(named))
-	if s.device.LatelyApplied != nil {
-		author.Earlier = s.earlierOps
+	if s.device.EarlierEdits != nil {
+		author.Removals = &lens.Removals{Earlier: func() []lens.EarlierEdit { return s.device.EarlierEdits(s.name) }, Last: s.last}
 	}
 	copy(views, from)
 	for i := range named {
@@ -54,7 +53,10 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 	} else if err := t.Validate(e.Version, ops); err != nil {
 		return nil, err
 	}
-	e.Space, e.Ops = s.name, ops
+	if e.Space, e.Ops = s.name, ops; author.Removals != nil {
+		e.Buried = author.Removals.Buried
+		s.last = lens.EarlierEdit{Ops: ops, Buried: e.Buried}
+	}
 	w, byOrigin := saving{s, map[lens.Key]sight{}}, make([][]queued, len(named))
 	for i, origin := range origins {
 		w.complete(queued{e, i}, views[origin])
@@ -77,18 +79,6 @@ func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*Vie
 		}
 	}
 	return views, nil
-}
-
-// recentOps is how many of the device's last ops on a record are searched for a removal that a save may undo.
-const recentOps = 64
-
-func (s *Space) earlierOps(record lens.Key) iter.Seq[*lens.Op] {
-	ops, shown := s.device.LatelyApplied(s.name, record), s.device.ops[record]
-	for _, q := range shown[max(0, len(shown)-recentOps):] {
-		ops = append(ops, q.op())
-	}
-	slices.Reverse(ops)
-	return slices.Values(ops[:min(len(ops), recentOps)])
 }
 
 // saving is a space with the earlier ops of the edit that is being made.

@@ -56,16 +56,30 @@ const maxFormerSelves = 64
 
 // doubtFormerSelves takes a guess at an item that the base lacks to say that a new item may be meant as that one.
 // That matters if the array has it as a removed item, with hidden values. It changes nothing.
-func (l *listing) doubtFormerSelves() {
-	if l.formerSelves == nil {
-		absent := maps.Clone(l.guessed)
-		dropIDs(absent, l.base)
-		l.formerSelves = append([]string{}, slices.Sorted(maps.Keys(absent))[:min(len(absent), maxFormerSelves)]...)
+func (r *resolution) doubtFormerSelves(value any) {
+	absent := maps.Clone(r.guessed)
+	dropIDs(absent, r.base)
+	if dropIDs(absent, value); len(absent) == 0 {
+		return
 	}
-	for _, id := range l.formerSelves {
-		if p := l.path(id); l.guessed[id] && l.hasGhost(p) && !slices.Contains(l.wanted, id) {
-			l.doubtHidden(&site{before: l.load(l.node(l.form, p).ghost), ghost: p}, p, true)
+	var found []path
+	for _, id := range slices.Sorted(maps.Keys(absent)) {
+		found = append(found, path{{key: id}})
+	}
+	for _, top := range keysOf(r.before[r.form]) {
+		e := r.book.get(r.keyOf(top))
+		if e == nil || len(e.nodes) < 2 {
+			continue
 		}
+		for _, name := range slices.Sorted(maps.Keys(e.nodes)) {
+			if paths := r.pathsOf(e.nodes[name]); paths != nil && len(paths[r.form]) > 1 {
+				found = append(found, paths[r.form])
+			}
+		}
+	}
+	found = slices.DeleteFunc(found, func(p path) bool { return !absent[p.last().key] || !r.hasGhost(p) })
+	for _, p := range found[:min(len(found), maxFormerSelves)] {
+		r.doubtHidden(&site{before: r.load(r.node(r.form, p).ghost), ghost: p}, p, true)
 	}
 }
 

@@ -52,9 +52,6 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 			r.guess(st, l.path(id), r.child(value, id) == nil)
 		}
 	}
-	if len(r.guessed) > 0 {
-		l.doubtFormerSelves()
-	}
 	if t.Kind == schema.Map {
 		for _, key := range items.Differing(t, base, value) {
 			l.make(key, object(base)[key], object(value)[key])

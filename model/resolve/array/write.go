@@ -104,9 +104,7 @@ type resolution struct {
 	base   any
 
 	guessed, presumed, returned map[string]bool
-	// formerSelves are the guessed items that the base lacks, once those have been sought.
-	formerSelves []string
-	sight        sight
+	sight                       sight
 	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
 	isDecided, isUndo bool
 	// winner is zero unless the changes take back that op's side of a conflict.
@@ -156,6 +154,9 @@ func (r *resolution) note(notes lens.ItemNotes) {
 func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 	t, live := r.typeOf(r.form), &site{before: r.before}
 	r.base, value = r.identify(t, base, value)
+	if len(r.guessed) > 0 {
+		r.doubtFormerSelves(value)
+	}
 	after = r.commit(live, r.holder(live, t, nil, "", r.base, value, r.before[r.form]))
 	r.report(after)
 	after, landed := r.landStrays(after)

@@ -26,8 +26,9 @@ import type { Layer, PendingOp } from "../replica/pending.js";
 import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
+import { doubtDelete } from "./carry.js";
 import { losesHiddenEntry } from "./hidden.js";
-import { withDoubtedRemovals } from "./returns.js";
+import { buriedBy } from "./returns.js";
 import type { Shown } from "./shown.js";
 import { withStart } from "./starts.js";
 import { descendants, mayTakeNewer, noteUnseen, type FormWrites } from "./unseen.js";
@@ -37,6 +38,8 @@ export interface Intent extends FormWrites {
   /** How far the device had read when it last showed the form's values. */
   cursor?: Cursor;
   wholeCopy?: boolean;
+  /** It deletes an entry again, only so that the loss of its hidden values is a conflict. */
+  doubts?: boolean;
   /** The objects that a draft has put in other places. */
   carried?: object[];
   /**
@@ -93,12 +96,12 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   );
   const op: OwnOp = {
     ...addressOf(shape.slot, id, settle ?? redo ?? look),
-    writes: writes.map((write) =>
-      // The server puts back the items that a whole copy matches.
-      withStart(view, key, basis, intent.wholeCopy ? write : withDoubtedRemovals(view, key, write)),
-    ),
+    writes: writes.map((write) => withStart(view, key, basis, write)),
     seen,
   };
+  const buried = buriedBy(view, shape, op);
+  if (buried.length > 0) op.buried = buried;
+  if (intent.doubts) doubtDelete(view, shape, op);
   if (create) op.create = true;
   else if (basis.create) op.needs = basis.create.stamp.op;
   if (create && shape.siblings.length > 1) op.through = shape.shape ?? shape.slot;
@@ -136,7 +139,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
     if (create && view.record(table, parent).born) op.under ??= { slot, ...address };
   }
   if (parents.length > 0) op.parents = parents;
-  if (!settle && !redo) mustBeLive(view, shape, op);
+  if (!settle && !redo && !intent.doubts) mustBeLive(view, shape, op);
   return op;
 }
 

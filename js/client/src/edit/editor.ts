@@ -29,6 +29,7 @@ import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
 import { doubtRemovals } from "./carry.js";
 import { complete } from "./complete.js";
 import { verdictOn } from "./repeats.js";
+import { doubtEarlierRemovals } from "./returns.js";
 import type { Edit, Verdict } from "./types.js";
 import { SAVED_BEFORE, type Write } from "./writer.js";
 
@@ -111,6 +112,7 @@ export class Editor {
     }
     // A commit that reports failure may still have happened, so a number is never used again.
     this.writerOf(space).seq = seq;
+    views.space(space).recall.lastOps = ops;
     const saved = new Promise<Edit>((resolve, reject) =>
       this.unsaved.push({ edit, shown, resolve, reject }),
     );
@@ -268,6 +270,7 @@ export class Editor {
       build(write);
       if (shown.layer.ops.length === 0) replica.discard(shown);
       doubtRemovals(view, shown.layer.ops, write.carried);
+      write(doubtEarlierRemovals(view, shown.layer.ops));
       return built;
     } catch (error) {
       this.discard(built);

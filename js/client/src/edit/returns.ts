@@ -1,48 +1,100 @@
-// An app may put back an item that it has removed, as a copy that the SDK cannot recognise. That may as well be a new item with the
-// same texts, so it gets none of the old one's hidden values. The write instead lists the old one as a guess, which is a conflict
-// if it is still removed and has any.
+// An app may bring back an item that it has removed, as a copy that the SDK cannot recognise, or in a place to which hidden values
+// cannot follow. That may as well be a new item with the same texts, so it gets none of the old one's. The edit instead doubts the
+// removal, which is a conflict if the item is still removed.
 
-import { entry } from "../base/data.js";
-import type { Key, SlotWrite } from "../lens/index.js";
-import { baseOf } from "../replica/lay.js";
-import { latelyApplied } from "../store/history.js";
+import { entry, equal } from "../base/data.js";
+import { DELETED, isDeleted, kindOf, makeDiff, nameOfKey, START, visible } from "../lens/index.js";
+import type { Shape, SlotWrite } from "../lens/index.js";
+import { appliedRemovals } from "../store/history.js";
+import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
-import { goneAndFresh, itemsIn, type Worded } from "./carry.js";
+import { additionsOf, goneAndFresh, itemsIn, nameOfItem, rootOf, wordedEntry } from "./carry.js";
+import type { Worded } from "./carry.js";
+import type { Intent } from "./complete.js";
+import { destroyedBy, hiddenSlots } from "./hidden.js";
 
-/** How many of the device's last ops on a record are searched for a removal. */
-const MAX_EARLIER_OPS = 64;
+/** Returns the ids of the items with hidden values that an op is about to remove. */
+export function buriedBy(view: SpaceView, shape: Shape, op: OwnOp): string[] {
+  if (kindOf(op) === "delete")
+    return shape.list && hiddenSlots(view, shape, op.id)[0] ? [op.id] : [];
+  return op.writes.flatMap((write) => {
+    const node = view.lenses.reader.nodes.get(write.slot);
+    if (!node?.hasIds || node.route.length === 0) return [];
+    const [gone] = goneAndFresh(node.def.type, write);
+    const destroyed = gone.size > 0 ? destroyedBy(view, shape, op.id, write) : [];
+    return [...destroyed].filter((item) => gone.has(item));
+  });
+}
 
-const removals = new WeakMap<SlotWrite, ReadonlyMap<string, Worded>>();
-
-const nameOf = ({ holder, texts }: Worded) => `${holder}\n${texts}`;
-
-/** Returns a write that also doubts the earlier removals which it may undo. */
-export function withDoubtedRemovals(
-  view: SpaceView,
-  { table, id }: Key,
-  write: SlotWrite,
-): SlotWrite {
-  const node = view.lenses.reader.nodes.get(write.slot);
-  if (!node?.hasIds || node.route.length === 0 || !write.base) return write;
-  const { type } = node.def;
-  const [, fresh] = goneAndFresh(type, write);
-  write.returned?.forEach((item) => fresh.delete(item));
-  const wanted = new Set([...fresh.values()].filter(({ texts }) => texts).map(nameOf));
-  if (wanted.size === 0) return write;
-  const earlier = [
-    ...latelyApplied(view.rows, view.name).filter((op) => op.table === table && op.id === id),
-    ...Array.from(view.replica.pending.in(table).get(id) ?? [], ({ op }) => op),
-  ];
-  const [met, doubted] = [new Set(write.returned), [] as string[]];
-  for (const { writes } of earlier.slice(-MAX_EARLIER_OPS).reverse()) {
-    const former = writes.find(({ slot }) => slot === write.slot);
-    if (!former) continue;
-    former.guessed?.forEach((item) => met.add(item));
-    for (const [item, was] of entry(removals, former, () => goneAndFresh(type, former)[0])) {
-      if (!met.has(item) && wanted.has(nameOf(was)) && !itemsIn(type, baseOf(write)).has(item))
-        doubted.push(item);
-      met.add(item);
+/**
+ * Doubts the removals whose texts an edit adds to the same record, or to any if they are in the edit before. It marks the edit's own
+ * writes in place, and returns what the edit must do besides.
+ */
+export function doubtEarlierRemovals(view: SpaceView, ops: readonly OwnOp[]): Intent[] {
+  const added = additionsOf(view, ops).filter(({ texts, isBack }) => texts && !isBack);
+  if (added.length === 0) return [];
+  const pending = [...view.replica.pending.all()].filter(({ layer }) => layer.ops !== ops);
+  const earlier = [...appliedRemovals(view.rows, view.name), ...pending.map(({ op }) => op)];
+  const lastBuried = view.recall.lastOps.flatMap((op) => namesOf(op, op.buried));
+  const [met, intents] = [new Set<string>(), new Map<string, Intent>()];
+  for (const op of earlier.reverse()) {
+    const doubted = op.writes.flatMap(({ guessed = [] }) => guessed);
+    if (op.seen.except?.some(({ record, cursor }) => !record && equal(cursor, START)))
+      doubted.push(op.id);
+    for (const name of namesOf(op, doubted)) met.add(name);
+    const shape = op.buried && !op.erased && view.shape(op.table);
+    if (!shape || view.record(op.table, op.id).born === 0) continue;
+    const root = rootOf(view, op);
+    for (const id of op.buried!) {
+      const name = nameOfItem(op, id);
+      if (met.has(name)) continue;
+      met.add(name);
+      const isAdded = ({ texts, holder }: Worded) =>
+        added.some(
+          (each) =>
+            each.texts === texts &&
+            // The server puts back the items of an array that a whole copy matches.
+            (each.root === root ? each.revivesIn !== holder : lastBuried.includes(name)),
+        );
+      if (kindOf(op) !== "delete") doubtItem(view, shape, op, id, isAdded, ops, intents);
+      else if (isRemovedEntry(view, shape, id) && isAdded(wordedEntry(view, shape, id)))
+        intents.set(name, { shape, id, writes: [...op.writes], doubts: true });
     }
   }
-  return doubted.length > 0 ? { ...write, guessed: [...(write.guessed ?? []), ...doubted] } : write;
+  return [...intents.values()];
+}
+
+const namesOf = (op: OwnOp, items: string[] = []) => items.map((id) => nameOfItem(op, id));
+
+function isRemovedEntry(view: SpaceView, shape: Shape, id: string): boolean {
+  const record = view.record(shape.slot, id);
+  const cells = record.cells.filter(({ slot }) => slot !== DELETED);
+  return !!shape.list && isDeleted(record) && visible(shape, id, { ...record, cells }, view);
+}
+
+/** Lists a removed item as a guess, in the edit's write to its array, or else in one that changes nothing. */
+function doubtItem(
+  view: SpaceView,
+  shape: Shape,
+  removal: OwnOp,
+  item: string,
+  isAdded: (item: Worded) => boolean,
+  ops: readonly OwnOp[],
+  intents: Map<string, Intent>,
+): void {
+  const { id } = removal;
+  const record = view.record(shape.slot, id);
+  for (const former of visible(shape, id, record, view) ? removal.writes : []) {
+    const { slot } = former;
+    const type = shape.bySlot.get(slot)?.def.type;
+    const was = type && goneAndFresh(type, former)[0].get(item);
+    if (!was || !isAdded(was)) continue;
+    const value = view.lenses.reader.slotValue(slot, record.cells);
+    if (itemsIn(type, value).has(item)) continue;
+    const own = ops.flatMap((op) => (nameOfKey(op) === nameOfKey(removal) ? op.writes : []));
+    const idle = () => ({ shape, id, writes: [{ slot, value, base: makeDiff(value, value) }] });
+    const write: SlotWrite =
+      own.find((each) => each.slot === slot) ?? entry(intents, `${slot} ${id}`, idle).writes[0];
+    (write.guessed ??= []).push(item);
+  }
 }

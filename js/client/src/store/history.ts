@@ -76,17 +76,20 @@ export function stubOf(edit: DecidedEdit): DecidedEdit {
   };
 }
 
-/** How many rows, and how many milliseconds, `latelyApplied` goes back. */
-const [RECENT_ROWS, RECENT_MS] = [8, 7 * 86_400_000];
+const removalsByRow = new WeakMap<Uint8Array, OwnOp[]>();
 
-const decodedRows = new WeakMap<Uint8Array, Keyed[]>();
-
-/** Returns the ops of the last edits to a space that were applied, oldest first. */
-export const latelyApplied = (rows: Readable, space: string): OwnOp[] =>
-  Array.from(rows.all(history(space)), ([, row]) => row)
-    .slice(-RECENT_ROWS)
-    .flatMap((row) => entry(decodedRows, row, () => decode(row)))
-    .flatMap(([, { applied, time, ops }]) => (applied && time > Date.now() - RECENT_MS ? ops : []));
+/** Returns the applied ops that have removed an item with hidden values, or guessed at one, oldest first. */
+export const appliedRemovals = (rows: Readable, space: string): OwnOp[] =>
+  [...rows.all(history(space))].flatMap(([, row]) =>
+    entry(removalsByRow, row, () =>
+      // Few rows have any, and to decode one takes far longer than to search it.
+      read(row).some(([, json]) => /"(buried|guessed)":/.test(decodeUtf8(json)))
+        ? decode(row)
+            .flatMap(([, { applied, ops }]) => (applied ? ops : []))
+            .filter(({ buried, writes }) => buried || writes.some(({ guessed }) => guessed))
+        : [],
+    ),
+  );
 
 const spacesOf = (tx: Transaction) =>
   tx.bucketNames().flatMap((name) => spaceOfHistory(name) ?? []);
