@@ -113,6 +113,16 @@ func TestAFormDestroysNoHiddenValueThatMayBeNewerInSilence(t *testing.T) {
 				c.relaunch(1)
 				return shown
 			},
+			"a restored form whose values have come back": func(c *crew) fields {
+				c.boWrites(jobs, "j", fields{"notes": "Gate"})
+				shown := copyOf(c.job())
+				c.boMakes(each.his)
+				c.boWrites(jobs, "j", fields{"notes": "Other"})
+				c.relaunch(1)
+				c.job()
+				c.boWrites(jobs, "j", fields{"notes": "Gate"})
+				return shown
+			},
 			"a restored form that has been saved unchanged": func(c *crew) fields {
 				c.boMakes(each.his)
 				c.relaunch(1)

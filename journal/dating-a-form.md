@@ -22,8 +22,8 @@ So a wrong date can cost a conflict only where a hidden value really goes. Both 
 | Give out a new object after a hidden change | By reasoning: it helps no copy, and draws lists again for nothing |
 | Date a copy by the newest cell that it shows | By reasoning: a program that sends a record back unchanged would make an old copy look new |
 
-Two cases remain, both by reasoning. A copy from an earlier launch is taken for a new one, if the record showed other values at this launch's first read and has since gone back to the copy's.
-And a hidden value that a record was created with counts as seen by every form, until a colleague writes its field again. A device cannot tell which item of an array that write changed, so an undated copy then doubts them all.
+A copy from an earlier launch was at first [taken for a new one if its values had come back](bugs/restored-form-whose-values-came-back-removes-a-photo.md).
+By reasoning, a hidden value that a record was created with counts as seen by every form, until a colleague writes its field again. A device cannot tell which item of an array that write changed, so an undated copy then doubts them all.
 
 ## What it costs
 

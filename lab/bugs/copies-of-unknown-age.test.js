@@ -29,17 +29,6 @@ async function crew() {
 
 const due = [{ text: "Seal", photo: "seal.jpg" }];
 
-knownBug("a restored form is not new because its values have come back", /in silence/, async () => {
-  const { ana, read, boWrites, outcome } = await crew();
-  const shown = read();
-  await boWrites({ due, notes: "Other" });
-  await ana.launch();
-  read();
-  await boWrites({ notes: "Gate" });
-  await ana.s.jobs.update(shown, { due: [] });
-  assert.notEqual(await outcome(), "gone", "the photo has gone in silence");
-});
-
 knownBug("a fresh deep copy removes an item with an older photo", /needless/, async () => {
   const { ana, read, boWrites, outcome } = await crew();
   await boWrites({ due });

@@ -64,6 +64,11 @@ const FORMS = {
     await hide(),
     await ana.launch(),
   ],
+  "a restored form whose values have come back": async ({ ana, read, hide, note }) => {
+    const shown = (await note("Gate"), json(read()));
+    for (const step of [hide, () => note("Other"), () => ana.launch(), read]) await step();
+    return [shown, await note("Gate")];
+  },
   "a form of a later launch": async ({ ana, read, hide }) => {
     await hide();
     await ana.launch();

@@ -143,7 +143,10 @@ const PASTES = {
   "from an array to a list": [(steps) => ({ steps }), (done) => ({ done })],
   "from a list to an array": [(due) => ({ due }), (steps) => ({ steps })],
   "from a list to itself": [(due) => ({ due }), (due) => ({ due })],
-  "from an array to itself": [(steps) => ({ steps }), (steps) => ({ steps: [...steps, { text: "Vent" }] })],
+  "from an array to itself": [
+    (steps) => ({ steps }),
+    (steps) => ({ steps: [...steps, { text: "Vent" }] }),
+  ],
   "from a section to an array": [(a) => inSections(a, []), (steps) => ({ steps })],
   "from a section to another": [(a) => inSections(a, []), (b) => inSections([], b)],
 };

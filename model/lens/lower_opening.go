@@ -18,6 +18,30 @@ type Opening struct {
 	IsUndated bool
 }
 
+// IsNewer reports whether an op's Base is surely newer than its record in a space. Values can come back, so it must differ in a
+// field that had never been changed.
+func (t *Translator) IsNewer(version uint32, n *NamedOp, src Space) bool {
+	sh := t.shapeNamed(version, n.Collection)
+	doc, _ := t.Get(version, n.Collection, n.ID, src)
+	if sh == nil || doc == nil {
+		return false
+	}
+	r := src.Record(sh.Slot, n.ID).withOwnCells()
+	rewritten := map[schema.Slot]bool{}
+	for _, c := range r.Cells {
+		for set := range c.All {
+			rewritten[set.Slot] = rewritten[set.Slot] || c.Position != r.Born/MaxOps
+		}
+	}
+	for _, f := range sh.fields {
+		said, isSaid := lookUp(n.Base, f.path)
+		if shown, _ := lookUp(doc, f.path); isSaid && !equal(said, shown) && !slices.ContainsFunc(f.Field(), func(s *Slot) bool { return rewritten[s.ID] }) {
+			return true
+		}
+	}
+	return false
+}
+
 // date takes out of an op's sight the hidden values that it destroys, as far as they may be newer than its form.
 func (d *draft) date(op *Op) {
 	sh := d.shape(d.Version, op.Table)

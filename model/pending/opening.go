@@ -51,6 +51,7 @@ func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
 		return undated
 	}
 	var oldest, earliest *View
+	isSaved := false
 	for _, space := range s.device.spaces {
 		for _, v := range space.views.of(lens.Name{Collection: n.Collection, ID: n.ID}) {
 			if !v.isSaved && (oldest == nil || v.opened.serial < oldest.opened.serial) {
@@ -61,12 +62,13 @@ func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
 					return h.opening
 				}
 			}
+			isSaved = isSaved || v.isSaved && s.agrees(version, n, v)
 			if (earliest == nil || v.opened.serial < earliest.opened.serial) && s.agrees(version, n, v) {
 				earliest = v
 			}
 		}
 	}
-	if earliest == nil || oldest != nil && s.agrees(version, n, oldest) {
+	if earliest == nil || oldest != nil && (s.agrees(version, n, oldest) || !isSaved && !s.device.t.IsNewer(version, n, oldest)) {
 		return undated
 	}
 	return earliest.opened

@@ -194,7 +194,8 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   sight.saw(basis, isDelete ? undefined : touched);
   noteUnseen(view, sight, intent);
   for (const write of writes)
-    if (losesHiddenEntry(view, shape, id, write, intent.carried)) sight.sawNothingOf(write.slot);
+    if (shown?.isGuess || losesHiddenEntry(view, shape, id, write, intent.carried))
+      sight.sawNothingOf(write.slot);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
   if (kindOf(intent) === "restore" && shown?.stale?.length) sight.sawNothingOf(DELETED);

@@ -65,6 +65,7 @@ export class CompositeWriter {
       row.record,
       id === row.record ? shown : { ...shown, id: row.record },
       own,
+      shown,
     );
   }
 

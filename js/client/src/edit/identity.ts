@@ -18,7 +18,7 @@ import {
   type Item,
 } from "../lens/items/index.js";
 import { surplusOf } from "../replica/lay.js";
-import { mayBeCopyOf } from "../view/recall.js";
+import { isCopyOfValue } from "./copies.js";
 import { originalOf, wasTakenFrom } from "./draft.js";
 import { Memo, type Stands } from "./memo.js";
 import type { Shown } from "./shown.js";
@@ -68,7 +68,7 @@ export function identify(
   const hasGrown = !draft && !withIds && listOf(value).length > listOf(onShow).length;
   const undone =
     hasGrown &&
-    earlier?.().findLast(({ fields }) => mayBeCopyOf(value, valueAt(fields, field.keys), 1));
+    earlier?.().findLast(({ fields }) => isCopyOfValue(type, value, valueAt(fields, field.keys)));
   const isBack = (id: string) => idsOf(onShow).includes(id) || hasRemoved!(id);
   if (undone && idsOf(undone.withIds?.get(slot)).every(isBack)) learn(undone, saved);
   let isSameArray = wasTakenFrom(saved);

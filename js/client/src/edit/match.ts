@@ -41,7 +41,7 @@ export function match<Item extends View>(
 
 /**
  * Adds to some matches. A form never learns the id of an entry that it has added, and may go on to change that. Such entries are
- * matched as an array's items are, unless that takes a guess.
+ * matched as an array's items are, unless that takes a guess. If it `mayGuess`, it returns the indexes at which it has.
  */
 export function matchChanged<Item extends View>(
   { fields, list }: Shape,
@@ -49,8 +49,10 @@ export function matchChanged<Item extends View>(
   wanted: Fields[],
   matches: (Item | undefined)[],
   unnamed: ReadonlySet<string>,
-): void {
-  if (list!.scalar || !seen.some((item) => unnamed.has(item.id) && !matches.includes(item))) return;
+  mayGuess = false,
+): number[] {
+  if (list!.scalar || !seen.some((item) => unnamed.has(item.id) && !matches.includes(item)))
+    return [];
   const type = {
     kind: "object",
     fields: Object.fromEntries(fields.map(({ path, def }) => [path, def.type])),
@@ -72,8 +74,10 @@ export function matchChanged<Item extends View>(
     wanted.map(flat),
     known,
   );
-  pairs.forEach((at, i) => {
-    if (unnamed.has(seen[at]?.id) && !unsure.includes(at)) matches[i] = seen[at];
+  return pairs.flatMap((at, i) => {
+    if (!unnamed.has(seen[at]?.id) || (unsure.includes(at) && !mayGuess)) return [];
+    matches[i] = seen[at];
+    return unsure.includes(at) ? [i] : [];
   });
 }
 

@@ -29,14 +29,20 @@ import {
 import { formsOf } from "../replica/lay.js";
 import { guessesIn } from "../replica/sight.js";
 import { rowsByFields } from "../view/composed.js";
-import { earliest, UNDATED, type Opening } from "../view/opening.js";
-import { mayBeCopyOf } from "../view/recall.js";
+import { isAsMade, openingOfCopy, UNDATED, type Opening } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
+import { mayBeCopyOf } from "./copies.js";
 import { detach, withDraft } from "./draft.js";
+import { Memo } from "./memo.js";
 import { checkNames } from "./saved.js";
 import type { Shown } from "./shown.js";
-import { mustNotBeAsync, mustNotBeCopy, RecordWriter, type Flags, type Write } from "./writer.js";
+import { takenBack } from "./taken-back.js";
+import { mustNotBeAsync, mustNotBeCopy, RecordWriter, SAVED_BEFORE } from "./writer.js";
+import type { Flags, Write } from "./writer.js";
+
+/** By the row that a form has passed, the values that saves from it have given its fields. */
+const savedValues = new Memo<[name: string, value: unknown]>();
 
 export class RowWriter {
   private readonly source: Shape;
@@ -95,12 +101,27 @@ export class RowWriter {
     const parent = passed[this.shape.source!.parent!];
     const [shown, opening = UNDATED] = this.recalled(id, passed, parent);
     const present = this.presentRow(id, passed, parent, shown) ?? this.missing(id);
-    this.change(
-      shown?.record === present.record ? shown : this.asShown(present, passed),
-      present,
-      values,
-      { opening },
+    const before = shown?.record === present.record ? shown : this.asShown(present, passed);
+    const { fields } = before.view;
+    const wanted = patched(this.source.fields[0].def.type.of!, fields, detach(values)) as Plain;
+    const changed = Object.keys(wanted).filter(
+      (name) => name !== CHOSEN && !equal(wanted[name], fields[name]),
     );
+    for (const [name, saved] of new Map(savedValues.of(passed, id))) {
+      if (values[name] === undefined || !equal(saved, present.view.fields[name])) continue;
+      const doubted = takenBack(fields[name], saved, wanted[name]);
+      if (equal(doubted, saved)) continue;
+      const array = this.arrayOf(present.holder);
+      const item = this.withValues(array[present.index], { [name]: doubted }, [name]);
+      // To take back a move is no write to the item.
+      if (changed.length === 0 || equal(item, array[present.index])) throw invalid(SAVED_BEFORE);
+      const items = { [ITEMS]: spliced(array, present.index, 1, item) };
+      this.holders.withhold(present.holder as Document, items, { withIds: true });
+      savedValues.add(passed, id, [name, doubted], () => !this.write.hasFailed);
+    }
+    this.change(before, present, values, { opening });
+    for (const name of changed)
+      savedValues.add(passed, id, [name, wanted[name]], () => !this.write.hasFailed);
   }
 
   increment(_id: string, _field: unknown, _by: unknown): void {
@@ -129,7 +150,8 @@ export class RowWriter {
       if (index < 0 || !recall.hasRemoved(record, idOf(array[index]))) continue;
       const { fields } = rowsOf(this.source, record, earlier)[index].view;
       const { position = "" } = this.shape.source!;
-      if (mayBeCopyOf({ ...values, [position]: fields[position] }, fields, 1)) return array[index];
+      if (mayBeCopyOf(this.shape, { ...values, [position]: fields[position] }, fields, true))
+        return array[index];
     }
     return undefined;
   }
@@ -162,7 +184,7 @@ export class RowWriter {
     const present = holder === undefined ? undefined : view.document(source, holder);
     const isShown = (row: Row) =>
       [row.view.fields.id, `${row.view.fields.id}@${holder}`].includes(id) &&
-      mayBeCopyOf({ ...passed, id: undefined }, row.view.fields);
+      mayBeCopyOf(this.shape, { ...passed, id: undefined }, row.view.fields);
     if (holder === undefined) return [];
     // A row that has not changed is still on show, however its neighbours have.
     const rowIn = (document: View) => rowsOf(source, holder, document).find(isShown);
@@ -170,8 +192,8 @@ export class RowWriter {
       return [(present && rowIn(present)) ?? rowIn(known.holder), opening];
     const recent = [...(present ? [present] : []), ...view.recall.earlierOf(source.name, holder)];
     const fitting = recent.filter(rowIn);
-    const mayBeOlder = fitting.includes(recent.findLast((each) => !("save" in each))!);
-    return [fitting[0] && rowIn(fitting[0]), mayBeOlder ? UNDATED : earliest(fitting)];
+    const isNew = (oldest: Document) => isAsMade(view.lenses.reader, oldest, source.fields[0].slot);
+    return [fitting[0] && rowIn(fitting[0]), openingOfCopy(recent, fitting, isNew)];
   }
 
   /**

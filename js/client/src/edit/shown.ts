@@ -14,12 +14,13 @@ import { holds, keysOf, listValue } from "../lens/index.js";
 import type { Fields, Key, Shape, Slot, Value, View } from "../lens/index.js";
 import { give } from "../lens/items/index.js";
 import type { Basis } from "../replica/sight.js";
-import { earliest, isSpreadFrom, openingOf, UNDATED, type Opening } from "../view/opening.js";
-import { mayBeCopyOf } from "../view/recall.js";
+import { earliest, isAsMade, isSpreadFrom, openingOf, openingOfCopy } from "../view/opening.js";
+import type { Opening } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
+import { isCopiedAt, mayBeCopyOf } from "./copies.js";
 import { detach } from "./draft.js";
-import { match } from "./match.js";
+import { match, matchChanged } from "./match.js";
 
 /** A record as it was on show. Unless the device remembers that, it is the present one with the form's values put back. */
 export interface Shown extends View {
@@ -29,6 +30,8 @@ export interface Shown extends View {
   unsure?: string[];
   /** The entries that its lists have gained since. */
   unseen?: Key[];
+  /** It is an entry that may have been taken for another. */
+  isGuess?: boolean;
   lists?: Shown[][];
 }
 
@@ -64,19 +67,36 @@ export function findForm(view: SpaceView, shape: Shape, present: Document, shown
     ...others.flatMap((other) => other.given(shape.name, present.id)).filter(isSame),
   ];
   const fitting = recent.filter(({ fields, save }) =>
-    [fields, save?.given].some((each) => mayBeCopyOf(shown, each)),
+    [fields, save?.given].some((each) => mayBeCopyOf(shape, shown, each)),
   );
-  if (!fitting[0])
-    return { shown: { ...present, ...asShown(view, shape, present, shown) }, opening: UNDATED };
-  const oldest = recent.findLast(({ save }) => !save)!;
-  const mayBeOlder = fitting.includes(oldest) && !isSpreadFrom(shape, shown, oldest);
+  const document = fitting[0] ?? { ...present, ...asShown(view, shape, present, shown) };
+  const isNew = (oldest: Document) =>
+    shape.fields.some(
+      ({ slot, keys }) =>
+        valueAt(shown, keys) !== undefined &&
+        !isCopiedAt(shape, keys, shown, oldest.fields) &&
+        isAsMade(view.lenses.reader, oldest, slot),
+    );
+  const isSpread = fitting.some((each) => !each.save && isSpreadFrom(shape, shown, each));
   const own = fitting.find(({ save }) => save?.given && equal(save.given, detach(shown)));
   return {
-    shown: fitting[0],
-    opening: mayBeOlder ? UNDATED : earliest(fitting),
-    last: (own ?? fitting[0]).save,
+    shown: document,
+    opening: isSpread ? earliest(fitting) : openingOfCopy(recent, fitting, isNew),
+    last: (own ?? fitting[0])?.save ?? {
+      takenOut: new Map(),
+      unnamed: new Set(unnamedIn(shape, document, shown)),
+    },
   };
 }
+
+/** Returns the ids of the entries that a form has without them. */
+const unnamedIn = (shape: Shape, { lists }: View, given: unknown): string[] =>
+  shape.lists.flatMap((list, i) =>
+    asEntries(list, valueAt(given, list.keys)).flatMap((fields, at) => {
+      const entry = lists?.[i][at];
+      return entry ? [...(fields.id ? [] : [entry.id]), ...unnamedIn(list, entry, fields)] : [];
+    }),
+  );
 
 /** Returns a record with the values that a form showed in place of its present ones. */
 export function asShown(view: SpaceView, shape: Shape, present: View, shown: unknown): Shown {
@@ -123,7 +143,9 @@ export function asShown(view: SpaceView, shape: Shape, present: View, shown: unk
 
 function entriesAsShown(view: SpaceView, list: Shape, now: View[], shown: Fields[]): Shown[] {
   const matches =
-    list.list!.form === "first" && shown[0]?.id === undefined ? now : match(list, now, shown);
+    list.list!.form === "first" && shown[0]?.id === undefined ? [...now] : match(list, now, shown);
+  // A colleague may have changed an entry that the form has added.
+  const guessed = matchChanged(list, now, shown, matches, new Set(now.map(({ id }) => id)), true);
   return shown.map((fields, i) => {
     // An entry that has gone keeps its id. A plain value has none, so nothing can be written to it.
     const id = typeof fields.id === "string" ? fields.id : "";
@@ -131,6 +153,7 @@ function entriesAsShown(view: SpaceView, list: Shape, now: View[], shown: Fields
       matches[i] ?? view.lenses.reader.assemble(list, id, view.record(list.slot, id), view);
     const result = asShown(view, list, entry, fields);
     if (!matches[i]) result.stale!.push(list.link!.slot);
+    if (guessed.includes(i)) result.isGuess = true;
     return result;
   });
 }

@@ -5,17 +5,18 @@ import { invalid, ShapeshiftError } from "../base/errors.js";
 import { isDeleted, visible, type Fields, type Shape, type Value } from "../lens/index.js";
 import type { PendingOp } from "../replica/pending.js";
 import { withOp, type Basis } from "../replica/sight.js";
-import { UNDATED, type Opening } from "../view/opening.js";
-import { mayBeCopyOf } from "../view/recall.js";
+import { openingOf, UNDATED, type Opening } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
 import type { Intent } from "./complete.js";
+import { isCopiedAt, pathsOf } from "./copies.js";
 import { detach, isWithin, withDraft } from "./draft.js";
 import { Memo } from "./memo.js";
 import { OpBuilder, type Copies, type Manner } from "./ops.js";
 import type { Repeat } from "./repeats.js";
 import { withLists } from "./saved.js";
 import { findForm, type Save, type Shown } from "./shown.js";
+import { takenBack } from "./taken-back.js";
 import { ageOf } from "./unseen.js";
 
 /** The edit that is being made. To call it adds ops, and returns what they do to each record. */
@@ -85,24 +86,19 @@ export class RecordWriter {
     if (parts.length === 0) mustNotBeCopy(draft, returned);
   }
 
-  /** Compares some values with the record that a form showed. */
-  save(id: string, passed: object, values: unknown): void {
+  /** Compares some values with the record that a form showed. `form` is the very object that the app has passed. */
+  save(id: string, passed: object, values: unknown, form = passed): void {
     const { view, shape } = this;
     const present = this.present(id);
     const { shown, opening, last } = findForm(view, shape, present, passed);
-    const earlier = new Map(savedPaths.of(passed, shown.fields));
+    const earlier = new Map(savedPaths.of(form, shown.fields));
     const manner = { ...this.originsOf(id), passed: { view: shown, fields: passed } };
-    const differsFrom =
-      ({ fields }: Shown) =>
-      (keys: readonly string[]) =>
-        valueAt(values, keys) !== undefined &&
-        !mayBeCopyOf(valueAt(values, keys), valueAt(fields, keys), 1);
-    const changed = pathsOf(shape).filter(differsFrom(shown));
-    const isTakenBack = (keys: readonly string[]) =>
-      !changed.includes(keys as string[]) && differsFrom(present)(keys);
-    const takenBack = [...earlier].filter(([keys]) => isTakenBack(keys));
-    if (takenBack.length > 0 && changed.length === 0) throw invalid(SAVED_BEFORE);
-    for (const path of takenBack) this.withhold(path, values);
+    const given = pathsOf(shape).filter((keys) => valueAt(values, keys) !== undefined);
+    const changed = given.filter((keys) => !isCopiedAt(shape, keys, values, shown.fields));
+    const isUnmet = (keys: readonly string[]) =>
+      given.includes(keys) &&
+      !isCopiedAt(shape, keys, values, view.document(shape, id)?.fields ?? values);
+    if (changed.length === 0 && [...earlier.keys()].some(isUnmet)) throw invalid(SAVED_BEFORE);
     // To add the same words or members again would bring back any that a colleague has removed since.
     const { reader, version } = view.lenses;
     const wholeCopy = shape.fields.some(
@@ -113,24 +109,46 @@ export class RecordWriter {
         /set|text/.test(reader.rules.of(slot, version) ?? ""),
     );
     const saved = this.saveFrom(shown, values, manner, { opening, last, wholeCopy });
+    for (const path of earlier)
+      if (isUnmet(path[0])) this.withholdTakenBack(path, shown, values, changed.includes(path[0]));
     for (const keys of saved ? changed : [])
-      savedPaths.add(passed, shown.fields, [keys, saved!], () => !this.write.hasFailed);
+      savedPaths.add(form, shown.fields, [keys, saved!], () => !this.write.hasFailed);
   }
 
-  /** Withholds, once, what a form would write at a path if it had gone on from an earlier save. */
-  private withhold([keys, saved]: SavedPath, values: unknown): void {
+  /** Withholds what a form's values take back of an earlier save, at a path in which they may have changed something else. */
+  private withholdTakenBack(
+    [keys, saved]: SavedPath,
+    shown: Shown,
+    values: unknown,
+    hasChanged: boolean,
+  ): void {
+    const { reader, version } = this.view.lenses;
+    const field = this.shape.fields.find((each) => each.keys === keys);
+    const isOneValue = field && !field.node.hasIds && !reader.rules.of(field.slot, version);
+    const [was, first, last] = [shown.fields, saved.fields, values].map((v) => valueAt(v, keys));
+    const [whole, part]: Fields[] = [{}, {}];
+    put(whole, keys, last as Value);
+    put(part, keys, (hasChanged ? takenBack(was, first, last) : last) as Value);
+    if (isCopiedAt(this.shape, keys, part, saved.fields)) return;
+    // A write of one value from the earlier save would replace this save's.
+    if (isOneValue && hasChanged) this.withhold(this.present(saved.id), whole);
+    else this.withhold(saved, part);
+  }
+
+  /** Withholds, once, the values that a form would write if it had gone on from an earlier save. */
+  withhold(saved: Document, doubted: Fields, manner: Manner = {}): void {
     const { view, write } = this;
-    if (withheld.of(saved, keys).length > 0) return;
-    withheld.add(saved, keys, true, () => !write.hasFailed);
-    const doubted: Fields = {};
-    put(doubted, keys, valueAt(values, keys) as Value);
+    const text = JSON.stringify(doubted);
+    if (withheld.of(saved, text).length > 0) return;
+    withheld.add(saved, text, true, () => !write.hasFailed);
     const builder = new OpBuilder(view, {
       ...this.originsOf(saved.id),
+      ...manner,
       form: true,
       stands: () => false,
     });
     builder.update(this.shape, saved, doubted);
-    const form = { cursor: saved.cursor, age: ageOf(view, saved, saved.opening!) };
+    const form = { cursor: saved.cursor, age: ageOf(view, saved, openingOf(saved)) };
     // There is nothing to take back in an entry that a colleague has removed.
     const isLive = (intent: Intent) =>
       !intent.shown ||
@@ -177,6 +195,7 @@ export class RecordWriter {
       save: { given, takenOut, unnamed },
       collection: shape.name,
       serial: shown.serial,
+      rewritten: shown.rewritten,
       cursor,
       opening,
     } as Document;
@@ -244,8 +263,6 @@ export class RecordWriter {
     ));
   }
 }
-
-const pathsOf = ({ fields, lists }: Shape) => [...fields, ...lists].map(({ keys }) => keys);
 
 /** Values that repeat anything on show, even the id, are most likely a copy of the record, whose age nobody knows. */
 function isWholeCopy(shape: Shape, { fields }: Document, values: unknown): boolean {

@@ -1,7 +1,7 @@
 // The documents that the app has been given lately. Records are plain data, with no token or symbol. So when a form is saved,
 // the device finds what it showed by the object's identity, or else by its values.
 
-import { entry, equal, isPlain } from "../base/data.js";
+import { entry } from "../base/data.js";
 import type { Fields } from "../lens/index.js";
 import type { OwnOp } from "../store/layout.js";
 import type { Document } from "./table-cache.js";
@@ -72,20 +72,4 @@ export class Recall {
     this.removals.clear();
     this.lastOps = [];
   }
-}
-
-/** Reports whether a copy may have been made from some fields. It may leave out members, and null counts as absent. */
-export function mayBeCopyOf(copy: unknown, original: unknown, depth = 0): boolean {
-  if (Array.isArray(copy) && Array.isArray(original))
-    return (
-      copy.length === original.length &&
-      copy.every((item, i) => mayBeCopyOf(item, original[i], depth + 1))
-    );
-  if (!isPlain(copy) || !isPlain(original)) return equal(copy ?? null, original ?? null);
-  const names = depth === 0 ? Object.keys(copy) : Object.keys({ ...original, ...copy });
-  // A new entry of a list has an id that the form which added it never had.
-  const isLeftOut = (name: string) => copy[name] === undefined && (depth === 0 || name === "id");
-  return names.every(
-    (name) => isLeftOut(name) || mayBeCopyOf(copy[name], original[name], depth + 1),
-  );
 }

@@ -18,7 +18,7 @@ import type { Rows } from "../store/rows.js";
 import { Columns } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
-import { openingOf } from "./opening.js";
+import { openingOf, rewrittenIn } from "./opening.js";
 import { Readers } from "./readers.js";
 import { Recall } from "./recall.js";
 import { ShapeCache, TableCache, type Document, type Observer } from "./table-cache.js";
@@ -148,11 +148,16 @@ export class SpaceView implements Source {
     if (cached && !cached.stale) return cached.view;
     // A shape of earlier lenses would not fail by itself, but read every field as null.
     if (!this.shapes.includes(shape)) throw new Error(`the shape of ${shape.name} is out of date`);
-    const source = this.sourceFor(shape, id);
-    const made = this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
+    const record = this.peek(shape.slot, id);
+    const made = this.lenses.reader.document(shape, id, record, this.sourceFor(shape, id));
     const view: Document | undefined =
       made &&
-      Object.assign(made, { collection: shape.name, cursor: this.cursor, serial: ++documentsMade });
+      Object.assign(made, {
+        collection: shape.name,
+        cursor: this.cursor,
+        serial: ++documentsMade,
+        rewritten: rewrittenIn(record),
+      });
     const before = cached?.view;
     if (view)
       view.fields = equal(before?.fields, view.fields) ? before!.fields : freeze(view.fields);

@@ -1,0 +1,90 @@
+// Promised (docs/sdk.md): a form's later save writes what its user has changed, and nothing else, or says that it has not.
+import assert from "node:assert/strict";
+import { story, World } from "./world.js";
+
+const ITEM = "{name: string, qty: int, safe: bool}";
+
+async function crew(job) {
+  const w = await World.start([
+    [
+      `{create: jobs, fields: {notes: string, meter: json, map: {type: map, of: bool}, list: {type: list, of: ${ITEM}},
+        array: {type: array, of: {name: string, safe: bool, id: string}}, rows: {type: array, of: ${ITEM}}}}`,
+      ...["calls", "mails"].map((name) => `{create: ${name}, fields: {name: string, safe: bool}}`),
+    ],
+    [
+      "{extract: jobs.rows, into: rows, parent: job}",
+      "{union: [calls, mails], into: contacts, by: kind}",
+    ],
+  ]);
+  const [ana, bo] = [await w.device(2), await w.device(2)];
+  await bo.s.jobs.create({ id: "j", ...job });
+  await w.settle();
+  return { w, ana, bo };
+}
+
+const MEMBERS = {
+  "an id in JSON": (job) => (job.meter.id = "A-77"),
+  "a null in JSON": (job) => (job.meter.seal = null),
+  "an id in a map": (job) => (job.map.id = true),
+  "an id in an item": (job) => (job.array[0].id = "A-77"),
+};
+for (const [name, fill] of Object.entries(MEMBERS))
+  story(`a copy that lacks ${name} leaves it alone`, async () => {
+    const { w, ana, bo } = await crew({ meter: {}, map: {}, array: [{ name: "Gas" }] });
+    const saved = { ...ana.s.jobs.get("j"), notes: "Leak" };
+    await ana.s.jobs.update(ana.s.jobs.get("j"), saved);
+    await bo.s.jobs.update("j", (job) => void fill(job));
+    await w.settle();
+    const wanted = { ...bo.s.jobs.get("j"), notes: "Drip" };
+    await ana.s.jobs.update(saved, { ...saved, notes: "Drip" });
+    await w.settle();
+    assert.deepEqual([bo.s.jobs.get("j"), bo.db.conflicts], [wanted, []]);
+  });
+
+for (const list of [[], [{ name: "Valve", qty: 2, safe: false }]])
+  for (const safe of [false, true])
+    story(`a restored form leaves ${list.length} of the entry that it added: ${safe}`, async () => {
+      const { w, ana, bo } = await crew({});
+      const saved = { ...ana.s.jobs.get("j"), list: [{ name: "Valve", qty: 20, safe: false }] };
+      await ana.s.jobs.update(ana.s.jobs.get("j"), saved);
+      await w.settle();
+      await bo.s.jobs.update("j", (job) => void (job.list[0].safe = safe));
+      const [{ id }] = bo.s.jobs.get("j").list;
+      await w.settle();
+      await ana.launch();
+      await ana.s.jobs.update(saved, { ...saved, list });
+      await w.settle();
+      assert.deepEqual(bo.s.jobs.get("j").list, list[0] ? [{ ...list[0], id, safe }] : []);
+      assert.equal(bo.db.conflicts.length, safe && !list[0] ? 1 : 0);
+    });
+
+/** Each has a record, the place of a box in it, and another change. */
+const BOXES = {
+  "a row": ["rows", "r", (v) => [v, "safe"], (v) => (v.qty = 1)],
+  "a union's record": ["contacts", "7@mails", (v) => [v, "safe"], (v) => (v.name = "Bo")],
+  "an entry": ["jobs", "j", (v) => [v.list[0], "safe"], (v) => (v.list[1].safe = true)],
+  "an item": ["jobs", "j", (v) => [v.array[0], "safe"], (v) => v.array.pop()],
+  "a map": ["jobs", "j", (v) => [v.map, "gas"], (v) => (v.map.water = true)],
+};
+for (const [name, [collection, id, box, change]] of Object.entries(BOXES))
+  story(`what a second save takes back in ${name} can be retried`, async () => {
+    const two = ["Gas", "Water"].map((each) => ({ name: each, safe: false }));
+    const { w, ana } = await crew({ list: two, array: two, map: { gas: false, water: false } });
+    await ana.s.rows.create({ id: "r", job: "j", ...two[0] });
+    for (const kind of ["calls", "mails"])
+      await ana.s.contacts.create({ id: "7", kind, safe: false });
+    await w.settle();
+    const records = ana.s[collection];
+    const shown = records.get(id);
+    const [first, second] = [structuredClone(shown), structuredClone(shown)];
+    Reflect.set(...box(first), true);
+    change(second);
+    await records.update(shown, first);
+    await assert.rejects(records.update(shown, shown), { code: "invalid" });
+    await records.update(shown, second);
+    await w.settle();
+    assert.equal(ana.db.rejected.length, 1);
+    await ana.db.rejected[0].retry();
+    await w.settle();
+    assert.deepEqual([records.get(id), ana.db.conflicts], [second, []]);
+  });
