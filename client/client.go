@@ -95,7 +95,6 @@ type Client struct {
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
 	backlog       uint64 // the id of the last edit from before this connection
-	welcomes      int    // how many connections of this launch the server has accepted
 	metFullList   bool   // the feeds wait for the backlog: see full_list.go
 	pushed        bool   // this launch has given the session edits, which it may send again
 

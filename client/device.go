@@ -81,7 +81,7 @@ func (d *device) Fill(batch *session.Batch) {
 	for _, edits := range [...][]*Edit{c.held, c.queue} {
 		for _, e := range edits {
 			if head := e.run(); c.isSendable(e) && c.has(e) {
-				if c.pushed = true; c.awaitsFeed(e) || !batch.Add(&head, wire.Freeze(e.body)) {
+				if c.pushed = true; !batch.Add(&head, wire.Freeze(e.body)) {
 					return
 				}
 			}
@@ -101,9 +101,6 @@ func (d *device) Welcome(welcome *wire.Welcome) error {
 	defer c.requeueForToken()
 	return c.update(func() error {
 		c.subjectIsSure = true
-		if c.welcomes++; welcome.Refusal != "" { // no feed will come
-			c.welcomes += maxInheritedWaits
-		}
 		subject, known := c.identity.Subjects[c.config.User]
 		if known && subject == welcome.Subject && c.identity.Cluster == welcome.Cluster && c.identity.Epoch == welcome.Epoch {
 			return nil // so that it needs no room

@@ -47,8 +47,6 @@ type notes struct {
 	Fingerprint string `json:"fingerprint"`
 	// Aside is set while the edit is neither shown nor sent, because its version is not published.
 	Aside bool `json:"aside,omitempty"`
-	// Inherited says that it was made with no user, and may have been sent under another name: see inherited.go.
-	Inherited bool `json:"inherited,omitempty"`
 	// InCopy says that release 0.1 had met the edit in the log, so it is not shown on top of that.
 	InCopy bool `json:"inCopy,omitempty"`
 	// MayBeErased says that a record has been erased which one of its provisional ops may mean.

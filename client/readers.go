@@ -45,13 +45,12 @@ func (c *Client) adoptCopies() {
 func (d *device) CaughtUp(at *wire.CaughtUp) error {
 	c := (*Client)(d)
 	c.mu.Lock()
-	isNews := c.space(at.Space).isHidden() || len(c.inherited(at.Space)) > 0
+	isNews := c.space(at.Space).isHidden()
 	c.mu.Unlock()
 	if !isNews { // so that it needs no room
 		return nil
 	}
-	defer c.session.Wake()
-	return d.onFeed(at.Space, (*Client).settleInherited)
+	return d.onFeed(at.Space, func(*Client, *Space) error { return nil })
 }
 
 // Denied hides a space from the user. If nobody else may read it, its copy leaves the device, which would hear of no erasure there.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -69,54 +68,6 @@ func TestEditsThatWereMadeWithNoUserGoToOneWhoCanSendThemOnce(t *testing.T) {
 		if must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: "ana"})); len(c.Pending()) != want {
 			t.Errorf("after a connection as %q, Ana has %d pending edits, want %d", earlier, len(c.Pending()), want)
 		}
-	}
-}
-
-// heir returns a user's client that has inherited two edits, and the first of them.
-func heir(t *testing.T, user string) (*Client, *Edit) {
-	config := Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true, Bundle: bundle(t, 1), Storage: NewMemory(), Spaces: []string{here}}
-	s := must.Get(Open(config)).Space(here)
-	first := create(t, s, fields{"title": "Valve"})
-	must.Get(s.Update("inspections", "i1", fields{"notes": "Second"}))
-
-	config.User = user
-	c := must.Get(Open(config))
-	must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: user}))
-	return c, first
-}
-
-func TestABackupDoesNotSendAnEditThatAnotherUserHasTakenSince(t *testing.T) {
-	c, sent := heir(t, "bo")
-	if !c.awaitsFeed(c.Pending()[0]) {
-		t.Error("the edit would go before the device has looked for it")
-	}
-	change := logged(c, here, sent)
-	change.Subject = "ana"
-	must.Do(t, (*device)(c).Change(change))
-	must.Do(t, (*device)(c).CaughtUp(&wire.CaughtUp{Space: here, Cursor: 1}))
-	if pending := c.Pending(); len(pending) != 1 || c.awaitsFeed(pending[0]) {
-		t.Errorf("%d edits are pending, want only the second, ready to go", len(pending))
-	}
-}
-
-func TestAnInheritedEditThatTheUserHasSentWaitsForItsVerdict(t *testing.T) {
-	c, first := heir(t, "ana")
-	change := logged(c, here, first)
-	change.Subject, change.Seq = "ana", 3
-	must.Do(t, (*device)(c).Change(change))
-	must.Do(t, (*device)(c).CaughtUp(&wire.CaughtUp{Space: here, Cursor: 1}))
-	counts(t, c, "2 pending, 0 rejected, 0 aside, 0 conflicts")
-}
-
-func TestAnInheritedEditThatIsHeldWaitsForNoFeed(t *testing.T) {
-	c, _ := heir(t, "ana")
-	held := c.Pending()[0]
-	c.decide(held, wire.Verdict{Code: lens.RuleUndecided})
-	must.Do(t, c.commit())
-	c = must.Get(Open(c.config))
-	must.Do(t, (*device)(c).CaughtUp(&wire.CaughtUp{Space: here}))
-	if c.awaitsFeed(c.heldEdits()[0]) {
-		t.Error("the held edit keeps the queue waiting")
 	}
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** The edit waited for its feed, but a feed that caught up released only the edits in the queue, where a held one is not.
 
-**Fix.** An edit that has a verdict waits for no feed, since it has already gone as this user's.
+**Fix.** No edit waits for a feed any more, since [the server recognises an inherited one](restored-tablet-applies-an-edit-twice.md).
 
-**Test.** [readers_test.go](../../client/readers_test.go).
+**Test.** Its test went with that wait.
 
 **Cost.** None.

@@ -6,10 +6,8 @@
 
 **Cause.** [The search for inherited edits](restored-tablet-applies-an-edit-twice.md) took an edit for applied if its record listed a later one of its writer.
 
-**Fix.** If a cell shows that the present user sent that edit or a later one of its writer, both clients send it again, and the server repeats its verdict.
+**Fix.** That search is gone. The device sends every such edit, and the server repeats its verdict, whichever of the device's users first sent it. At first the clients sent it only if a cell showed that the present user had, which still dropped it under another user.
 
-This is not complete. A refused edit is still dropped if another user sent it before a backup was put back. By reasoning, so is one whose record no longer has a value from any of its writer's later edits. The device cannot tell those from edits that were applied and overwritten, and to send them all would apply those twice.
+**Test.** [access.test.ts](../../js/client/test/access.test.ts).
 
-**Test.** [access.test.ts](../../js/client/test/access.test.ts), where the case of another user is expected to fail, and [readers_test.go](../../client/readers_test.go).
-
-**Cost.** Such an edit is sent once more.
+**Cost.** None.

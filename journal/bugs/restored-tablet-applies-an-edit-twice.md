@@ -6,10 +6,12 @@
 
 **Cause.** The server remembers a writer's numbers for each subject apart, so that nobody can use up another's.
 
-**Fix.** A record lists the writers' edits that it holds, whoever sent them. So an edit that an earlier launch made with no user waits for its space's feed, and is dropped if one of its records lists it. Both clients do that.
+**Fix.** A space notes the subjects that have written from each device. An edit whose writer is new to its subject gets the verdict that it has had under another of them. That needs nothing of the clients, so it serves those of release 0.2 too.
 
-This is not complete. The edit still goes again if the device does not follow that space or has no room for it, if its record has moved away, or if three connections end before the feed has caught up. To close that, the server would have to remember such writers apart from any subject, which needs a new detail of ops and a gate. That was not built.
+The first fix had each client look for the edit in its records before sending it. That failed if the device did not follow the space, and [dropped edits that had been refused](inherited-edit-that-was-refused-vanishes-untold.md). It is removed. A flag on such edits was rejected by reasoning, since it needed a new capability and left old SDKs out.
 
-**Test.** [access.test.ts](../../js/client/test/access.test.ts), where the case of a space that is not followed is expected to fail, and [readers_test.go](../../client/readers_test.go).
+By reasoning, an edit is still applied twice if a leader of release 0.2 decided it the first time, since that keeps no such note, or if both users retry it after a rejection. A held edit that is released later stays listed as held for the second user.
 
-**Cost.** Such edits, and those behind them, wait for one download.
+**Test.** [access.test.ts](../../js/client/test/access.test.ts) and [inherited_test.go](../../internal/shard/decide/inherited_test.go).
+
+**Cost.** One small row for each device in a space, which a writer's first run reads. That was not measured. Somebody who may write to a space, and sends a writer's numbers under its device's name before the device does, has those edits skipped. Only a restore that loses all of a writer's edits gives that chance.

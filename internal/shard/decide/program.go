@@ -21,6 +21,7 @@ var programRows = space.NewKind('H', "programs")
 const (
 	ownerRow  = "o" // a program's name -> the subject that uses it
 	digestRow = "d" // a subject, a writer, a last number -> the digests of the edits up to that
+	usersRow  = "u" // a device's name -> the subjects that have used it
 )
 
 const (

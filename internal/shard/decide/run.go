@@ -97,6 +97,10 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		rs = readReceipts(w.tx.View, w.request.Subject, run.Writer)
 	}
 	known := rs.between(run.Seq, run.Seq+uint64(run.Count()))
+	var inherited []wire.Verdict
+	if len(run.Drafts) == 0 && !w.isGuest() {
+		inherited = w.inheritedVerdicts(&rs)
+	}
 	if outcome.Next = rs.next; len(run.Drafts) > 0 && !w.isGuest() {
 		if w.reply.Stop = w.checkNumbers(&rs); w.reply.Stop != NotStopped {
 			return outcome
@@ -122,6 +126,8 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		}
 		if e.isOvertaken = run.IsOvertaken(e.seq, rs.next); len(known) > 0 && seek(&known, e.seq) != nil {
 			e.verdict, e.isRepeat = known[0].Of(e.seq), true
+		} else if len(inherited) > 0 && seek(&inherited, e.seq) != nil {
+			e.verdict, e.isRepeat = inherited[0].Of(e.seq), true
 		} else if len(run.Drafts) > 0 && run.Drafts[i].Decided != nil {
 			w.flush()
 			e.verdict = *run.Drafts[i].Decided
@@ -154,7 +160,9 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 			rs.put(w.tx, isGap, &wire.Verdict{Seq: reserved, Count: 1})
 			rs.next = reserved + 1
 		}
-		w.keepDigests(&rs, began)
+		if w.keepDigests(&rs, began); began == 1 && len(run.Drafts) == 0 && !run.Forbidden {
+			w.noteDeviceUser()
+		}
 		rs.save(w.tx, w.now)
 		outcome.Next, w.written = rs.next, w.written+quota.RunBytes
 	}

@@ -228,8 +228,7 @@ test("a backup does not send an edit again that another user has taken since", a
   expect(await titleAfterABackup(true)).toEqual(["Second", 0]);
 });
 
-// This is a known issue.
-test.fails("nor does it if the device no longer follows the edit's space", async () => {
+test("nor does it if the device no longer follows the edit's space", async () => {
   expect(await titleAfterABackup(false)).toEqual(["Second", 0]);
 });
 
@@ -256,7 +255,14 @@ async function rejectedAfterABackup(sub: string) {
   await nobodys.db.close();
   const storage = await backUp(tablet.storage);
   await (await launch(1, { ...tablet, token: signed(NORTH) })).db.synced();
-  const { db } = await launch(1, { ...tablet, storage, token: signed({ ...NORTH, sub }) });
+  const { db, inspections } = await launch(1, {
+    ...tablet,
+    storage,
+    token: signed({ ...NORTH, sub }),
+    connect: false,
+  });
+  await inspections.update("b", { notes: "On top of them" });
+  db.connect();
   await db.synced();
   return db.rejected;
 }
@@ -265,7 +271,6 @@ test("an inherited edit that was refused is listed, although a later one was app
   expect(await rejectedAfterABackup("ana")).toHaveLength(1);
 });
 
-// This is a known issue.
-test.fails("so is one that was refused under another user", async () => {
+test("so is one that was refused under another user", async () => {
   expect(await rejectedAfterABackup("bo")).toHaveLength(1);
 });

@@ -87,8 +87,6 @@ export interface QueuedEdit extends WrittenEdit {
   /** The device's id, repeated here in case a damaged storage loses its own row. */
   author?: string;
   applied?: Applied;
-  /** An earlier launch made it with no user, so it may have been sent under another name (sync/inherited.ts). */
-  inherited?: boolean;
   /** It has been rejected, and is sent only so that the server knows that, or says otherwise. It is neither shown nor listed. */
   quiet?: boolean;
   /** The log says that it was rejected, and only its verdict will say why. It is no longer shown. */

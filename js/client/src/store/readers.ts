@@ -37,17 +37,14 @@ export function removeReader(tx: Transaction, space: string, user: string): void
 /**
  * Records who is using the device, and gives them the edits, files and copies that were nobody's. If they are signing in
  * `again`, as for each connection, they take nothing while another tab's edits wait for its token.
- * `earlier` is the key of the last edit from before this launch.
  */
-export function signIn(tx: Transaction, user: string, again = false, earlier = ""): void {
+export function signIn(tx: Transaction, user: string, again = false): void {
   updateDevice(tx, { user });
   if (user === "") return;
   if (again && [...tx.all(QUEUE)].some(([, edit]) => edit.unnamed && edit.user === "")) return;
   for (const bucket of [QUEUE, REJECTED, UPLOADS, FILES] as string[]) {
     for (const [key, edit] of tx.all<WrittenEdit>(bucket)) {
-      if (edit.user !== "") continue;
-      const inherited = bucket === QUEUE && key <= earlier;
-      tx.put<WrittenEdit>(bucket, key, { ...edit, user, ...(inherited && { inherited }) });
+      if (edit.user === "") tx.put<WrittenEdit>(bucket, key, { ...edit, user });
     }
   }
   for (const [space, { users }] of tx.all(READERS))

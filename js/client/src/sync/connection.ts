@@ -145,10 +145,6 @@ export class Connection {
     this.resolve({ ...ending, useful: this.useful });
   }
 
-  private get inheritance() {
-    return this.session.carried.pushes.inheritance;
-  }
-
   private get now(): number {
     return performance.now() - this.began;
   }
@@ -219,7 +215,6 @@ export class Connection {
 
   private send(frames: DeviceFrame[]): void {
     if (this.state !== "open") return;
-    for (const frame of frames) this.inheritance.note(frame);
     for (const message of this.channel.messages(frames, () => this.now)) this.write(message);
   }
 
@@ -314,13 +309,10 @@ export class Connection {
     if (this.state !== "open") return 0;
     const batch = this.inbox.slice(0, Math.min(this.batchLimit, batchLength(this.inbox)));
     const deadline = performance.now() + RECORD_MS;
-    const taken = this.session.record(tx, batch, () => performance.now() > deadline);
-    for (const frame of batch.slice(0, taken)) this.inheritance.record(tx, frame);
-    return taken;
+    return this.session.record(tx, batch, () => performance.now() > deadline);
   }
 
   private note(frame: ServerFrame): void {
-    this.inheritance.note(frame);
     this.inboxBytes -= this.sizes.get(frame) ?? 0;
     this.sizes.delete(frame);
     this.useful = this.session.welcomed;

@@ -4,7 +4,7 @@
 import { isFull } from "../base/errors.js";
 import { decodeUtf8 } from "../base/platform.js";
 import { hashText } from "../base/hash.js";
-import { device, numbered, READERS, TOKENS } from "../store/layout.js";
+import { device, READERS, TOKENS } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
@@ -32,8 +32,6 @@ export class Credentials {
   private given?: string;
   /** The function that `open` was given has given no token, and may yet name anybody. */
   private unsure: boolean;
-  /** The key of the last edit from before this launch. */
-  private readonly earlier: string;
 
   constructor(
     private readonly store: Store,
@@ -43,7 +41,6 @@ export class Credentials {
   ) {
     if (typeof source === "string") [this.subject, this.given] = [subjectOf(source), source];
     this.unsure = typeof source === "function" && named === undefined;
-    this.earlier = numbered(device(store.rows)?.edits ?? 0);
   }
 
   /** Failing any better word, it is whoever last used the device. */
@@ -124,7 +121,7 @@ export class Credentials {
     if (this.unsure) return; // the last user must be remembered, in case the function fails
     let isCramped = false;
     const step = (tx: Transaction) => {
-      signIn(tx, this.user, this.user === this.recorded, this.earlier);
+      signIn(tx, this.user, this.user === this.recorded);
       return { user: this.user, isNewer: !isCramped && this.noteToken(tx) };
     };
     const committed = ({ user, isNewer }: ReturnType<typeof step>) => {

@@ -10,7 +10,6 @@ import { encodeFrames, encodePush, nameOf } from "../wire/encode.js";
 import { DECIDED, INCOMPLETE, MAX_KEPT, MAX_PUSH_RUNS, MAX_PUSHES } from "../wire/frames.js";
 import { MAX_RUN_BYTES, type DeviceFrame, type Outcome, type Run } from "../wire/frames.js";
 import type { Inbox } from "./inbox.js";
-import { Inheritance } from "./inherited.js";
 import type { Transfer } from "./progress.js";
 import type { SentRun } from "./verdicts.js";
 import type { Window } from "./window.js";
@@ -60,8 +59,6 @@ export class Pushes {
   paused = false;
   /** The key of the last edit whose verdict has come and found no room. Pushes go on from there. */
   passedOver = "";
-
-  readonly inheritance = new Inheritance();
 
   private flights: Flight[] = [];
   private restores: number;
@@ -121,7 +118,6 @@ export class Pushes {
     this.rewind = false;
     this.dropped = [];
     this.pongs = 0;
-    this.inheritance.reconnect();
     this.paused = false;
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
@@ -239,13 +235,6 @@ export class Pushes {
     for (const flight of this.flights) [flight.sent, flight.checkpoints] = [undefined, []];
   }
 
-  private *sendable(): Iterable<[string, QueuedEdit]> {
-    for (const row of undecided(this.rows, this.user)) {
-      if (this.inheritance.awaitsFeed(row[1])) return;
-      yield row;
-    }
-  }
-
   /**
    * Adds the next push, if there should be one. A backlog is sent as several at once. But edits that are
    * made while a small push is in flight wait for its verdicts, and then share the next.
@@ -255,7 +244,7 @@ export class Pushes {
     if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
-    const { runs, edits, left } = cut(this.sendable(), after, limit);
+    const { runs, edits, left } = cut(undecided(this.rows, this.user), after, limit);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
