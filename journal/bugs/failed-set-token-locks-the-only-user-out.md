@@ -6,8 +6,10 @@
 
 **Cause.** `setToken` stored the empty name as the device's last user.
 
-**Fix.** There is none. For a while the device stored who had been replaced, and assumed them at a launch whose function failed. That [gave them the next user's edits](next-users-edit-goes-as-the-last-users.md), and was undone. To keep every unnamed edit from an assumed user was also tried, and hid her own edits from a slow launch. An app that passes `user` to `open` is not affected.
+**Fix.** The device stores whom a `setToken` with a function has replaced. If a later launch's function fails, and she is its only user and has not signed out, her records show. New edits and files are nobody's until a token names somebody.
 
-**Test.** [access.test.ts](../../js/client/test/access.test.ts), where it is expected to fail.
+The first fix also gave her those edits, [which could be the next user's](next-users-edit-goes-as-the-last-users.md), and was undone. To keep every unnamed edit from an assumed user was also tried, and hid her own edits from a slow launch.
 
-**Cost.** None.
+**Test.** [access.test.ts](../../js/client/test/access.test.ts).
+
+**Cost.** The device cannot tell who holds it. If an app hands it over with no `signOut`, and the next user's function fails both then and after a relaunch, he sees her records, which release 0.2 hid. He always did if the app was launched with his failing function and no `setToken`.

@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](failed-set-token-locks-the-only-user-out.md) made a launch assume the user whom a failed `setToken` had replaced.
 
-**Fix.** That fix is undone. The device gets the same calls whether Ana or Bo holds it, so no rule serves both, and to show nothing is the lesser harm. To assume Ana for reading alone was considered, but Bo would still see her records.
+**Fix.** No edit after a `setToken` is the last user's until a token says so. At first the earlier fix was undone altogether. Now it assumes her for reading alone.
 
 **Test.** [access.test.ts](../../js/client/test/access.test.ts).
 
-**Cost.** The earlier bug is open again.
+**Cost.** He still sees her records, unless the app has called `signOut`.

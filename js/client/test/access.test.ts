@@ -5,6 +5,7 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import type { Database } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { Route } from "../src/sync/route.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
@@ -138,11 +139,11 @@ test("a failing token function opens a shared tablet as nobody's, unless the app
   const bo = await launch(1, { ...options, token: signed({ ...NORTH, sub: "bo" }) });
   await bo.db.synced();
   await bo.db.close();
-  const offline = { ...options, connect: false, token: () => Promise.reject(new Error("offline")) };
-  const stranger = await launch(1, offline);
+  const failing = { ...options, connect: false, token: offline };
+  const stranger = await launch(1, failing);
   expect([stranger.db.user, stranger.inspections.count()]).toEqual(["", 0]);
   await stranger.db.close();
-  const ana = await launch(1, { ...offline, user: "ana" });
+  const ana = await launch(1, { ...failing, user: "ana" });
   expect(ana.inspections.count()).toBe(1);
 });
 
@@ -183,28 +184,48 @@ test("a sync waits for the edits that its token has let the device retry", async
   expect(await db.syncOnce({ timeoutMs: Infinity })).toMatchObject({ done: true, edits: 0 });
 });
 
-/** Ana's tablet, launched again offline after a `setToken` whose function failed. */
-async function afterAFailedSetToken() {
+const offline = () => Promise.reject(new Error("no network"));
+
+/** Ana's tablet, launched again offline after a `setToken` whose function failed, and whatever follows that. */
+async function afterAFailedSetToken(then?: (db: Database<any>) => unknown) {
   const { db, inspections, options } = await anasTablet();
-  const offline = () => Promise.reject(new Error("no network"));
   db.setToken(offline);
   await inspections.create({ id: "b", title: "Perhaps Bo's" });
+  await then?.(db);
   await db.close();
   return launch(1, { ...options, token: offline, connect: false });
 }
 
-test("after a setToken that fails, a relaunch gives the last user no edit, and shows none of her records", async () => {
+test.each(["ana", "bo"])(
+  "after a setToken that fails, the edits of a relaunch wait for %s",
+  async (sub) => {
+    const { db, inspections } = await afterAFailedSetToken();
+    await inspections.create({ id: "c", title: "Bo's second" });
+    db.setToken(signed({ ...NORTH, sub }));
+    await until(db, () => !db.unsent[""]);
+    expect(db.unsent).toEqual({ [sub]: 2 });
+  },
+);
+
+test("the only user gets back in offline, since she has not signed out", async () => {
   const { db, inspections } = await afterAFailedSetToken();
-  await inspections.create({ id: "c", title: "Bo's second" });
-  expect(inspections.list({ orderBy: "id" }).map(({ id }) => id)).toEqual(["b", "c"]);
-  db.setToken(signed({ ...NORTH, sub: "bo" }));
-  await until(db, () => !!db.unsent.bo);
-  expect(db.unsent).toEqual({ bo: 2 });
+  expect([db.user, inspections.count()]).toEqual(["ana", 2]);
 });
 
-// This is a known issue. The device cannot tell it from the case above.
-test.fails("the only user gets back in offline, if it is still she who holds it", async () => {
-  expect((await afterAFailedSetToken()).db.user).toBe("ana");
+test.each<[string, (db: Database<any>) => unknown]>([
+  ["signOut", (db) => db.signOut()],
+  ["an empty token", (db) => db.setToken("")],
+  [
+    "a second user",
+    async (db) => {
+      db.setToken(signed({ ...NORTH, sub: "bo" }));
+      await until(db, () => !!db.unsent.bo);
+      db.setToken(offline);
+    },
+  ],
+])("after %s, her records stay hidden", async (_, then) => {
+  const { db, inspections } = await afterAFailedSetToken(then);
+  expect([db.user, inspections.get("a")]).toEqual(["", undefined]);
 });
 
 /** An edit is made with no user, and backed up. Ana sends it and replaces its value, and Bo then signs in on the backup. */

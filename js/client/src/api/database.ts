@@ -22,7 +22,7 @@ import { changeEpoch, forget, keep, markDamaged, unmarkedDamage } from "../store
 import { DEVICE, device, QUEUE, updateDevice } from "../store/layout.js";
 import { READERS, REJECTED, SENT, SIGN_OUTS } from "../store/layout.js";
 import { lastOfEditsSoFar, undecided } from "../store/queue.js";
-import { removeReader, signIn } from "../store/readers.js";
+import { removeReader } from "../store/readers.js";
 import type { Store } from "../store/store.js";
 import { awaitingAccess } from "../sync/access.js";
 import { Credentials, type TokenSource } from "../sync/credentials.js";
@@ -84,7 +84,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     this.editor = new Editor({
       store,
       views: this.views,
-      user: () => this.user,
+      user: () => credentials.author,
       awaitsUser: () => credentials.awaitsUser,
       verdict: (key) => this.ledger.verdict(key),
       onChange: () => {
@@ -318,7 +318,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     this.link.restart();
     const saved = this.editor.saved();
     await store.transact((tx) => {
-      signIn(tx, "");
+      updateDevice(tx, { user: "", replaced: "" });
       tx.put(SIGN_OUTS, user, { tab: this.link.peers.tab, nonce: randomNumber() });
       for (const [space] of remove ? tx.all(READERS) : []) removeReader(tx, space, user);
       for (const [hash, sent] of remove ? tx.all(SENT) : [])

@@ -85,11 +85,11 @@ export class Copies {
     return copies.sort((a, b) => b[1].used - a[1].used)[0]?.[0];
   }
 
-  async add(source: Blob | Uint8Array, type: string): Promise<string> {
+  async add(source: Blob | Uint8Array, type: string, user: string): Promise<string> {
     if (!/^[ -~]{0,255}$/.test(type)) throw invalid("a media type is up to 255 ASCII characters");
     const isBytes = ArrayBuffer.isView(source);
     if (!isBytes && !source?.arrayBuffer) throw invalid("a file is a Blob or a Uint8Array");
-    const [size, user] = [isBytes ? source.length : source.size, this.user()];
+    const size = isBytes ? source.length : source.size;
     const id = await this.create({ hash: "", size, have: -1, spaces: [], user });
     const release = this.hold(id);
     try {

@@ -77,7 +77,7 @@ export class FileService implements Files {
   }
 
   add(file: Blob | Uint8Array, { type = (file as Blob)?.type ?? "" } = {}): Promise<string> {
-    return this.copies.add(file, type);
+    return this.copies.add(file, type, this.host.credentials.author);
   }
 
   async get(ref: string, options?: FetchOptions): Promise<Blob> {

@@ -4,7 +4,7 @@
 import { isFull } from "../base/errors.js";
 import { decodeUtf8 } from "../base/platform.js";
 import { hashText } from "../base/hash.js";
-import { device, READERS, TOKENS } from "../store/layout.js";
+import { device, QUEUE, READERS, TOKENS, updateDevice } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
@@ -45,6 +45,11 @@ export class Credentials {
 
   /** Failing any better word, it is whoever last used the device. */
   get user(): string {
+    return this.author || this.presumed;
+  }
+
+  /** The user of new edits and files. If there is none, they go to whoever signs in next. */
+  get author(): string {
     return this.named ?? this.subject ?? (this.unsure ? "" : device(this.store.rows).user);
   }
 
@@ -121,8 +126,13 @@ export class Credentials {
     if (this.unsure) return; // the last user must be remembered, in case the function fails
     let isCramped = false;
     const step = (tx: Transaction) => {
-      signIn(tx, this.user, this.user === this.recorded);
-      return { user: this.user, isNewer: !isCramped && this.noteToken(tx) };
+      if (this.uses > 0 && !this.author) this.noteReplaced(tx);
+      // Whoever holds the device has made the edits that wait for a user, so they show too.
+      for (const [key, edit] of this.presumed ? tx.all(QUEUE) : [])
+        if (edit.unnamed && !edit.user)
+          tx.put(QUEUE, key, { ...edit, unnamed: this.store.rows.tab });
+      signIn(tx, this.author, this.author === this.recorded);
+      return { user: this.author, isNewer: !isCramped && this.noteToken(tx) };
     };
     const committed = ({ user, isNewer }: ReturnType<typeof step>) => {
       this.recorded = user;
@@ -135,6 +145,24 @@ export class Credentials {
       isCramped = true;
       return write();
     });
+  }
+
+  /** A function that has named nobody is no sign-out. An empty token is one. */
+  private noteReplaced(tx: Transaction): void {
+    const { user, replaced } = device(tx);
+    const mayBeTheSame = typeof this.source === "function" && !this.signedOut;
+    updateDevice(tx, { replaced: (mayBeTheSame && (user || replaced)) || "" });
+  }
+
+  /** A device's only user, who has not signed out, but may have handed it over. Her records show, and no new edit is hers. */
+  private get presumed(): string {
+    const hasFailed = typeof this.source === "function" && !this.unsure && !this.given;
+    return (
+      (hasFailed &&
+        (this.named ?? this.subject) === undefined &&
+        device(this.store.rows).replaced) ||
+      ""
+    );
   }
 
   /** Reports whether this tab's token has taken the place of another as the user's newest. */
@@ -152,7 +180,7 @@ export class Credentials {
     const { rows } = this.store;
     const readers = [...rows.all(READERS).values()].flatMap(({ users }) => users);
     return [...rows.all(TOKENS).keys(), ...readers].some(
-      (user) => user && user !== device(rows).user,
+      (user) => user && user !== (device(rows).user || device(rows).replaced),
     );
   }
 
