@@ -6,7 +6,7 @@
 
 **Cause.** A copy that differed from the launch's first reading was taken to be newer than that.
 
-**Fix.** That holds only if it differs in a field which nobody had changed since the record was made, or has the values of one of the launch's saves. Any other copy [has no date](../dating-a-form.md). Both clients do so. By reasoning, a restored form that happens to equal another form's save in the new launch is still taken for that form.
+**Fix.** That holds only if it differs in a field which nobody had changed since the record was made, or has a newer entry of a list, or the values of one of the launch's saves. Any other copy [has no date](../dating-a-form.md). Both clients do so. By reasoning, a restored form that happens to equal another form's save in the new launch is still taken for that form.
 
 **Test.** [dating-forms.test.js](../../lab/bugs/dating-forms.test.js), and [hidden_values_test.go](../../client/hidden_values_test.go) for the Go client.
 

@@ -18,13 +18,22 @@ type Opening struct {
 	IsUndated bool
 }
 
-// IsNewer reports whether an op's Base is surely newer than its record in a space. Values can come back, so it must differ in a
-// field that had never been changed.
-func (t *Translator) IsNewer(version uint32, n *NamedOp, src Space) bool {
+// IsNewer reports whether an op's Base is surely newer than its record in a space, as read at a cursor. Values can come back, so it
+// must have a newer entry of the present space, or differ in a field that had never been changed.
+func (t *Translator) IsNewer(version uint32, n *NamedOp, src Space, read Cursor, present Space) bool {
 	sh := t.shapeNamed(version, n.Collection)
 	doc, _ := t.Get(version, n.Collection, n.ID, src)
 	if sh == nil || doc == nil {
 		return false
+	}
+	for _, list := range sh.lists {
+		said, _ := lookUp(n.Base, list.List.Path)
+		entries, _ := said.([]any)
+		for _, entry := range entries {
+			if r := present.Record(list.Slot, text(members(entry)["id"])); r.Exists() && r.Born/MaxOps > read.Position && r.Born/MaxOps < PendingPosition {
+				return true
+			}
+		}
 	}
 	r := src.Record(sh.Slot, n.ID).withOwnCells()
 	rewritten := map[schema.Slot]bool{}

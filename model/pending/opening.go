@@ -68,7 +68,7 @@ func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
 			}
 		}
 	}
-	if earliest == nil || oldest != nil && (s.agrees(version, n, oldest) || !isSaved && !s.device.t.IsNewer(version, n, oldest)) {
+	if earliest == nil || oldest != nil && (s.agrees(version, n, oldest) || !isSaved && !s.device.t.IsNewer(version, n, oldest, oldest.opened.Cursor, s)) {
 		return undated
 	}
 	return earliest.opened

@@ -58,7 +58,7 @@ export const earliest = (documents: readonly Dated[]): Opening =>
 
 /**
  * Returns the opening of a copy that fits some of a record's recent documents, which come latest first. Values can come back, so it is
- * newer than the oldest only if it is a save's, or `isNew`: it differs in a slot that had never been changed.
+ * newer than the oldest only if it is a save's, or `isNew`: it has a newer entry, or differs in a slot that had never been changed.
  */
 export function openingOfCopy<D extends Dated>(
   recent: readonly D[],
