@@ -277,3 +277,15 @@ func TestNoPartOfASaveDoesNothingInSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestAFormThatShowedAnUnwrappedFieldEmptyReplacesNoValueInSilence(t *testing.T) {
+	t.Parallel()
+	c := &crew{ownWorld: worldOf(t, `{create: jobs, fields: {sites: {type: list, of: string}}}`, `{unwrap: jobs.sites, into: site}`), storage: client.NewMemory()}
+	c.bo, c.his = c.open(c.config(2, client.NewMemory()))
+	c.ana, c.hers = c.open(c.config(2, c.storage))
+	c.boMakes(lens.NamedOp{Op: "create", Collection: jobs, ID: "j"})
+	shown := c.job()
+	c.boMakes(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"site": "York"}})
+	c.save(shown, fields{"site": "Hull"})
+	c.boIsTold(true)
+}

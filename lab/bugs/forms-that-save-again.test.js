@@ -1,6 +1,7 @@
 // Promised (docs/sdk.md): a form's later save writes what its user has changed, and nothing else, or says that it has not.
 import assert from "node:assert/strict";
-import { story, World } from "./world.js";
+import { open } from "../../js/client/dist/index.js";
+import { SPACE, story, World } from "./world.js";
 
 const ITEM = "{name: string, qty: int, safe: bool}";
 
@@ -88,3 +89,46 @@ for (const [name, [collection, id, box, change]] of Object.entries(BOXES))
     await w.settle();
     assert.deepEqual([records.get(id), ana.db.conflicts], [second, []]);
   });
+
+story("a form that is restored and saved again adds its entry once", async () => {
+  const { w, ana, bo } = await crew({});
+  const shown = structuredClone(ana.s.jobs.get("j"));
+  for (let i = 0; i < 2; i++) {
+    await ana.s.jobs.update(shown, { list: [{ id: "p", name: "Valve" }] });
+    await ana.launch();
+    await w.settle();
+  }
+  assert.deepEqual([bo.s.jobs.get("j").list.length, ana.db.conflicts], [1, []]);
+});
+
+for (const [first, second] of [
+  [null, "York"],
+  ["Leeds", null],
+])
+  story(`a form writes an unwrapped field that has gone from ${first} to ${second}`, async () => {
+    const w = await World.start([
+      "{create: jobs, fields: {sites: {type: list, of: string}}}",
+      "{unwrap: jobs.sites, into: site}",
+    ]);
+    await w.post(2, { op: "create", collection: "jobs", id: "j", set: { site: first } });
+    const [ana, bo] = [await w.device(2), await w.device(2)];
+    const shown = ana.s.jobs.get("j");
+    await bo.s.jobs.update("j", { site: second });
+    await w.settle();
+    if (first) await ana.launch();
+    await ana.s.jobs.update(shown, { site: "Hull" });
+    await w.settle();
+    assert.deepEqual([bo.s.jobs.get("j").site, bo.db.conflicts.length], ["Hull", second ? 1 : 0]);
+  });
+
+story("two tabs that write a text at once each show both changes", async (t) => {
+  const w = await World.start(["{create: jobs, fields: {notes: {type: string, merge: text}}}"]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: { notes: "a b c" } });
+  const ana = (await w.device(1)).off();
+  const other = await open({ ...ana.options, connect: false });
+  t.after(() => other.close());
+  const tabs = [ana.s.jobs, other.space(SPACE).jobs];
+  await Promise.all(["a b c d", "z a b c"].map((notes, i) => tabs[i].update("j", { notes })));
+  await w.until(() => [ana.db, other].every(({ pending }) => pending.length === 2));
+  for (const tab of tabs) assert.equal(tab.get("j").notes, "z a b c d");
+});

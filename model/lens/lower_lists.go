@@ -275,7 +275,11 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenEntry) []NamedOp {
 		r := d.seen().Record(w.Slot, id)
 		return r.Exists() && (r.Deleted() || r.Text(w.Link.Slot) != w.parent || !d.meets(w.shape, subject{id, r, d.seen()}))
 	})
-	return []NamedOp{{Op: Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: w.wanted[0]}}
+	n := NamedOp{Op: Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: w.wanted[0]}
+	if !d.Program && d.saw != nil && d.now().Record(w.Slot, id).Exists() { // it has come since the form was opened
+		n.missed = []Exception{{}}
+	}
+	return []NamedOp{n}
 }
 
 // firstID returns the id for a new first entry of a list: "ada~4100", or else "ada~4100-1" and so on.

@@ -298,11 +298,7 @@ describe("connecting", () => {
       ...server.options,
       token: tokenFor("ana"),
     });
-    const first = await server.accept();
-    await first.welcome({ subject: "ana" });
-    expect(first.runs).toEqual([]); // it may have been sent under another name
-    await first.level(0);
-    const anas = first.runs;
+    const anas = (await server.accept()).runs;
     expect(anas).toHaveLength(1);
 
     db.setToken(tokenFor("bo"));

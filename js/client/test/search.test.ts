@@ -352,3 +352,17 @@ test("a live search drops its records as soon as the user changes", async () => 
   db.setToken(tokenFor("bo"));
   expect(shown).toEqual([]);
 });
+
+test("a search with a limit finds the records that have changed since their download", async () => {
+  const dir = scratchDir();
+  writeFileSync(join(dir, "1.yaml"), `{version: 1, steps: [${JOBS}]}`);
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  const { db } = await launch(1, { url, spaces: [SPACE], schema: generate(1, dir) });
+  const { jobs } = db.space(SPACE);
+  await Promise.all(many(400).map(({ id, title }) => jobs.create({ id, title })));
+  await db.synced();
+  await jobs.update("1001", { rank: 1 });
+  await db.synced();
+  expect(await found(jobs, "valve", { limit: 3 })).toEqual(["1000", "1001", "1002"]);
+});

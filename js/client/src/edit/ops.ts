@@ -25,6 +25,7 @@ import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Intent } from "./complete.js";
+import { mayBeCopyOf } from "./copies.js";
 import { asLeft, detach, isSingledOut, originalOf, wasAssigned } from "./draft.js";
 import { hiddenSlots } from "./hidden.js";
 import { identify, withAdded, type Origins } from "./identity.js";
@@ -286,9 +287,10 @@ export class OpBuilder {
       if (first) this.remove(shape, first);
       return [];
     }
+    // A plain value that has gone has no id, so to change it is to add another.
+    if (first && !first.id && !mayBeCopyOf(shape, wanted, first.fields)) first = undefined;
     const [unseen] = first ? [] : entriesOf(shape, parent, this.view);
-    const nulls = Object.fromEntries(shape.fields.map(({ keys }) => [keys[0], null]));
-    if (unseen) first = asShown(this.view, shape, this.present(shape, unseen.id), nulls);
+    if (unseen) first = this.unseen(shape, unseen.id);
     if (first) return [this.update(shape, first, wanted)];
     let id = `${parent}~${shape.slot}`;
     for (let n = 1; this.view.record(shape.slot, id).born; n++) id = `${parent}~${shape.slot}-${n}`;
@@ -299,10 +301,27 @@ export class OpBuilder {
     return saved;
   }
 
+  /** Returns a present entry as a form sees it that has none of its values. */
+  private unseen(shape: Shape, id: string): Shown {
+    const nulls = Object.fromEntries(shape.fields.map(({ keys }) => [keys[0], null]));
+    const shown = asShown(this.view, shape, this.present(shape, id), nulls);
+    // The form's own cursor is from before the entry was made.
+    const basis = shown.basis as Basis;
+    return { ...shown, basis: { ...basis, cursor: basis.cursor ?? this.view.cursor } };
+  }
+
   private list(shape: Shape, parent: Shown, seen: Shown[], wanted: Fields[]): Shown[] {
     // A form that is saved twice adds its new entries once.
     const added = this.manner.form ? addedEntries.of(parent, shape.name) : [];
     const matches = match(shape, [...seen, ...added], wanted);
+    // So does one that is restored, if it has given them their ids.
+    for (const [i, { id }] of this.manner.form ? wanted.entries() : []) {
+      if (matches[i] || typeof id !== "string") continue;
+      const record = this.view.record(shape.slot, id);
+      const isHere =
+        text(record, shape.link!.slot) === parent.id && visible(shape, id, record, this.view);
+      if (isHere && !matches.some((each) => each?.id === id)) matches[i] = this.unseen(shape, id);
+    }
     matchChanged(shape, seen, wanted, matches, this.unnamed);
     const kept = new Set(matches);
     for (const each of seen) if (!kept.has(each)) this.remove(shape, each);

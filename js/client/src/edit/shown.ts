@@ -102,7 +102,7 @@ const unnamedIn = (shape: Shape, { lists }: View, given: unknown): string[] =>
   shape.lists.flatMap((list, i) =>
     asEntries(list, valueAt(given, list.keys)).flatMap((fields, at) => {
       const entry = lists?.[i][at];
-      return entry ? [...(fields.id ? [] : [entry.id]), ...unnamedIn(list, entry, fields)] : [];
+      return entry?.id ? [...(fields.id ? [] : [entry.id]), ...unnamedIn(list, entry, fields)] : [];
     }),
   );
 

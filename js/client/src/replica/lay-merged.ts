@@ -5,6 +5,30 @@ import { equal } from "../base/data.js";
 import { makeCell } from "../lens/index.js";
 import type { Cell, SlotNode, SlotWrite, Stamp, Translator, Value } from "../lens/index.js";
 import { at, type Item } from "../lens/items/index.js";
+import { FIRST_PENDING_POSITION, type PendingOp } from "./pending.js";
+
+/**
+ * Returns a write that starts from the present text, if that may have a change which another tab made at the same moment. The next write
+ * will claim to have seen that change, so it must show.
+ */
+export function onOtherTabs(
+  reader: Translator,
+  write: SlotWrite,
+  { op, stamp }: PendingOp,
+  cells: Cell[],
+  author: string,
+): SlotWrite {
+  if (!author || reader.rules.of(write.slot, stamp.version) !== "text") return write;
+  const last = cells.findLast((cell) => reader.isWritten(write.slot, [cell]))?.stamp;
+  const isUnseen = ({ position, op: { writer, seq } }: Stamp) =>
+    writer !== stamp.op.writer &&
+    position > op.seen.cursor.position &&
+    !op.seen.mine?.some((each) => each.writer === writer && each.seq >= seq);
+  return last &&
+    (last.position >= FIRST_PENDING_POSITION || (last.author === author && isUnseen(last)))
+    ? { ...write, start: reader.slotValue(write.slot, cells) }
+    : write;
+}
 
 export function besideOthers(
   reader: Translator,

@@ -30,7 +30,7 @@ import type {
 import type { Type, Value } from "../lens/index.js";
 import { at, idOf, idsOf, insert, isCut, isList, lay, listOf } from "../lens/items/index.js";
 import { typeAt, withMember, type Item } from "../lens/items/index.js";
-import { besideOthers } from "./lay-merged.js";
+import { besideOthers, onOtherTabs } from "./lay-merged.js";
 import type { PendingOp } from "./pending.js";
 
 const bases = new WeakMap<SlotWrite, Value>();
@@ -51,9 +51,14 @@ export function isDifference(
 
 /**
  * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference.
- * Anything else shows as it was written, beside any changes that it plainly leaves alone.
+ * Anything else shows as it was written, beside any changes that it plainly leaves alone. `author` is the device's.
  */
-export function layOp(reader: Translator, record: StoredRecord, part: PendingOp): void {
+export function layOp(
+  reader: Translator,
+  record: StoredRecord,
+  part: PendingOp,
+  author = "",
+): void {
   const { op, stamp } = part;
   const { cells } = record;
   let { writes } = op;
@@ -76,7 +81,14 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
       value =
         differs || isCut(node.def.type)
           ? laid(reader, node, write, stamp, cells)
-          : besideOthers(reader, node, baseOf(write), op.again ? { value } : write, stamp, cells);
+          : besideOthers(
+              reader,
+              node,
+              baseOf(write),
+              op.again ? { value } : onOtherTabs(reader, write, part, cells, author),
+              stamp,
+              cells,
+            );
     }
     cells.push(makeCell(stamp, write.slot, value, write.fill));
   }

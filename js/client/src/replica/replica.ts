@@ -283,7 +283,7 @@ export class Replica {
     const { reader } = this.lenses.of(space);
     if (isLogged && crosses(reader, look, part)) return false;
     look.basis = withOp(look.basis, part, true, !!op.create && !look.born);
-    layOp(reader, look, part);
+    layOp(reader, look, part, device(this.rows)?.author);
     return true;
   }
 

@@ -48,7 +48,7 @@ export function* scan(
     if (!shown) continue;
     const skip = skipped.get(chunk) ?? chunk.replaced;
     // Most records come after the horizon by their first key alone. The few others take their ids from the chunk.
-    const ids = select || (last && lead > 0) ? [] : index.get(chunk, "id")[0];
+    const ids = (last ? lead > 0 : select) ? [] : index.get(chunk, "id")[0];
     const columns = [ids, ...index.get(chunk, ...paths.slice(1))];
     for (let i = 0; i < chunk.count; i++) {
       if (skip[i] || !shown[i]) continue;
