@@ -216,16 +216,13 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 		}
 	}
 	for _, photo := range []any{nil, "a.jpg"} {
-		for _, ids := range [][]string{{"j", "k"}, {"k", "j"}} {
-			run(fmt.Sprint("taken to another job in two saves", photo, ids), func(c *crew) {
-				must.Get(c.his.Create(jobs, "k", nil))
-				c.boWrites(jobs, "j", fields{"due": []any{fields{"text": "Seal", "photo": photo}}})
-				for _, id := range ids {
-					must.Get(c.hers.Update(jobs, id, fields{"due": map[string][]any{"j": checks(), "k": checks("Seal")}[id]}))
-				}
-				c.boIsTold(photo != nil)
-			})
-		}
+		run(fmt.Sprint("pasted in another job and then cut/", photo), func(c *crew) {
+			must.Get(c.his.Create(jobs, "k", nil))
+			c.boWrites(jobs, "j", fields{"due": []any{fields{"text": "Seal", "photo": photo}}})
+			must.Get(c.hers.Update(jobs, "k", fields{"due": checks("Seal")}))
+			must.Get(c.hers.Update(jobs, "j", fields{"due": checks()}))
+			c.boIsTold(photo != nil)
+		})
 	}
 	run("put back on top of a rejected removal", func(c *crew) {
 		c.boMakes(photoOfSeal)

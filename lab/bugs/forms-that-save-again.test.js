@@ -8,7 +8,7 @@ const ITEM = "{name: string, qty: int, safe: bool}";
 async function crew(job) {
   const w = await World.start([
     [
-      `{create: jobs, fields: {notes: string, meter: json, map: {type: map, of: bool}, list: {type: list, of: ${ITEM}},
+      `{create: jobs, fields: {notes: string, meter: json, map: {type: map, of: bool}, list: {type: list, of: ${ITEM}}, visits: {type: list, of: {hours: {type: int, merge: sum}}},
         array: {type: array, of: {name: string, safe: bool, id: string}}, rows: {type: array, of: ${ITEM}}}}`,
       ...["calls", "mails"].map((name) => `{create: ${name}, fields: {name: string, safe: bool}}`),
     ],
@@ -93,12 +93,14 @@ for (const [name, [collection, id, box, change]] of Object.entries(BOXES))
 story("a form that is restored and saved again adds its entry once", async () => {
   const { w, ana, bo } = await crew({});
   const shown = structuredClone(ana.s.jobs.get("j"));
+  const visits = [{ id: "v", hours: 5 }];
   for (let i = 0; i < 2; i++) {
-    await ana.s.jobs.update(shown, { list: [{ id: "p", name: "Valve" }] });
+    await ana.s.jobs.update(shown, { list: [{ id: "p", name: "Valve" }], visits });
     await ana.launch();
     await w.settle();
   }
   assert.deepEqual([bo.s.jobs.get("j").list.length, ana.db.conflicts], [1, []]);
+  assert.deepEqual(bo.s.jobs.get("j").visits, visits);
 });
 
 for (const [first, second] of [

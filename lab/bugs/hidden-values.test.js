@@ -170,10 +170,10 @@ for (const [name, [from, to]] of Object.entries(PASTES))
       what,
       async (id) => [await save(id, cut), await happen(ana, id, t), await save(id, paste)],
     ]);
-    stories.push(
-      ["pasted in another job", async (id) => [await save(id, cut), await save(`${id}2`, paste)]],
-      ["pasted there first", async (id) => [await save(`${id}2`, paste), await save(id, cut)]],
-    );
+    stories.push([
+      "pasted there first",
+      async (id) => [await save(`${id}2`, paste), await save(id, cut)],
+    ]);
     for (const [how, play] of stories)
       for (const item of [shot, { text: "Seal" }]) {
         const id = `${how} ${item.photo}`;

@@ -58,7 +58,8 @@ func (d *draft) noteBuried(op *Op) {
 	}
 }
 
-// doubtEarlierRemovals doubts the removals whose texts the edit adds to the same record, or to any if they are in the edit before.
+// doubtEarlierRemovals doubts the removals whose texts the edit adds to the same record. An op on another
+// record could have the whole edit refused, by that record's rule or its move.
 func (d *draft) doubtEarlierRemovals(added []addition) {
 	added = slices.DeleteFunc(added, func(a addition) bool { return a.texts == "" || a.isBack })
 	if len(added) == 0 {
@@ -74,10 +75,9 @@ func (d *draft) doubtEarlierRemovals(added []addition) {
 			if len(e.Buried) == 0 {
 				continue
 			}
-			isLast := len(d.Removals.Last.Ops) > 0 && &d.Removals.Last.Ops[0] == &e.Ops[0]
 			for _, r := range d.removalsOf(op) {
 				isAdded := func(a addition) bool { // the server puts back the items of an array that a whole copy matches
-					return a.texts == r.texts && (a.root == r.root && a.revivesIn != r.holder || a.root != r.root && isLast)
+					return a.texts == r.texts && a.root == r.root && a.revivesIn != r.holder
 				}
 				if !met[r.itemKey] && slices.Contains(e.Buried, r.item) && slices.ContainsFunc(added, isAdded) {
 					d.doubtAgain(op, r)

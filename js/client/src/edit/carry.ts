@@ -9,12 +9,25 @@ import { at, CHOSEN, idOf, listOf, typeAt, type Item } from "../lens/items/index
 import { baseOf } from "../replica/lay.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
-import { hiddenSlots, wordsOf } from "./hidden.js";
+import { destroyedBy, hiddenSlots, wordsOf } from "./hidden.js";
 
 /** An item's texts, and the array or the list that has it. */
 export interface Worded {
   texts: string;
   holder: string;
+}
+
+/** Returns the ids of the items with hidden values that an op is about to remove. */
+export function buriedBy(view: SpaceView, shape: Shape, op: OwnOp): string[] {
+  if (kindOf(op) === "delete")
+    return shape.list && hiddenSlots(view, shape, op.id)[0] ? [op.id] : [];
+  return op.writes.flatMap((write) => {
+    const node = view.lenses.reader.nodes.get(write.slot);
+    if (!node?.hasIds || node.route.length === 0) return [];
+    const [gone] = goneAndFresh(node.def.type, write);
+    const destroyed = gone.size > 0 ? destroyedBy(view, shape, op.id, write) : [];
+    return [...destroyed].filter((item) => gone.has(item));
+  });
 }
 
 /** An item that an op adds. */

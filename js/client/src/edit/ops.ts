@@ -3,7 +3,7 @@
 // Ops name only the slots and the entries that changed. That is all it takes for a write to leave
 // alone what its version cannot see: hidden fields, and entries that it has not heard of yet.
 
-import { equal, valueAt } from "../base/data.js";
+import { equal, put, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { newId } from "../base/random.js";
 import { compareText } from "../expr/index.js";
@@ -23,6 +23,7 @@ import { restated } from "./restated.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
+import { rewrittenIn } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Intent } from "./complete.js";
 import { mayBeCopyOf } from "./copies.js";
@@ -301,13 +302,33 @@ export class OpBuilder {
     return saved;
   }
 
-  /** Returns a present entry as a form sees it that has none of its values. */
-  private unseen(shape: Shape, id: string): Shown {
+  /** Returns a present entry as a form sees it that has none of its values but the `known`. */
+  private unseen(shape: Shape, id: string, known: Fields = {}): Shown {
     const nulls = Object.fromEntries(shape.fields.map(({ keys }) => [keys[0], null]));
-    const shown = asShown(this.view, shape, this.present(shape, id), nulls);
+    const shown = asShown(this.view, shape, this.present(shape, id), { ...nulls, ...known });
     // The form's own cursor is from before the entry was made.
     const basis = shown.basis as Basis;
     return { ...shown, basis: { ...basis, cursor: basis.cursor ?? this.view.cursor } };
+  }
+
+  /** Returns an entry that a restored form has added before. Its figures in sums have been counted. */
+  private savedBefore(shape: Shape, id: string, wanted: Fields): Shown {
+    const { reader, version } = this.view.lenses;
+    const rewritten = rewrittenIn(this.view.record(shape.slot, id));
+    const sums: Fields = {};
+    for (const { slot, keys, path } of shape.fields) {
+      if (reader.rules.of(slot, version) !== "sum") continue;
+      const figure = valueAt(this.present(shape, id).fields, keys) as Value;
+      if (
+        (valueAt(wanted, keys) ?? figure) !== figure &&
+        rewritten.some((each) => reader.marks(each, slot))
+      )
+        throw invalid(
+          `${shape.name} "${id}" has been saved before, and its ${path} has changed since`,
+        );
+      put(sums, keys, figure);
+    }
+    return this.unseen(shape, id, sums);
   }
 
   private list(shape: Shape, parent: Shown, seen: Shown[], wanted: Fields[]): Shown[] {
@@ -320,7 +341,8 @@ export class OpBuilder {
       const record = this.view.record(shape.slot, id);
       const isHere =
         text(record, shape.link!.slot) === parent.id && visible(shape, id, record, this.view);
-      if (isHere && !matches.some((each) => each?.id === id)) matches[i] = this.unseen(shape, id);
+      if (isHere && !matches.some((each) => each?.id === id))
+        matches[i] = this.savedBefore(shape, id, wanted[i]);
     }
     matchChanged(shape, seen, wanted, matches, this.unnamed);
     const kept = new Set(matches);

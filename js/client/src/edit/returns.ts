@@ -11,31 +11,16 @@ import type { SpaceView } from "../view/space-view.js";
 import { additionsOf, goneAndFresh, itemsIn, nameOfItem, rootOf, wordedEntry } from "./carry.js";
 import type { Worded } from "./carry.js";
 import type { Intent } from "./complete.js";
-import { destroyedBy, hiddenSlots } from "./hidden.js";
-
-/** Returns the ids of the items with hidden values that an op is about to remove. */
-export function buriedBy(view: SpaceView, shape: Shape, op: OwnOp): string[] {
-  if (kindOf(op) === "delete")
-    return shape.list && hiddenSlots(view, shape, op.id)[0] ? [op.id] : [];
-  return op.writes.flatMap((write) => {
-    const node = view.lenses.reader.nodes.get(write.slot);
-    if (!node?.hasIds || node.route.length === 0) return [];
-    const [gone] = goneAndFresh(node.def.type, write);
-    const destroyed = gone.size > 0 ? destroyedBy(view, shape, op.id, write) : [];
-    return [...destroyed].filter((item) => gone.has(item));
-  });
-}
 
 /**
- * Doubts the removals whose texts an edit adds to the same record, or to any if they are in the edit before. It marks the edit's own
- * writes in place, and returns what the edit must do besides.
+ * Doubts the removals whose texts an edit adds to the same record. An op on another could have the whole edit refused.
+ * It marks the edit's own writes in place, and returns what the edit must do besides.
  */
 export function doubtEarlierRemovals(view: SpaceView, ops: readonly OwnOp[]): Intent[] {
   const added = additionsOf(view, ops).filter(({ texts, isBack }) => texts && !isBack);
   if (added.length === 0) return [];
   const pending = [...view.replica.pending.all()].filter(({ layer }) => layer.ops !== ops);
   const earlier = [...appliedRemovals(view.rows, view.name), ...pending.map(({ op }) => op)];
-  const lastBuried = view.recall.lastOps.flatMap((op) => namesOf(op, op.buried));
   const [met, intents] = [new Set<string>(), new Map<string, Intent>()];
   for (const op of earlier.reverse()) {
     const doubted = op.writes.flatMap(({ guessed = [] }) => guessed);
@@ -54,7 +39,8 @@ export function doubtEarlierRemovals(view: SpaceView, ops: readonly OwnOp[]): In
           (each) =>
             each.texts === texts &&
             // The server puts back the items of an array that a whole copy matches.
-            (each.root === root ? each.revivesIn !== holder : lastBuried.includes(name)),
+            each.revivesIn !== holder &&
+            each.root === root,
         );
       if (kindOf(op) !== "delete") doubtItem(view, shape, op, id, isAdded, ops, intents);
       else if (isRemovedEntry(view, shape, id) && isAdded(wordedEntry(view, shape, id)))
