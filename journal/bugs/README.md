@@ -1305,6 +1305,94 @@ A file says so if its bug is still open.
 - [After a restore, a pending edit lands on a new job with the lost id](pending-edit-lands-on-a-job-that-took-the-lost-id.md)
 - [A backup from the middle of an upgrade failed to restore](backup-made-during-the-upgrade-fails-to-restore.md)
 - [After the upgrade from 0.1, a held HTTP edit was called applied, and was not](held-edit-taken-for-another-spaces.md)
+- [An amendment made a depth ten times too large, although a program had only sent it back](amendment-corrupts-a-value-that-was-only-sent-back.md)
+- [An amendment neither repaired nor listed a wrong formula's value that a revert had written](amendment-misses-a-formula-that-a-revert-froze.md)
+- [An amendment did not list a deleted record that it could not repair](amendment-omits-a-deleted-record-that-it-cannot-repair.md)
+- [An amendment did not list an increment that had left the history](amendment-omits-an-increment-that-left-the-history.md)
+- [An amendment silently parted records from their entity's values](amendment-strands-an-entitys-values.md)
+- [Old apps read null from a wrapped field that one had cleared while a newer app appended](cleared-first-item-leaves-a-gap.md)
+- [A colleague's part of an address left the screen until the device's edit had its verdict](colleagues-part-vanishes-under-a-pending-write.md)
+- [A create in a union returned another record's id](create-in-a-union-returns-another-records-id.md)
+- [A writer who was cut off could still edit the entry that she had added late](cut-off-writer-still-edits-the-entry-she-added-late.md)
+- [Damage that had been set aside returned when an older backup was restored](damage-that-was-set-aside-returns-from-an-older-backup.md)
+- [The delete of a row was dropped if its value had been removed and added again](delete-of-a-readded-value-is-dropped-after-an-offline-upgrade.md)
+- [The drag of an entry whose create is held is skipped](drag-of-a-held-entry-is-skipped.md)
+- [A job's earlier photo outlived its erasure once its history had been trimmed](earlier-photo-outlives-an-erasure-once-history-is-trimmed.md)
+- [After a restore, an edit lands on a new job with the lost id, in two more cases](edit-lands-on-a-namesake-in-a-space-younger-than-the-backup.md)
+- [An entity that nobody had written to showed a stale formula](entity-shows-a-stale-formula.md)
+- [An erased field's earlier photo stayed](erased-fields-earlier-photo-stays.md)
+- [The erasure of an entity destroyed the file of its copy](erasing-an-entity-destroys-its-copys-file.md)
+- [The test that release 0.1 refuses an upgraded directory failed now and then](first-fetch-of-a-test-never-settles.md)
+- [The Go client's Sync could return before an amendment showed](go-sync-misses-the-end-of-a-long-catalog.md)
+- [Going back to release 0.2 failed after a photo had been erased](going-back-to-0.2-fails-after-a-photo-was-erased.md)
+- [Held edits are released out of order after a move](held-edits-are-released-out-of-order-after-a-move.md)
+- [A tablet that an unpublished version held up was listed as `syncing`](held-up-tablet-is-listed-as-syncing.md)
+- [A revert that was interrupted and run again undid a sum twice](interrupted-revert-undoes-a-sum-twice.md)
+- [After a restore, an item loses its change or its move](item-loses-its-change-after-a-restore.md)
+- [A late backlog never got its verdicts on a link that drops silently](late-backlog-never-ends-on-a-link-that-drops-silently.md)
+- [Live edits in a healthy space waited for a shard that was down](live-edits-of-a-healthy-space-wait-for-a-dead-shard.md)
+- [One `migrate publish` of several hundred versions timed out](long-publish-times-out.md)
+- [A move saved the photo of an erased field](move-carries-an-erased-fields-photo-to-safety.md)
+- [Edits to a moved row were not applied after an offline upgrade](moved-row-loses-later-edits-after-an-offline-upgrade.md)
+- [A move's key is ignored during a rolling upgrade](moves-key-is-ignored-during-a-rolling-upgrade.md)
+- [Moves escaped the budget if their caller hung up](moves-whose-caller-hangs-up-escape-the-budget.md)
+- [A node with no auth said that it was ready while it served nobody](no-auth-node-is-ready-and-serves-nobody-while-the-directory-is-down.md)
+- [To change a part that showed beside a pending write was a conflict](part-that-shows-through-has-a-needless-conflict.md)
+- [After a restore, a Go device shows a job without its own pending child](pending-child-stays-hidden-when-its-parent-returns.md)
+- [After a restore, the drag of an entry that has yet to return is skipped](pending-drag-is-skipped-after-a-restore.md)
+- [The photo of an expired entry outlived its job's erasure](photo-of-an-expired-entry-outlives-its-jobs-erasure.md)
+- [A quarantine keeps another space's edits held](quarantine-keeps-another-spaces-edits-held.md)
+- [The quarantine of one space kept another's erased photos](quarantine-of-one-space-keeps-anothers-erased-photos.md)
+- [Two ordinary withdrawals from a sum were a conflict, and so was a rising number](racing-withdrawals-are-a-conflict.md)
+- [The random test of erasures failed when a file was renamed under its scan](random-erasures-fail-on-a-renamed-file.md)
+- [A refused move is answered as done when it is repeated](refused-move-is-later-answered-as-done.md)
+- [A restore lost an edit that release 0.1 had held and applied, and told nobody](released-edit-of-0.1-is-lost-untold-by-a-restore.md)
+- [After a restore, a Go device lists an edit as held although it has been applied](released-edit-stays-listed.md)
+- [A reordering is lost if its item is removed and then comes back](reordering-of-a-removed-item-is-lost.md)
+- [A revert that is repeated after a restore beats a colleague's returning edit](repeated-revert-beats-a-colleagues-returning-edit.md)
+- [After a restore, a formula takes another child for the last](restore-changes-which-child-a-formula-takes-for-last.md)
+- [After a restore, an earlier row beats an old app's later value](restore-lets-an-earlier-row-beat-an-old-apps-later-value.md)
+- [After a restore, a sum starts from another figure](restore-recomputes-the-start-of-an-incremented-sum.md)
+- [A restore on a node with no auth said that it had revoked every token](restore-with-no-auth-says-that-it-revoked-every-token.md)
+- [After a second restore, the SDK lists one edit several times](retried-edit-is-listed-twice.md)
+- [In a restored cluster, a client can leave a child invalid by saying that its edit returns](returning-claim-leaves-a-child-invalid.md)
+- [After a restore, a returning move of an item undid a later one, untold](returning-move-undoes-a-pending-one.md)
+- [A revert called damage harmless once its merge setting had ended](revert-calls-damage-harmless-once-its-merge-setting-has-ended.md)
+- [A revert could not undo edits that were made just before the upgrade from 0.1](revert-cannot-undo-what-came-just-before-the-upgrade.md)
+- [A revert left a sum that had started from the script's damage](revert-leaves-a-sum-that-started-from-the-damage.md)
+- [A revert said nothing of damage below an earlier offline edit](revert-misses-damage-under-an-earlier-offline-edit.md)
+- [No revert could run after a rollback to a retired version](revert-never-runs-after-a-rollback-to-a-retired-version.md)
+- [`migrate review` left out the edits of a version that had restored the wrong lens](review-omits-a-second-try-that-restores-the-wrong-lens.md)
+- [`migrate review` left out a misled edit that returned after a restore](review-omits-edits-that-return-after-a-restore.md)
+- [A conflict over a text was missing if the upgrade from 0.1 fell between its edits](rival-words-are-untold-across-the-upgrade.md)
+- [A rollback's report left out values that a `convert` hides from older versions](rollback-omits-values-that-a-convert-hides.md)
+- [After a restore, a rule refuses an edit that returns before the one on which it rested](rule-refuses-an-edit-that-returns-early.md)
+- [A save on top of a held new entry was rejected as parted](save-after-a-held-new-entry-is-parted-by-a-move.md)
+- [After a move, the SDK of release 0.2 can take another child for the last](sdk-of-0.2-disagrees-with-the-server-on-last-after-a-move.md)
+- [Searches and queries passed over a list that had been unwrapped](search-loses-an-unwrapped-field.md)
+- [A search never matched a list of texts](search-never-finds-a-list-of-texts.md)
+- [The later of two old apps that filled one field read the other value, untold](second-value-of-a-wrapped-field-is-hidden.md)
+- [`restore --since` refused the file store of a restored cluster](since-refuses-the-store-of-a-restored-cluster.md)
+- [Small edits to large values escaped the budget if their caller hung up](small-edits-to-large-values-escape-the-budget.md)
+- [A text kept the words of a held edit that was never applied](text-keeps-a-held-edits-words.md)
+- [After a restore, a delete that had been undone has a needless conflict](undone-delete-conflicts-after-a-restore.md)
+- [Edits that a restore of release 0.1 had undone came back after the upgrade](upgrade-brings-back-what-a-restore-of-0.1-undid.md)
+- [An entry that was added offline in release 0.1 went first in a job that had moved](upgraded-entry-goes-first-in-a-moved-job.md)
+- [A removal from release 0.1 had a needless conflict in a job that had moved](upgraded-removal-in-a-moved-job-conflicts-with-no-race.md)
+- [The upload of a file that had once been erased removed every earlier restore point](upload-of-a-once-erased-photo-wipes-the-restore-points.md)
+- [An upsert that wrote one formula's field left another's at the formula's value](upsert-leaves-a-second-formulas-value.md)
+- [A device that only watched stayed on a paused node for 29 s](watcher-stays-on-a-paused-node.md)
+- [A form's copy deleted a colleague's member named `id`](copied-form-deletes-a-colleagues-member-named-id.md)
+- [A form could not remove the entry that it had added, or doubled it](form-cannot-remove-or-doubles-the-entry-that-it-added.md)
+- [A form that filled an unwrapped field was rejected as expired](form-with-an-unwrapped-field-is-rejected-as-expired.md)
+- [A Go form replaced a colleague's unwrapped field in silence](go-form-overwrites-an-unwrapped-field-untold.md)
+- [An item that one save cut and the next pasted lost its photo in silence](item-cut-and-pasted-loses-its-photo.md)
+- [A form that was restored and saved again doubled its new entry](restored-form-doubles-an-entry-with-its-own-id.md)
+- [A restored form's write to an unwrapped field was dropped](restored-form-drops-its-write-to-an-unwrapped-field.md)
+- [A restored form removed a photo in silence, if its values had come back](restored-form-whose-values-came-back-removes-a-photo.md)
+- [A search with a limit left out records that had been edited](search-drops-a-record-once-it-is-edited.md)
+- [A second save left a box ticked, and said nothing](second-save-silently-fails-to-take-back.md)
+- [Two tabs garbled a text that merges](two-tabs-garble-a-merged-text.md)
 
 ## Limits
 
