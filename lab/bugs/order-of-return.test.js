@@ -77,6 +77,28 @@ for (const isRuleNew of [false, true])
     },
   );
 
+story("refused work is not applied by a later change of the catalog", async () => {
+  const w = await World.start([JOBS]);
+  await w.post(1, [job("create", { status: "closed" }), job("create", { title: "Pump" }, "k")]);
+  const gate = { ...rule('before.status != "closed"'), fields: ["title"] };
+  const broken = { ...rule("int(after.title) > 0"), name: "broken", fields: ["checks"] };
+  w.publishRules(1, gate, broken);
+  const open = (writer) =>
+    w.post(1, { ...job("update", { status: "open" }), base: { status: "closed" } }, { writer });
+  await returnInReverse(
+    w,
+    1,
+    () => open("lost"),
+    (s) => s.jobs.update("j", { title: "Leaks" }),
+  );
+  await open("later");
+  // Due edits are released in order, so this one shows when his would have been.
+  await w.post(1, job("update", { checks: [{ text: "Gas" }] }, "k"));
+  w.publishRules(1, gate);
+  await w.until(async () => (await w.get(1, "jobs", "k")).checks);
+  assert.equal((await w.get(1, "jobs", "j")).title, null);
+});
+
 knownBug("work on an open job returns after the job's closing", /work is refused/, async () => {
   const w = await World.start([JOBS]);
   await w.post(1, job("create", { status: "open" }));

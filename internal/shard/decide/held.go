@@ -22,7 +22,7 @@ import (
 // It is then decided again under its own stamp, as of the position at which it was held. If that rejects it, nothing is logged.
 //
 // An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned.
-// One that returns and lacks an item, or is refused by a rule, is due whenever another edit has returned.
+// One that returns and lacks an item, or is refused by a rule, is due only when another edit has returned.
 //
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
 
@@ -228,8 +228,7 @@ func (w *work) holdsAny() bool {
 
 // noteCreates wakes the held edits that await what the edit just applied has brought, and amends those whose creates it withdraws.
 func (w *work) noteCreates() {
-	isOld := w.hasReturned() || len(w.edit.Ops) > 0 && w.predatesRestore(&w.edit.Ops[0])
-	if isOld && w.holdsAny() && wake(w.tx, resolve.AnyReturn) {
+	if w.hasReturned() && w.holdsAny() && wake(w.tx, resolve.AnyReturn) {
 		w.hasUnblocked = true
 	}
 	for i := range w.edit.Ops {
@@ -288,7 +287,8 @@ func (w *work) holdOfCreate(e *edit, record lens.Key) lens.Code {
 func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 	return func(yield func(uint64, bool) bool) {
 		for row, stored := range v.Rows(HeldRows, heldRow, heldRow+space.Number(after+1)) {
-			if !yield(lastNumber(row), new(wire.NewReader(stored)).Uint() != v.Facts().Revision()) {
+			r := wire.NewReader(stored)
+			if tried, awaited := r.Uint(), wire.ReadKey(&r); !yield(lastNumber(row), tried != v.Facts().Revision() && awaited != resolve.AnyReturn) {
 				return
 			}
 		}
