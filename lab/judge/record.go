@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -135,10 +134,10 @@ func (r *record) judgeConflict(c *conflict) {
 		}
 	case c.Kind == lens.Hidden && c.Item == "":
 		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) {
-			r.fail("P12", "%v is said to hide %v unseen, and does not", won, lost)
+			r.fail("P12", "%v is said to hide %v unseen, and does not: %s", won, lost, r.describeConflict(c))
 		}
-	case !r.mayClash(lost, won) && !(c.Kind == lens.Hidden && r.undoesReturn(won, lost, c.Item)):
-		r.fail("P12", "%v is said to have replaced %v unseen, and has not", won, lost)
+	case !r.mayClash(lost, won) && !r.undoesAgain(won, lost, c):
+		r.fail("P12", "%v is said to have replaced %v unseen, and has not: %s", won, lost, r.describeConflict(c))
 	}
 }
 
@@ -232,17 +231,4 @@ func (r *record) alone(s *lens.Slot, v value.Raw) lens.Values {
 func encode(v any) value.Raw {
 	raw, _ := value.Encode(v)
 	return raw
-}
-
-func show(v value.Raw) string { return fmt.Sprintf("%.200q", fmt.Sprint(v.Decode())) }
-
-// describeDoubt says what an op changed, and what its conflict with itself offers.
-func (r *record) describeDoubt(o *op, doubt *conflict) (text string) {
-	for _, c := range r.changesOf(o) {
-		text += fmt.Sprintf("it changed %s from %s to %s; ", c.slot.Def.Name, show(cmp.Or(c.base, value.Null)), show(c.value))
-	}
-	for _, set := range doubt.Lost.Sets {
-		text += fmt.Sprintf("%s is offered for %s; ", show(set.Value), r.t.Slot(set.Slot).Def.Name)
-	}
-	return text + fmt.Sprintf("it follows %d rejected ops on the record", len(r.rejectedBefore(o, r.key)))
 }

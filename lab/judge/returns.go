@@ -8,31 +8,36 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// undoesReturn reports whether o has replaced a plain list, and so removed an item that was not on show to its author, since an op
-// that it had not seen brought the item back. Earlier work on that item then goes unseen, although the cursor of o has passed it.
-func (r *record) undoesReturn(o, work *op, item string) bool {
-	has := func(list value.Raw) bool { return items.Index(list.Decode(), item) >= 0 }
+// undoesAgain reports whether o has replaced a plain list, and so undone an earlier op's wish that an item be listed, or that it be gone.
+// The author of o saw that wish undone already, and an op that she had not seen then fulfilled it again. So she never chose against it,
+// although her cursor has passed it.
+func (r *record) undoesAgain(o, wisher *op, about *conflict) bool {
+	wantsListed := about.Kind == lens.Hidden
+	if !wantsListed && about.Kind != lens.Overwrite {
+		return false
+	}
+	fulfils := func(list value.Raw) bool { return (items.Index(list.Decode(), about.Item) >= 0) == wantsListed }
 	merges := func(s *lens.Slot) bool { return s.Def.Type.Keyed || r.t.MergeRule(s, o.version) != "" }
 	return slices.ContainsFunc(r.changesOf(o), func(c change) bool {
-		if c.base == "" || has(c.base) || has(c.value) || slices.ContainsFunc(c.slot.Field(), merges) || !c.relists() {
+		if c.base == "" || fulfils(c.base) || fulfils(c.value) || slices.ContainsFunc(c.slot.Field(), merges) || !c.relists() {
 			return false
 		}
-		isListed, isBack := false, false
+		isWished, isFulfilled := false, false
 		for _, other := range r.life {
-			if other.position < work.position || other.position >= o.position {
+			if other.position < wisher.position || other.position >= o.position {
 				continue
 			}
 			for _, d := range r.changesOf(other) {
 				switch {
 				case d.field() != c.field():
-				case other == work:
-					isListed = isListed || has(d.value)
+				case other == wisher: // only an author who had the item on show can want it gone
+					isWished = isWished || fulfils(d.value) && (wantsListed || d.base != "" && !fulfils(d.base))
 				case d.relists(): // the last such change says what the list has
-					isBack = has(d.value) && !o.saw(other, c.slot.Field()...)
+					isFulfilled = fulfils(d.value) && !o.saw(other, c.slot.Field()...)
 				}
 			}
 		}
-		return isListed && isBack
+		return isWished && isFulfilled
 	})
 }
 
