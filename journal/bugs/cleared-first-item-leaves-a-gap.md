@@ -12,4 +12,4 @@ If the clearing arrives last, old apps still read null beside [Cy]. So they do w
 
 **Test.** "An old app clears the first item" in [wrap.yaml](../../spec/vectors/lenses/wrap.yaml).
 
-**Cost.** An old app that then names a lead without having seen Cy replaces her, with a conflict. It would have been put before her.
+**Cost.** An independent test found two needless conflicts that the first form of this fix had caused. One was with a newer app that had emptied the array. The other was with an old app that went on to name a lead without having seen Cy, and so replaced her. That lead now goes before her, and the same story tests both.

@@ -14,8 +14,9 @@ story(
     await w.post(1, { op: "create", collection: "jobs", id: "j" });
     const ana = (await w.device(1)).off();
     await ana.s.readings.create({ id: "placed", text: "1 bar", job_id: "j" });
-    for (const id of ["kept", "r"]) await ana.s.readings.create({ id, text: "8 bar" });
+    for (const id of ["kept", "r", "gone"]) await ana.s.readings.create({ id, text: "8 bar" });
     await ana.s.readings.update("r", { text: "9 bar" });
+    await ana.s.readings.delete("gone");
     w.publish(2, "{embed: readings, into: jobs.readings, parent: job_id}");
     await ana.sync();
     const told = ana.db.conflicts.map(({ id, fields }) => `${id} ${fields}`);

@@ -20,6 +20,9 @@ func (res *Resolver) missingLink(op *lens.Op) schema.Slot {
 // CreatesOrphan reports whether an op may create a record that the newest version has in no list.
 func (res *Resolver) CreatesOrphan(op *lens.Op) bool { return res.missingLink(op) != 0 }
 
+// IsEmbedded reports whether the newest version shows a table as a list.
+func (res *Resolver) IsEmbedded(table schema.Slot) bool { return res.embedded[table] != 0 }
+
 // findEmbedded notes the link of each list of the newest version.
 func (res *Resolver) findEmbedded(catalog *schema.Catalog) {
 	res.embedded = map[schema.Slot]schema.Slot{}
@@ -44,14 +47,14 @@ func (d *decision) reportOrphan(s *step) {
 	}
 }
 
-// closeOrphan closes that conflict once the record has a parent.
+// closeOrphan closes that conflict once the record has a parent, or is deleted.
 func (s *step) closeOrphan() {
 	isEmpty := func(v value.Raw) bool { return v.Text() == "" }
 	for i := 0; s.embedded[s.key.Table] != 0 && i < len(s.record.Conflicts); i++ {
 		c := &s.record.Conflicts[i]
 		if c.Lost.Op != c.Won.Op || len(c.Won.Sets) != 1 || c.Won.Sets[0].Slot != s.embedded[s.key.Table] || !isEmpty(c.Won.Sets[0].Value) {
 			continue
-		} else if link := s.t.Slot(c.Won.Sets[0].Slot); !isEmpty(encode(s.t.FoldField(link, s.claims.cells)[link.Index].Value)) {
+		} else if link := s.t.Slot(c.Won.Sets[0].Slot); new(s.preview()).Deleted() || !isEmpty(encode(s.t.FoldField(link, s.claims.cells)[link.Index].Value)) {
 			s.close(c.ID())
 		}
 	}

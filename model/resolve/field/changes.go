@@ -22,6 +22,8 @@ type change struct {
 	shifts bool
 	// closesGap says that the change is of a wrapped array, and already lacks the first item that somebody has cleared.
 	closesGap bool
+	// reopensGap says that it puts a new first item before one that has only moved up.
+	reopensGap bool
 }
 
 // changes returns what an author changed by writing value over base, in the smallest terms that the lenses give exactly.
@@ -31,6 +33,9 @@ func (r *resolution) changes(slot int, base, value any) []change {
 	rule, set := g.slots[slot].rule, g.wrappedSet(slot)
 	if slot == r.w.Slot && r.w.Increment && schema.MergeSum.Suits(g.slots[slot].Type) {
 		rule = schema.MergeSum
+	}
+	if c, ok := r.refill(slot, base, value); ok {
+		return []change{c}
 	}
 	switch {
 	case r.now[slot].Untranslated: // the slot shows a stand-in, with which nothing can be merged

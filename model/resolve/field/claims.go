@@ -170,8 +170,12 @@ func (r *resolution) isLeftOf(c, ended *claim) bool {
 
 // endValue ends a claim on a value. If that is a whole, its author keeps claims on the parts that stay, and loses only on a clash.
 func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
-	if c.value == value.Null && slices.ContainsFunc(r.made, func(m change) bool { return m.closesGap }) {
+	if len(r.made) == 1 && r.made[0].closesGap && (c.value == value.Null || c.value == encode([]any{})) {
 		return kept
+	} else if len(r.made) == 1 && r.made[0].reopensGap { // all that she wrote is still there
+		moved := *c
+		moved.value = r.after.raw(r.Index(c.slot))
+		return append(kept, moved)
 	}
 	parts, lostPart := r.partsOf(c), false
 	// A cell whose history has expired may hold a colleague's part, even if it is the author's own.

@@ -71,6 +71,20 @@ func (r *resolution) leavesGap(h *hop, base State, parts []change) bool {
 		len(parts) == 1 && parts[0].slot == h.to[1] && !isEmptyArray(parts[0].value)
 }
 
+// refill returns the change of somebody who fills the cleared first item of a wrapped array, and has not seen the next take its place.
+func (r *resolution) refill(slot int, base, v any) (_ change, ok bool) {
+	hasMovedUp := func(c claim) bool { return c.slid && c.slot == r.slots[slot].ID && r.misses(&c) }
+	if slot != r.w.Slot || base != nil || v == nil || r.w.Keeps || r.w.By.IsLate() || equal(v, r.now[slot].Value) || !slices.ContainsFunc(r.book.claims, hasMovedUp) {
+		return change{}, false
+	}
+	for _, h := range r.slots[slot].route {
+		if all, _ := r.now[h.to[0]].Value.([]any); h.wraps() && len(h.from) > 1 && h.from[0] == slot && r.slots[h.to[0]].rule == "" {
+			return change{slot: h.to[0], base: all, value: append([]any{v}, all...), reopensGap: true}, len(all) > 0
+		}
+	}
+	return change{}, false
+}
+
 // shifts reports whether a piece has gone from one part to another between two states. Two parts of a text may well be equal,
 // as two figures are, so there the number of pieces must have changed too.
 func (h *hop) shifts(from, to State) bool {
@@ -133,7 +147,7 @@ func (h *hop) maySlide(part int, from, to State) bool {
 // losesWhole reports whether the author of an unseen claim on a part has lost the whole, because the write replaces all of that.
 // The part alone, among the winner's others, would make a value that neither of them had.
 func (r *resolution) losesWhole(c *claim) bool {
-	if c.kind != exact || !r.slots[r.w.Slot].fansOut || len(r.made) == 0 {
+	if c.kind != exact || !r.slots[r.w.Slot].fansOut || len(r.made) == 0 || r.made[0].closesGap {
 		return false
 	}
 	w, part := r.w, r.Index(c.slot)

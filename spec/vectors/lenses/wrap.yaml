@@ -170,8 +170,21 @@ given:
   - v2 creates: {crew: [Al]}
   - ana goes offline
   - cy goes offline
+  - bo starts a backlog
   - bo v1 updates: {lead: null}
 vectors:
+  a new first item from whoever cleared it goes before an added one:
+    - ana v2 updates: {crew: [Al, Cy]}
+    - bo v1 updates: {lead: Di}
+    - conflicts: []
+    - v2 reads: {crew: [Di, Cy]}
+  an addition is no conflict if a newer app has emptied the array:
+    - v2 updates: {crew: [Ed]}
+    - di goes offline
+    - v2 updates: {crew: []}
+    - di v2 updates: {crew: [Ed, Cy]}
+    - conflicts: []
+    - v1 reads: {lead: Cy}
   an added item becomes the first:
     - ana v2 updates: {crew: [Al, Cy, Di]}
     - conflicts: []

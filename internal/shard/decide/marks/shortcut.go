@@ -184,6 +184,9 @@ func (v *view) sawUnmarked(r *record) bool {
 // isSimpleDelete reports whether a delete had seen all the work on a record that has never had children.
 func (v *view) isSimpleDelete(n uint32, w *lens.Write) bool {
 	r, key := &v.records[n], v.op.Key
+	if r.parent == 0 && v.layout.resolver.IsEmbedded(key.Table) { // it closes an orphan's conflict
+		return false
+	}
 	for i := r.firstMark; i != 0; i = v.marks[i].next {
 		if !v.saw(&v.marks[i]) {
 			return false
