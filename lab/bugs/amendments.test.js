@@ -1,6 +1,6 @@
 // What people wrote under a wrong lens ends as they meant once that is amended, or else they are told.
 import assert from "node:assert/strict";
-import { knownBug, story, World } from "./world.js";
+import { knownBug, SPACE, story, World } from "./world.js";
 
 const create = (collection, id, set) => ({ op: "create", collection, id, set });
 const update = (collection, id, set, base) => ({ op: "update", collection, id, set, base });
@@ -54,4 +54,103 @@ knownBug("an entity keeps its values when its key is amended", /has no manager/,
   const w = await startWithTowns();
   listedBy(w, 2, split(", "));
   assert.equal((await w.get(3, "towns", "Leeds")).manager, "Bo", "Leeds has no manager");
+});
+
+const metres = (path, scale) =>
+  `{convert: ${path}, from: [cm], to: {m: number}, up: {m: cm / ${scale}.0}, down: {cm: m * ${scale}.0}}`;
+
+story("a program's figure over a wrong one is a conflict, unless it is the true one", async () => {
+  const w = await World.start([
+    "{create: jobs, fields: {cm: {type: number, merge: sum}}}",
+    metres("jobs", 10),
+  ]);
+  for (const [id, m] of Object.entries({ added: 21, recounted: 3, right: 2 })) {
+    await w.post(1, create("jobs", id, { cm: 200 }), { writer: "cy" });
+    await w.post(2, update("jobs", id, { m }, { m: 20 }));
+  }
+  w.amend(2, metres("jobs", 100));
+  assert.deepEqual(
+    (await w.list(1, "jobs")).map(({ cm }) => cm),
+    [300, 300, 200],
+  );
+  assert.deepEqual(
+    (await w.conflicts(2)).map(({ id }) => id),
+    ["added", "recounted"],
+  );
+});
+
+const pit = "{name: string, cm: number}";
+for (const [kind, versions] of Object.entries({
+  "an array": (scale) => [
+    `{create: jobs, fields: {cm: number, pits: {type: array, of: ${pit}}}}`,
+    [metres("jobs", scale), metres("jobs.pits", scale)],
+  ],
+  "a list": (scale) => [
+    `{create: jobs, fields: {cm: number, pits: {type: list, of: ${pit}}}}`,
+    [metres("jobs", scale), metres("jobs.pits", scale)],
+  ],
+}))
+  story(`a save of ${kind} that was read before an amendment writes only its changes`, async () => {
+    const w = await World.start(versions(10));
+    const read = async () => {
+      const reply = await fetch(`${w.url}/v1/spaces/${SPACE}/records/jobs/j?version=2`);
+      const { m, pits } = await reply.json();
+      return { job: { m, pits }, seen: reply.headers.get("shapeshift-cursor") };
+    };
+    const save = async ({ job, seen }) => {
+      await w.post(2, create("jobs", "j", job), { seen });
+      const { cm, pits } = await w.get(1, "jobs", "j");
+      return [cm, ...pits.map((each) => `${each.name} ${each.cm}`)];
+    };
+    await w.post(
+      1,
+      create("jobs", "j", {
+        cm: 300,
+        pits: [
+          { name: "a", cm: 200 },
+          { name: "b", cm: 50 },
+        ],
+      }),
+      { writer: "cy" },
+    );
+    const before = await read();
+    w.amend(2, versions(100)[1]);
+    before.job.pits[0].name = "north";
+    assert.deepEqual(await save(before), [300, "north 200", "b 50"]);
+    assert.match(w.cli("migrate", "review", 2), /north/);
+    const retyped = { job: before.job, seen: (await read()).seen };
+    assert.deepEqual(await save(retyped), [3000, "north 2000", "b 500"]);
+  });
+
+/** Merges a customer's sum through a wrong lens, and moves an order, which copies the customer. */
+async function startWithCopy() {
+  const w = await World.start([
+    "{create: orders, fields: {customer: string}}",
+    [
+      "{extract: orders, key: customer, into: customers, reference: customer_id}",
+      "{add: customers.cm, type: number, default: 0, merge: sum}",
+    ],
+    metres("customers", 10),
+  ]);
+  for (const id of ["Wile", "Acme"]) {
+    await w.post(1, create("orders", id, { customer: id }));
+    await w.post(2, update("customers", id, { cm: 500 }, { cm: 0 }));
+  }
+  await w.post(3, update("customers", "Wile", { m: 2 }, { m: 0 }), { writer: "new" });
+  for (const id of ["Wile", "Acme"])
+    await w.http(`records/orders/${id}/move?version=3`, { to: "h:other" });
+  return w;
+}
+
+story("the copy of an entity is listed if a wrong lens had merged its values", async () => {
+  const w = await startWithCopy();
+  assert.deepEqual(listedBy(w, 3, metres("customers", 100)), ['customers "Wile" in h:other']);
+  assert.equal((await w.get(3, "customers", "Wile")).m, 7);
+});
+
+knownBug("an amendment repairs the copy of an entity", /the copy is wrong/, async () => {
+  const w = await startWithCopy();
+  listedBy(w, 3, metres("customers", 100));
+  const { m } = await w.http("records/customers/Wile?version=3", undefined, { space: "h:other" });
+  assert.equal(m, 7, "the copy is wrong");
 });

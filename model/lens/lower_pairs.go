@@ -31,7 +31,9 @@ func (d *draft) seenEntries(w *wholeList) []seenEntry {
 		for _, e := range present {
 			listed[e.id] = true
 		}
-		known = d.entriesIn(w, d.knew())
+		if known = d.entriesIn(w, d.knew()); w.base == nil {
+			d.entriesAsRead(w, known)
+		}
 		for i := range known {
 			if !listed[known[i].id] {
 				known[i].position = ""

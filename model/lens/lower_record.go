@@ -182,7 +182,9 @@ func (b *builder) write(g given) error {
 	isUndated := b.Program && isShown && !isSaid
 	if b.Program && isShown {
 		if known, isKnown := b.recalled(g.field); isKnown && (!isSaid || g.shows(b.shape.display(g.field, known.Value, b.born), said)) {
-			shown, isUndated = known, false
+			if shown, isUndated = known, false; !isSaid {
+				shown.Value = b.fieldAsRead(g, known.Value, b.knew())
+			}
 		}
 	}
 	w, base, isStale := Write{Set: Set{g.ID, raw}}, shown.Value, false
@@ -227,11 +229,11 @@ func (b *builder) write(g given) error {
 // what another version shows, now or after an amendment. An op that sets nothing else does mean that.
 func (b *builder) isSentBack(g given, raw value.Raw) bool {
 	_, isSaid := lookUp(b.name.Base, g.path)
-	if !b.Program || isSaid || b.kind > Update || len(g.route) == 0 || g.hasItems || len(b.given) == 1 && !b.repeats || !b.read() ||
-		raw != encoded(g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born))) {
+	if !b.Program || isSaid || b.kind > Update || len(g.route) == 0 || g.hasItems || b.setsOneThing() && !b.repeats || !b.read() {
 		return false
-	}
-	if g.isTranslatedIn(b.seen().Record(b.op.Table, b.op.ID).Cells) {
+	} else if shown := g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born)); raw != encoded(shown) {
+		return raw == encoded(b.fieldAsRead(g, shown, b.seen()))
+	} else if g.isTranslatedIn(b.seen().Record(b.op.Table, b.op.ID).Cells) {
 		return true
 	}
 	after := slices.Clone(b.shown)

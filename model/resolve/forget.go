@@ -82,13 +82,9 @@ func (r *Record) oldest(kind entryKind) uint64 {
 // dropHistory drops the steps up to a position, and all that was derived.
 func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) {
 	res.prune(table, r)
-	type use struct {
-		slot     schema.Slot
-		revision uint64
-	}
-	start, resolved := r.start(), []use(nil)
+	start, resolved := r.start(), []Use(nil)
 	add := func(slot schema.Slot, revision uint64) bool {
-		if u := (use{slot, revision}); !slices.Contains(resolved, u) {
+		if u := (Use{slot, revision}); !slices.Contains(resolved, u) {
 			resolved = append(resolved, u)
 		}
 		return true
@@ -114,10 +110,14 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		e.effect.Closed = settled
 		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != "" || len(settled) > 0 || e.isLosingDelete(r)
 	})
-	for _, u := range resolved {
-		r.append(&entry{kind: outlivedEntry, revision: u.revision, effect: lens.Effect{Omitted: []schema.Slot{u.slot}}})
-	}
+	r.outlive(resolved)
 	r.startWith(start)
+}
+
+func (r *Record) outlive(uses []Use) {
+	for _, u := range uses {
+		r.append(&entry{kind: outlivedEntry, revision: u.Revision, effect: lens.Effect{Omitted: []schema.Slot{u.Slot}}})
+	}
 }
 
 // isLosingDelete reports whether an entry is a delete that may yet be kept. What it had seen then says who must be told.

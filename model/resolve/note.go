@@ -27,6 +27,8 @@ type note struct {
 	items string
 	// rejections are those that explain a base which was not the present value.
 	rejections []slotRejection
+	// misled are the writes whose bases a wrong function showed. After a repair, the history no longer tells that.
+	misled []schema.Slot
 }
 
 type slotSide struct {
@@ -35,7 +37,7 @@ type slotSide struct {
 }
 
 func (n *note) encode() string {
-	if n.first.Position == 0 && len(n.rejections)+len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
+	if n.first.Position == 0 && len(n.misled)+len(n.rejections)+len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
 		return ""
 	}
 	b := wire.AppendList(n.first.Append(nil), n.writes, func(w *lens.Write, b []byte) []byte {
@@ -44,16 +46,19 @@ func (n *note) encode() string {
 	b = wire.AppendList(wire.AppendList(b, n.starts, wire.AppendSet), n.sides, func(s *slotSide, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(b, s.slot), s.side)
 	})
-	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 || len(n.rejections) > 0 {
+	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 || len(n.rejections)+len(n.misled) > 0 {
 		b = n.held.Append(b)
 	}
-	if len(n.rejections) > 0 {
+	if len(n.rejections)+len(n.misled) > 0 {
 		b = wire.AppendList(b, n.rejections, func(r *slotRejection, b []byte) []byte {
 			if b = wire.AppendUint(wire.AppendUint(b, r.slot), r.kind); r.kind == field.Held {
 				b = wire.AppendList(b, r.held, wire.AppendOpKey)
 			}
 			return b
 		})
+	}
+	if len(n.misled) > 0 {
+		b = wire.AppendList(b, n.misled, appendSlot)
 	}
 	return wire.Freeze(b)
 }
@@ -80,6 +85,9 @@ func decodeNote(s string) (n note) {
 				r.held = wire.ReadList(in, func(op *lens.OpKey, in *wire.Reader) { *op = wire.ReadOpKey(in) })
 			}
 		})
+	}
+	if in.More() {
+		n.misled = wire.ReadList(&in, readSlot)
 	}
 	mustBeSound(in.Err()) // a later release may add to the end
 	return n

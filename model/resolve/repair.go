@@ -162,14 +162,8 @@ func (r *Repair) date(position uint64, before []lens.Conflict) {
 // It changes no record. Settled conflicts stay settled, except in amended fields if their digests change. Overwrites are found anew, and work that now stands under a delete
 // gains its conflict. position is where the repair is to be logged, and find gives the records above this one.
 func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(lens.Key) *Record) Repair {
-	replayed := map[lens.OpKey]bool{}
-	for _, raw := range r.entries(0) {
-		if e, _ := raw.head(); e.kind == stepEntry {
-			replayed[e.stamp.Op] = true
-		}
-	}
-	fresh := res.replaySparingly(key, r, replayed)
-	fresh.sound, fresh.last = res.revision, r.last
+	replayed := r.steps()
+	fresh := res.repaired(key, r, replayed)
 	note := res.Pack(key.Table, fresh)
 	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
 	for _, above := range res.deletedAncestors(key, &fresh.Record, find, new(kinship)) {
@@ -182,6 +176,23 @@ func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(
 	repair.date(position, r.Conflicts)
 	repair.Visible = len(effects) > 1 || !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts)
 	return repair
+}
+
+// steps returns the ops that a repair of the record decides again.
+func (r *Record) steps() map[lens.OpKey]bool {
+	ops := map[lens.OpKey]bool{}
+	for _, raw := range r.entries(0) {
+		if e, _ := raw.head(); e.kind == stepEntry {
+			ops[e.stamp.Op] = true
+		}
+	}
+	return ops
+}
+
+func (res *Resolver) repaired(key lens.Key, r *Record, steps map[lens.OpKey]bool) *Record {
+	fresh := res.replaySparingly(key, r, steps)
+	fresh.sound, fresh.last = res.revision, r.last
+	return fresh
 }
 
 // unreportedWork returns the conflicts between a live record's work and the deletes of an ancestor, except those that the ancestor has had.

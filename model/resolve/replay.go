@@ -17,6 +17,8 @@ type repairing struct {
 	// spared has a slot of each field that keeps its logged cells and conflicts, and restarted the formulas to evaluate again.
 	spared, restarted []schema.Slot
 	entry             *entry // the one that is being decided
+	// shown are the record's last states before that, as they were logged.
+	shown [][]lens.Cell
 }
 
 // replaySparingly returns a record whose history has been decided again, in the fields to which an amendment makes a difference.
@@ -63,12 +65,16 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 	fresh.originals = len(fresh.Cells)
 	stays := slices.Clone(fresh.Conflicts)
 	var buried []lens.Conflict
+	logged := r.start()
+	how.shown = nil
 	for _, raw := range r.entries(0) {
 		if raw.kind() == stepEntry {
 			e, decider := raw.decode(), res
 			if how.isFormer {
 				decider = res.at(max(e.revision, r.sound))
 			}
+			how.show(logged, e)
+			logged = res.t.Prune(key.Table, e.cellsAfter(logged))
 			buried = append(buried, decider.replay(key, fresh, e, how, isFoundAnew)...)
 			buried = slices.DeleteFunc(buried, func(c lens.Conflict) bool { return !fresh.Deleted() || slices.Contains(e.effect.Closed, c.ID()) })
 		} else if raw.kind() != shedEntry {

@@ -1,7 +1,6 @@
 package resolve
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -93,16 +92,6 @@ func (res *Resolver) findEras(catalog *schema.Catalog) {
 	}
 }
 
-// translatorAt compiles the start of the catalog.
-func (res *Resolver) translatorAt(revision uint64) *lens.Translator {
-	catalog, err := schema.Replay(res.t.Catalog().Entries()[:revision])
-	if err != nil { // a later release may refuse an entry that an amendment has since replaced
-		return res.t
-	}
-	t, _ := lens.New(catalog)
-	return cmp.Or(t, res.t)
-}
-
 // at returns the resolver of an earlier revision of the catalog.
 func (res *Resolver) at(revision uint64) *Resolver {
 	if revision >= res.LastAmendment() {
@@ -110,7 +99,7 @@ func (res *Resolver) at(revision uint64) *Resolver {
 	}
 	former, ok := res.former.Load(revision)
 	if !ok {
-		former, _ = res.former.LoadOrStore(revision, New(res.translatorAt(revision), res.lineage))
+		former, _ = res.former.LoadOrStore(revision, New(res.t.At(revision), res.lineage))
 	}
 	return former.(*Resolver)
 }

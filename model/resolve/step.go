@@ -194,6 +194,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 		Slot: f.index(w.Slot), Value: w.Value.Decode(), Increment: w.Increment, Keeps: s.writesFromNote(),
 		By: s.by, View: s.by.View(s.lineage, aboutSlot(w.Slot)),
 		Rejection: func() field.Rejection { return s.rejectionOf(w.Slot) },
+		Misled:    func() bool { return s.wasMisled(f, w) },
 		SeenBy: func(later *field.Actor) bool {
 			view := later.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
 			return view.Saw(s.by)

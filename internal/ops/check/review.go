@@ -222,9 +222,10 @@ func (p *reviewer) take(change *wire.Change, at *Place) error {
 		if why == "" {
 			return nil
 		}
-		// An HTTP writer has no lenses of its own. The cursor of an edit that has followed its record, or was made before a restore, is from another log.
+		// The cursor of an edit that has followed its record, or was made before a restore, is from another log.
 		isForeign := change.Via != "" || e.Ops[0].Seen.Cursor.Epoch != e.Stamp.Epoch
-		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && (isForeign || logged.Seen <= at.Amended) {
+		hasRead := !e.Ops[0].Program || e.Ops[0].Seen.Cursor.Position != 0 // a program has no lenses of its own
+		if logged := reads.Logged(p.t, change, e); !late || hasRead && (isForeign || logged.Seen <= at.Amended) {
 			p.Edits = append(p.Edits, model.Suspect{Space: change.Space, Logged: logged, Why: why, Late: late})
 			p.bytes -= len(e.Body)
 		}

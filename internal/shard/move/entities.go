@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -63,6 +64,47 @@ func entitiesOf(v *space.View, travellers []Traveller) (puts []lens.Effect) {
 		follow(key.Table, puts[i].Whole)
 	}
 	return puts
+}
+
+// An entityUse says that a function had a part in the values of the entity or the entry that has this birth.
+type entityUse struct {
+	born uint64
+	resolve.Use
+}
+
+func (u *entityUse) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, u.born), u.Slot), u.Revision)
+}
+
+func (u *entityUse) read(r *wire.Reader) {
+	u.born, u.Slot, u.Revision = r.Uint(), schema.Slot(r.Uint32()), r.Uint()
+}
+
+// addEntities gives a parcel the copies for its travellers.
+func (p *Parcel) addEntities(v *space.View) {
+	p.Entities = entitiesOf(v, p.Travellers)
+	for _, put := range p.Entities {
+		var uses []resolve.Use
+		put.Whole.Cells, uses = v.Facts().Resolver.Copy(put.Record.Key, v.Whole(put.Record.Key))
+		for _, use := range uses {
+			p.uses = append(p.uses, entityUse{put.Whole.Born, use})
+		}
+		p.Bytes += put.Whole.Weight()
+	}
+}
+
+// ledgersOf returns those of the new entities that need one.
+func (p *Parcel) ledgersOf(v *space.View, puts []lens.Effect) (notes []space.Note) {
+	byBirth := map[uint64][]resolve.Use{}
+	for _, u := range p.uses {
+		byBirth[u.born] = append(byBirth[u.born], u.Use)
+	}
+	for _, put := range puts {
+		if uses := byBirth[put.Whole.Born]; len(uses) > 0 {
+			notes = append(notes, space.Note{Op: put.Op, Text: v.Facts().Resolver.LedgerOfCopy(put.Record.Table, put.Whole, uses)})
+		}
+	}
+	return notes
 }
 
 // linksOfLists returns the link of each table that some version, which has not been rolled back, shows as a list.

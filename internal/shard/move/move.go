@@ -215,7 +215,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		}
 	}
 	effects := parcel.newEntities(tx.View, first)
-	var notes []space.Note
+	notes := parcel.ledgersOf(tx.View, effects)
 	var unrepaired []lens.Key
 	position, size := first, 0
 	for i := range parcel.Travellers {

@@ -25,6 +25,7 @@ type Parcel struct {
 	Staying []lens.Address
 	// Entities are puts of those to which the travellers refer, and of the entries of their lists.
 	Entities []lens.Effect
+	uses     []entityUse
 	// Bytes is about how large it is.
 	Bytes int
 }
@@ -80,10 +81,8 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 			return false
 		}
 	}
-	p.Staying, p.Entities = family.staying, entitiesOf(v, p.Travellers)
-	for _, put := range p.Entities {
-		p.Bytes += put.Whole.Weight()
-	}
+	p.Staying = family.staying
+	p.addEntities(v)
 	return p.Bytes <= most
 }
 
@@ -117,11 +116,12 @@ func (t *Traveller) read(r *wire.Reader) {
 func (p *Parcel) Encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendString(p.append(make([]byte, 0, 256+p.Bytes)), p.From), p.Epoch), p.Revision)
 	b = wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
-	return wire.AppendString(wire.AppendUint(b, entitiesTag), wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
+	b = wire.AppendString(wire.AppendUint(b, entitiesTag), wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
+	return wire.AppendString(wire.AppendUint(b, usesTag), wire.Freeze(wire.AppendList(nil, p.uses, (*entityUse).append)))
 }
 
-// entitiesTag is that of a parcel's later field, which release 0.2 ignores.
-const entitiesTag = 1
+// The tags of a parcel's later fields, which release 0.2 ignores.
+const entitiesTag, usesTag = 1, 2
 
 // DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.
 func DecodeParcel(encoded []byte) (*Parcel, error) {
@@ -130,7 +130,11 @@ func DecodeParcel(encoded []byte) (*Parcel, error) {
 	p.From, p.Epoch, p.Revision = r.Text(), r.Uint(), r.Uint()
 	p.Travellers, p.Staying = wire.ReadList(&r, (*Traveller).read), ReadAddresses(&r)
 	for r.More() {
-		if tag, field := r.Uint(), wire.NewReader(r.Text()); tag == entitiesTag {
+		if tag, field := r.Uint(), wire.NewReader(r.Text()); tag == usesTag {
+			if p.uses = wire.ReadList(&field, (*entityUse).read); field.Done() != nil {
+				r.Fail()
+			}
+		} else if tag == entitiesTag {
 			p.Entities = wire.ReadList(&field, wire.ReadEffect)
 			if field.Done() != nil || slices.ContainsFunc(p.Entities, func(e lens.Effect) bool { return e.Kind != lens.Put || !e.Whole.Exists() }) {
 				r.Fail()

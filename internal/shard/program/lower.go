@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,6 +67,9 @@ func (l *lowering) lower() ([]lens.Op, error) {
 	}
 	if author.Past = l.past(author.Cursor); l.View.Name() == l.Origin {
 		author.Present = l.present()
+	}
+	if author.Past != nil {
+		author.Past.Revision = sync.OnceValue(func() uint64 { return l.revisionAt(cmp.Or(l.withEpoch(l.draft.Likely), author.Cursor)) })
 	}
 	ops, from, err := l.t.Lower(&author, named)
 	if l.mayMeanDepartedItem(named, err) { // the ops then only say where the edit must go, and are made again there

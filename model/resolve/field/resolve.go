@@ -30,6 +30,8 @@ type Write struct {
 	SeenBy func(later *Actor) bool
 	// Rejection, unless nil, says whether the author had a rejected write to the field on show.
 	Rejection func() Rejection
+	// Misled, unless nil, says whether a function that has since been amended showed the base.
+	Misled func() bool
 
 	// Crowded asks for a cell of the whole field, which lets a reader drop all earlier cells. Narrow forbids one.
 	Crowded, Narrow bool
@@ -167,7 +169,10 @@ func (r *resolution) makeAll(isWhole bool) State {
 	}
 	state := r.now
 	for _, c := range r.made {
-		if r.isDoubtful(c) {
+		if r.isMisled(c) {
+			state = r.makeMisled(state, c)
+			continue
+		} else if r.isDoubtful(c) {
 			r.lose(w.By, w.Slot, encode(w.Value))
 		}
 		if c.rule == "" || c.rule == schema.MergeSum {

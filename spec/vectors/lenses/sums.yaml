@@ -169,3 +169,33 @@ vectors:
     - cy v1 increments: {n: -2}
     - conflicts: []
     - v1 reads: {n: -2}
+---
+about: Somebody writes a figure over a sum that a wrong lens shows.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {cm: {type: number, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 10.0}, down: {cm: m * 10.0}}]}
+given:
+  - v1 creates: {cm: 200}
+vectors:
+  the true figure stands:
+    - api v2 posts: [{op: update, collection: c, id: r, set: {m: 2}, base: {m: 20}}]
+    - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
+    - v1 reads: {cm: 200}
+    - open conflicts: []
+  so it does if it arrives after the amendment:
+    - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
+    - api v2 posts: [{op: update, collection: c, id: r, set: {m: 2}, base: {m: 20}}]
+    - v1 reads: {cm: 200}
+    - open conflicts: []
+  or follows an increment, however often it is repaired:
+    - v2 increments: {m: 1}
+    - v2 updates: {m: 3}
+    - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 50.0}, down: {cm: m * 50.0}}]}
+    - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
+    - v1 reads: {cm: 300}
+    - open conflicts: []
+  a program's increment from zero is added:
+    - api v2 posts: [{op: update, collection: c, id: r, set: {m: 2}, base: {m: 0}}]
+    - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
+    - v1 reads: {cm: 400}
+    - open conflicts: []
