@@ -147,6 +147,9 @@ func (s *step) settleAnew() {
 	settle := s.op.Settle
 	c := s.conflict(settle.Conflict)
 	isChanged := c != nil && !s.isAsShown(c)
+	if c != nil { // an earlier repair may have opened it again
+		s.close(settle.Conflict)
+	}
 	if isAboutItems(settle.Conflict) {
 		if isChanged {
 			s.effect.Closed = nil

@@ -112,6 +112,42 @@ vectors:
     - v1 reads: {s: x-b, notes: Gas leak}
     - open conflicts: []
 ---
+about: To amend a lens and amend it back leaves a settlement as it was.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string, notes: string}}]}
+  - {version: 2, steps: [{split: c.s, into: [p, q], separator: "-"}]}
+given:
+  - v1 creates: {s: a-b, notes: To do}
+  - bo goes offline
+vectors:
+  the lost side was kept:
+    - ana v1 updates: {s: x-b, notes: Gas leak}
+    - bo v1 updates: {s: z-y, notes: Looks fine}
+    - ana keeps the lost side
+    - v1 reads: {s: x-y, notes: Gas leak}
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: " "}]}
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: "-"}]}
+    - v1 reads: {s: x-y, notes: Gas leak}
+    - open conflicts: []
+  the winning side was kept:
+    - ana v1 updates: {s: x-b, notes: Gas leak}
+    - bo v1 updates: {s: z-y, notes: Looks fine}
+    - ana keeps the winner
+    - v1 reads: {s: z-y, notes: Looks fine}
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: " "}]}
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: "-"}]}
+    - v1 reads: {s: z-y, notes: Looks fine}
+    - open conflicts: []
+  only the other lens made the sides clash in its field:
+    - ana v1 updates: {s: x-b, notes: Gas leak}
+    - bo v1 updates: {s: a-y, notes: Looks fine}
+    - ana keeps the lost side
+    - v1 reads: {s: x-y, notes: Gas leak}
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: " "}]}
+    - amend: {version: 2, steps: [{split: c.s, into: [p, q], separator: "-"}]}
+    - v1 reads: {s: x-y, notes: Gas leak}
+    - open conflicts: []
+---
 about: The lost side of a map has the winner's changes to other keys.
 migrations:
   - {version: 1, steps: [{create: c, fields: {stock: {type: map, of: int}}}]}
