@@ -66,3 +66,19 @@ story("an entry is copied under a new id if its own is taken", async () => {
     .map((each) => each.contacts.map(({ name, phones }) => name + phones.length));
   assert.deepEqual(shown, [["Cy0"], ["Mo1", "Al0"]]);
 });
+
+story("an entity is copied if its key comes through a lens", async () => {
+  const w = await World.start([
+    "{create: orders, fields: {address: string}}",
+    [
+      "{split: orders.address, into: [street, town], separator: ', '}",
+      "{extract: orders, key: [town], into: towns, reference: town_id}",
+      "{add: towns.manager, type: string}",
+    ],
+  ]);
+  await w.post(1, create("orders", "o", { address: "Elm St, Leeds" }));
+  await w.post(2, { op: "update", collection: "towns", id: "Leeds", set: { manager: "Bo" } });
+  await move(w, "o");
+  const town = await w.http("records/towns/Leeds?version=2", undefined, { space: OTHER });
+  assert.equal(town.manager, "Bo");
+});

@@ -38,9 +38,10 @@ func entitiesOf(v *space.View, travellers []Traveller) (puts []lens.Effect) {
 			puts = append(puts, lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &lens.Record{Born: r.Born, Cells: r.Cells}})
 		}
 	}
-	follow := func(table schema.Slot, r *lens.Record) {
-		for _, link := range references[table] {
-			add(lens.Key{Table: link.Table, ID: r.Text(link.Slot)})
+	follow := func(from lens.Key, r *lens.Record) {
+		for _, link := range references[from.Table] {
+			id, _ := v.Translator().Values(from.ID, r, v, []schema.Slot{link.Slot})[0].(string) // a lens or a formula may give it
+			add(lens.Key{Table: link.Table, ID: id})
 		}
 	}
 	for _, t := range travellers {
@@ -48,7 +49,7 @@ func entitiesOf(v *space.View, travellers []Traveller) (puts []lens.Effect) {
 	}
 	for _, t := range travellers {
 		if t.Record.IsLive() {
-			follow(t.Table, t.Record.Public())
+			follow(t.Key, t.Record.Public())
 		}
 	}
 	for i := 0; i < len(puts); i++ {
@@ -61,7 +62,7 @@ func entitiesOf(v *space.View, travellers []Traveller) (puts []lens.Effect) {
 				add(lens.Key{Table: link.Table, ID: id})
 			}
 		}
-		follow(key.Table, puts[i].Whole)
+		follow(key, puts[i].Whole)
 	}
 	return puts
 }

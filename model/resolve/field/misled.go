@@ -15,19 +15,21 @@ func (r *resolution) isMisled(c change) bool {
 	return !r.hasHeldBase() && w.Misled()
 }
 
-// makeMisled adds the difference, and offers the figure in a conflict. It does the opposite if the figure is the true one, or if the
-// difference would take the sum below zero. If both are so, there is no doubt.
+// makeMisled adds the difference, and offers the figure in a conflict. But the figure stands if it is the true one, and the total is
+// then offered. It also stands if the difference would take the sum below zero, and whatever other figure it replaces is offered.
 func (r *resolution) makeMisled(state State, c change) State {
-	w, total := r.w, number(r.now[r.w.Slot].Value)+r.difference()
-	isTrue, overdraws := isNear(r.now[w.Slot].Value, w.Value), r.overdraws()
-	if !isTrue && (!overdraws || r.missesAddition()) {
+	w, now := r.w, r.now[r.w.Slot].Value
+	switch isTrue, total := isNear(now, w.Value), number(now)+r.difference(); {
+	case r.overdraws() && isTrue:
+	case r.overdraws() && !w.View.NoCursor && r.missesAny():
+		r.reportClash(c)
+	case r.overdraws():
+		r.lose(w.By, w.Slot, encode(now))
+	case isTrue && r.holds(w.Slot, total):
+		r.lose(w.By, w.Slot, encode(total))
+	default:
 		r.lose(w.By, w.Slot, encode(w.Value))
 		return r.make(state, c)
-	} else if isTrue != overdraws && r.holds(w.Slot, total) {
-		r.lose(w.By, w.Slot, encode(total))
 	}
 	return r.Plain(state, w.Slot, w.Value)
 }
-
-// missesAddition reports whether the author's cursor shows that she had missed a write, which her figure must not replace.
-func (r *resolution) missesAddition() bool { return !r.w.View.NoCursor && r.missesAny() }

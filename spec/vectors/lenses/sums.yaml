@@ -194,6 +194,14 @@ vectors:
     - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
     - v1 reads: {cm: 300}
     - open conflicts: []
+  an addition that it had not seen is the lost side of a conflict:
+    - ana goes offline
+    - bo v1 increments: {cm: 50}
+    - ana v2 updates: {m: 2}
+    - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
+    - v1 reads: {cm: 200}
+    - bo keeps the lost side
+    - v1 reads: {cm: 250}
   a program's increment from zero is added:
     - api v2 posts: [{op: update, collection: c, id: r, set: {m: 2}, base: {m: 0}}]
     - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
