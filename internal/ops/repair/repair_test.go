@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -101,6 +102,26 @@ func TestARepairThatIsHeldUpSaysSoAndOutlivesItsLeader(t *testing.T) {
 	operator.URLs = []string{survivor.URL}
 	must.Do(t, survivor.Shards.Quarantine(t.Context(), spaces[0], false))
 	amend(t, operator)
+	for _, space := range spaces {
+		expect(t, operator, space, merged)
+	}
+}
+
+func TestARestoreWaitsForTheRepairsThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	_, operator := raced(t, 0)
+	quiet := func(backup.Progress) {}
+	take := func() *backup.Backup {
+		dir := t.TempDir()
+		must.Get(backup.Take(t.Context(), operator, dir, quiet))
+		return must.Get(backup.Open(dir))
+	}
+	saved := take()
+	amend(t, operator)
+	saved.Catalog, saved.KeepTokens = take().Catalog, true // as if the amendment had come while the backup was taken
+	fresh := nodetest.Start(t, 1, func(c *node.Config) { c.Cluster.Shards, c.API.Wait = 4, 2*time.Minute })[0]
+	operator = &admin.Client{URLs: []string{fresh.URL}, Patience: time.Minute}
+	must.Do(t, saved.Restore(t.Context(), operator, quiet))
 	for _, space := range spaces {
 		expect(t, operator, space, merged)
 	}
