@@ -78,3 +78,15 @@ The short game once found a Go device that listed an op as `rule_refused` althou
 A model that wrote none of these rules read their diff. The last two are stricter, and the short game now spoils its ending for them. The first was too loose.
 It excused an edit that had been rejected for good long before the backup, and one whose record had its first risky op only afterwards. A restore that applied such an edit would have passed, if it marked it.
 Now the record must have had a risky op by the end of the backup. Nor is an edit excused if its author knew of its rejection before that round, and had not retried it by the backup's end.
+
+## A retry of an edit that is held
+
+`lab/checks/lifecycle` began to report "a rejected op counts": in 1 of 10 games with one restore, and in about a third of 80 with two.
+All 62 such findings had one story. The server told a device that its edit was held after the restore, and the user retried it. The retry was rejected, and the held edit was later released.
+That had been rare until the server began to [hold a returning edit that a rule refuses](bugs/rule-refuses-an-edit-that-returns-early.md).
+
+P3 allows a held edit to be released, and the user wanted it applied. The judge took only `rule_undecided` for a hold, and its users do not retry those while they work.
+We could have stopped them from retrying any held edit, but the game would then no longer check that such an op counts once.
+
+So the ledger now notes each op whose author retried it while her device listed it as held. Such an op may count although its retry was rejected.
+It must still count only once, and a device that shows its record must still mark the rejected edit as applied.

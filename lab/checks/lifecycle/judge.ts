@@ -97,7 +97,7 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
         if (anywhere.has(op.tag)) ledger.find("an erased value stays", name(op));
       } else if (counts(op)) {
         // A restore can have an edit held again that was later rejected, and other rules can then release it.
-        if (codes.has(op.tag) && !op.reapplied && !op.mayBeHeldAgain)
+        if (codes.has(op.tag) && !op.reapplied && !op.mayBeHeldAgain && !op.retriedWhileHeld)
           ledger.find("a rejected op counts", `${name(op)}, ${code}`);
         if (unmarked.has(op.tag) && shown.has(op.address))
           ledger.find("an applied op is not marked as such", `${name(op)}, ${code}`);

@@ -23,6 +23,8 @@ export interface Addition {
   rejectedAt?: number;
   /** A backup that has been restored may have it as held. */
   mayBeHeldAgain?: boolean;
+  /** Its author has retried an edit that she had been told was held. The server still holds that edit if the retry is rejected. */
+  retriedWhileHeld?: boolean;
 }
 
 export const addressOf = (collection: string, row: Row) => `${collection} ${row.id} of ${row.home}`;

@@ -1,10 +1,22 @@
 // One user with one device, who adds to sums, syncs now and then, and retries what is rejected.
 
-import type { Device, DeviceOptions, Op, Records, Row } from "../../harness/devices/device.ts";
+import type {
+  Device,
+  DeviceOptions,
+  Op,
+  Records,
+  Rejection,
+  Row,
+} from "../../harness/devices/device.ts";
 import type { Random } from "../../harness/random.ts";
 import { judgeScreen, type Screen } from "./judge.ts";
 import { addressOf, tagsOf, type Addition, type Ledger } from "./ledger.ts";
 import type { Office } from "./office.ts";
+
+/** Reports whether the server has said that it holds an edit, and so will decide it again unasked. */
+const isHeld = ({ code, reason }: Rejection) =>
+  code === "rule_undecided" ||
+  reason.startsWith("it is held until what it needs returns after the restore: ");
 
 export class Technician {
   private notes = 0;
@@ -55,9 +67,13 @@ export class Technician {
   }
 
   async retry(isWanted: (code: string) => boolean): Promise<void> {
-    for (const { key, code, ops } of await this.device.rejected()) {
+    for (const rejection of await this.device.rejected()) {
+      const { key, code, ops } = rejection;
       if (!isWanted(code)) continue;
-      for (const op of this.additionsOf(ops)) op.rejectedAt = undefined;
+      for (const op of this.additionsOf(ops)) {
+        op.rejectedAt = undefined;
+        op.retriedWhileHeld ||= isHeld(rejection);
+      }
       if (await this.device.retry(key)) this.ledger.note("retries", `${tagsOf(ops)}`);
     }
   }
