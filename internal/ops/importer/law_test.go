@@ -27,6 +27,7 @@ type object = map[string]any
 
 // A desk imports rows into one collection of a space.
 type desk struct {
+	embeddedBy string // the field that names a parent, if a migration has an embed
 	*testing.T
 	importer.Import
 	*rand.Rand
@@ -76,9 +77,16 @@ func (d *desk) checkRepeat(rows []object) {
 		}
 	}
 	path := fmt.Sprintf("/v1/spaces/%s/conflicts?version=%d", d.Space, d.Version)
-	if open := must.Get(admin.Get[struct{ Conflicts []any }](d.Context(), d.Client, path)); len(open.Conflicts) > 0 {
+	open := must.Get(admin.Get[struct{ Conflicts []object }](d.Context(), d.Client, path)).Conflicts
+	if open = slices.DeleteFunc(open, d.tellsOfOrphan); len(open) > 0 {
 		d.Fatalf("nobody raced, but there are conflicts: %s", show(open))
 	}
+}
+
+// tellsOfOrphan reports whether a conflict is an edit's with itself, for a record that has no parent although a version embeds it.
+func (d *desk) tellsOfOrphan(conflict object) bool {
+	lost := conflict["lost"].(object)
+	return lost["field"] == d.embeddedBy && lost["value"] == nil && show(lost) == show(conflict["won"])
 }
 
 func show(v any) string { return string(must.Get(json.Marshal(v))) }

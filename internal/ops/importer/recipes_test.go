@@ -142,6 +142,9 @@ func TestEveryRecipeStoresARowOrReportsIt(t *testing.T) {
 			for _, quoted := range regexp.MustCompile(`"(\w+)"`).FindAllStringSubmatch(strings.Join(migrations, ""), 2) {
 				c.words = append(c.words, quoted[1])
 			}
+			if embed := regexp.MustCompile(`embed: .*parent: (\w+)`).FindStringSubmatch(block[1]); embed != nil {
+				c.embeddedBy = embed[1]
+			}
 			c.T, c.Client = t, startNode(t, migrations...)
 			c.catalog = must.Get(schema.Replay(must.Get(c.Client.Catalog(t.Context())).Entries))
 			for seed := range *seeds / 3 {
