@@ -16,7 +16,7 @@ import type { Office } from "./office.ts";
 /** Reports whether the server has said that it holds an edit, and so will decide it again unasked. */
 const isHeld = ({ code, reason }: Rejection) =>
   code === "rule_undecided" ||
-  reason.startsWith("it is held until what it needs returns after the restore: ");
+  reason?.startsWith("it is held until what it needs returns after the restore: ");
 
 export class Technician {
   private notes = 0;
