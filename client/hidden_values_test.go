@@ -193,7 +193,6 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 		"put back much later":      slices.Concat([]fields{{"due": checks()}}, slices.Repeat([]fields{{"notes": "A"}, {"notes": "B"}}, 33), []fields{{"due": checks("Seal")}}),
 		"cut and pasted":           {{"due": checks()}, {"done": checks("Seal")}},
 		"cut and pasted in a list": {{"due": checks()}, {"steps": checks("Drain", "Seal")}},
-		"cut from a list":          {{"steps": checks()}, {"done": checks("Drain")}},
 		"an entry put back":        {{"steps": checks()}, {"steps": checks("Drain")}},
 		"dragged and reworded":     {{"due": checks(), "done": checks("Seal, checked")}},
 		"renamed and reworded":     {{"valves": fields{"inlet": fields{"text": "Seal, shut"}}}},

@@ -10,7 +10,7 @@
 
 One case cannot be fixed. `update(id, { due: [], done: [{ text: "Vent" }] })` may drag a copy of Seal and wholly reword it, or may remove Seal and add another check. The calls, the objects and the earlier state are the same, so no device or server can tell. To report it would make a conflict of every removal beside an addition. The removal is one that the user made and saw.
 
-A cut that is followed by a paste in another record [is still open](../../lab/bugs/copies-of-unknown-age.test.js). An extra op on the first record was tried, and an independent test showed that record's rule, or its move, refusing the user's whole edit. An edit of its own was not tried.
+A cut that is followed by a paste in another record [is still open](../../lab/bugs/copies-of-unknown-age.test.js). An extra op on the first record was tried, and an independent test showed that record's rule, or its move, refusing the user's whole edit. An edit of its own was not tried. The same goes for [a list's entry that is pasted in another field](save-is-refused-for-a-locked-field-that-it-never-touched.md).
 
 Not covered, by reasoning: a map's member that one save removes and the next adds under another key, and programs over HTTP.
 

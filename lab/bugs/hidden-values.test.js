@@ -141,7 +141,6 @@ const inSections = (a, b) => ({
 /** Each has the values of a job with some items in one place, and then in another. */
 const PASTES = {
   "from an array to a list": [(steps) => ({ steps }), (done) => ({ done })],
-  "from a list to an array": [(due) => ({ due }), (steps) => ({ steps })],
   "from a list to itself": [(due) => ({ due }), (due) => ({ due })],
   "from an array to itself": [
     (steps) => ({ steps }),

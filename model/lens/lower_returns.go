@@ -77,7 +77,8 @@ func (d *draft) doubtEarlierRemovals(added []addition) {
 			}
 			for _, r := range d.removalsOf(op) {
 				isAdded := func(a addition) bool { // the server puts back the items of an array that a whole copy matches
-					return a.texts == r.texts && a.root == r.root && a.revivesIn != r.holder
+					// A rule could refuse an op on a list that the edit leaves alone.
+					return a.texts == r.texts && (r.write != nil || a.holder == r.holder) && a.root == r.root && a.revivesIn != r.holder
 				}
 				if !met[r.itemKey] && slices.Contains(e.Buried, r.item) && slices.ContainsFunc(added, isAdded) {
 					d.doubtAgain(op, r)

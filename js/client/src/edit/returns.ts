@@ -38,6 +38,8 @@ export function doubtEarlierRemovals(view: SpaceView, ops: readonly OwnOp[]): In
         added.some(
           (each) =>
             each.texts === texts &&
+            // A rule could refuse an op on a list that the edit leaves alone.
+            (kindOf(op) !== "delete" || each.holder === holder) &&
             // The server puts back the items of an array that a whole copy matches.
             each.revivesIn !== holder &&
             each.root === root,
