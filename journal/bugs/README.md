@@ -1393,6 +1393,24 @@ A file says so if its bug is still open.
 - [A search with a limit left out records that had been edited](search-drops-a-record-once-it-is-edited.md)
 - [A second save left a box ticked, and said nothing](second-save-silently-fails-to-take-back.md)
 - [Two tabs garbled a text that merges](two-tabs-garble-a-merged-text.md)
+- [To amend a lens and amend it back opened a settled conflict](amending-back-opens-a-settled-conflict.md)
+- [An amendment silently left a copied entity's sum wrong](amendment-leaves-a-copied-entitys-sum-wrong.md)
+- [An amendment turned a typed 1.2 into -9.6](amendment-makes-a-typed-sum-negative.md)
+- [A deleted record with no parent kept its conflict](deleted-orphan-keeps-its-conflict.md)
+- [An edit from before sign-in counts twice across the upgrade](edit-from-before-sign-in-counts-twice-across-the-upgrade.md)
+- [To append to a wrapped array was a conflict if somebody had emptied it](emptied-wrapped-array-conflicts-with-an-append.md)
+- [A moved record found its entity blank if a lens gave the key](move-copies-no-entity-whose-key-has-a-lens.md)
+- [A new job was refused by another job's rule](new-job-is-refused-by-the-rule-of-the-job-before.md)
+- [A restore ended before an amendment's repairs had been made again](restore-ends-before-its-repairs.md)
+- [The check of ordinary use calls a value lost whose conflict was shown only before a restore](retry-is-not-told-again-after-a-restore.md)
+- [A lead that was cleared and typed again replaced an added item](retyped-lead-overwrites-a-colleagues-addition.md)
+- [A revert leaves three kinds of damage](revert-leaves-three-kinds-of-damage.md)
+- [A save across an amendment made untouched items ten times too large](save-across-an-amendment-corrupts-untouched-items.md)
+- [A save was refused for a locked list that it never touched](save-is-refused-for-a-locked-field-that-it-never-touched.md)
+- [A job's save was rejected because another had moved](save-of-one-job-is-parted-by-another-jobs-move.md)
+- [A sign-out removed nothing while the token function had yet to answer](sign-out-removes-nothing-before-a-token.md)
+- [`files.uploaded()` resolved although another process had queued a file](uploaded-misses-another-process.md)
+- [`files.add` cut a Uint16Array down to bytes](wide-array-is-cut-to-bytes.md)
 
 ## Limits
 
@@ -1404,9 +1422,9 @@ A file says so if its bug is still open.
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 
-## Still open
+## Open in release 0.2
 
-Each file says what was tried. [The known issues](../../docs/known-issues.md) also has the bugs that have no file here.
+Each file says what was tried. [The known issues](../../docs/known-issues.md) says which bugs are open now.
 
 - [The second audit blames a device that was put back to an old copy twice](audit-overlooks-a-second-old-copy.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)

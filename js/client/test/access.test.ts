@@ -295,3 +295,13 @@ test("an inherited edit that was refused is listed, although a later one was app
 test("so is one that was refused under another user", async () => {
   expect(await rejectedAfterABackup("bo")).toHaveLength(1);
 });
+
+test("a sign-out removes the last user's records although the token function has yet to answer", async () => {
+  const { db, options } = await anasTablet();
+  await db.close();
+  const waiting = await launch(1, { ...options, token: () => new Promise<string>(() => {}) });
+  await waiting.db.signOut({ remove: true });
+  await waiting.db.close();
+  const { inspections } = await launch(1, { ...options, user: "ana", connect: false });
+  expect(inspections.count()).toBe(0);
+});

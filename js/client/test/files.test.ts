@@ -546,3 +546,23 @@ test("photos that fill the storage are all sent", async () => {
   const bo = await device("bo", 1, { spaces });
   for (const ref of refs) expect(await bo.db.files.bytes(ref)).toHaveLength(60_000);
 });
+
+test("an array of wider numbers is refused, and not cut down to bytes", async () => {
+  const { db } = await device("ana", 1, { connect: false });
+  await expect(db.files.add(new Uint16Array([1000]) as never)).rejects.toThrow("Uint8Array");
+});
+
+test("uploaded waits for a file that another process has just queued", async () => {
+  const options = { spaces: [newSpace()], storage: sqlite(join(scratchDir(), "app.db")) };
+  const task = await device("ana", 1, options);
+  await task.db.synced();
+  const screen = await device("ana", 1, { ...options, connect: false });
+  const sent = photo(100);
+  const ref = await screen.db.files.add(sent);
+  await screen.db.space(options.spaces[0]).jobs.create({ photo: ref });
+  await screen.db.close();
+  await task.db.files.uploaded();
+  await task.db.close();
+  const { db } = await device("ana", 1, { ...options, connect: false });
+  expect(await db.files.uploads()).toEqual([]);
+});

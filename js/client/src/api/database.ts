@@ -313,7 +313,10 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
    * unless another user may read them. Their unsent edits are kept until they sign in again.
    */
   async signOut({ remove = false } = {}): Promise<{ unsent: number }> {
-    const { user, store } = this;
+    const { store } = this;
+    // Until a token names somebody, the turn that ends is the last user's.
+    const last = device(store.rows);
+    const user = this.credentials.identifying ? last.user || last.replaced || "" : this.user;
     this.credentials.signOut();
     this.link.restart();
     const saved = this.editor.saved();

@@ -88,7 +88,8 @@ export class Copies {
   async add(source: Blob | Uint8Array, type: string, user: string): Promise<string> {
     if (!/^[ -~]{0,255}$/.test(type)) throw invalid("a media type is up to 255 ASCII characters");
     const isBytes = ArrayBuffer.isView(source);
-    if (!isBytes && !source?.arrayBuffer) throw invalid("a file is a Blob or a Uint8Array");
+    if (isBytes ? source.BYTES_PER_ELEMENT !== 1 : !source?.arrayBuffer)
+      throw invalid("a file is a Blob or a Uint8Array");
     const size = isBytes ? source.length : source.size;
     const id = await this.create({ hash: "", size, have: -1, spaces: [], user });
     const release = this.hold(id);

@@ -139,6 +139,7 @@ export class FileService implements Files {
     const { sending, host } = this;
     let { user } = host.credentials; // if they sign out, it waits until they are back and their files have gone
     await host.saved();
+    await host.store.refresh(); // another process may have queued a file
     await sending.tryAgain(user);
     return new Promise((resolve, reject) => {
       const read = () => {
