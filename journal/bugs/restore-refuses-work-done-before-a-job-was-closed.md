@@ -1,0 +1,11 @@
+# After a restore, a rule refuses work that was done before its job was closed
+
+**Found by** an independent test of restores.
+
+**How it showed.** A rule says that a closed job may not change. Ana edited a job, and Bo then closed it. He reconnected first, and her acknowledged edit was `rule_refused`. It is kept, and she is told.
+
+**Cause.** Rules judge a returning edit against the present record.
+
+**Fix.** It is still open. [The opposite order was fixed](rule-refuses-an-edit-that-returns-early.md), and that entry says what this one would take.
+
+**Test.** "work on an open job returns after the job's closing" is expected to fail in `lab/bugs/order-of-return.test.js`.
