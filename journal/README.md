@@ -266,6 +266,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Tests that changed after release 0.2](changed-tests-after-0.2.md) | Which became weaker, and why? |
 | [The long checks, run again](changed-long-checks.md) | Which had begun to fail, and which rules changed? |
 | [A second reading of changed tests](changed-tests-second-reading.md) | Which planted faults do they catch, and which pass? |
+| [A third reading of changed tests](changed-tests-third-reading.md) | Which became looser, and were the old ones wrong? |
 | [Dating a form](dating-a-form.md) | How does a save know which hidden values its form had seen? |
 | [A changed test of lost children](changed-lost-children.md) | Why does it now repeat an erasure from the list? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |

@@ -17,13 +17,13 @@ CI ran only `make test`. So we ran each long check once on 677779cf, with seed 1
 - The drill of `cluster abandon` has no file store and goes on with a device's token, so it gives `--keep-tokens`.
 - The probe of churn erases in a restored cluster to which no device comes, so it gives `now` there.
 
-`TestADamagedNoteDoesNotCloseARecoveredCluster` failed once in CI, since a fresh token was refused as revoked. It passed 192 further runs. We infer that the token was signed in the second that the revocation covers, so the test now signs anew until that has passed. Nobody else has read this change.
+`TestADamagedNoteDoesNotCloseARecoveredCluster` failed once in CI, since a fresh token was refused as revoked. It passed 192 further runs. We infer that the token was signed in the second that the revocation covers, so the test now signs anew until that has passed. [A third reading](changed-tests-third-reading.md) agreed, and found the wait longer than it needs to be.
 
 One probe of the first audit also gave up waiting for a request of 40 MB, with a load of over 100 on 32 cores. That was not traced.
 
 ## Checks that were made stricter
 
-- **The judge of the fault suite and the fleet** only counted a raced field that no narrow rule covered. Each piece that an author adds to such a field must now stay, unless somebody who had it changes the field, or its author loses a conflict. What still cannot be judged fails the run. The rule first raised false alarms in the fleet's test, in 5 of about 120 runs, since a conflict over an array can name its author's earlier edit. Such a conflict now counts if its lost side has the pieces. Nobody else has read that change.
+- **The judge of the fault suite and the fleet** only counted a raced field that no narrow rule covered. Each piece that an author adds to such a field must now stay, unless somebody who had it changes the field, or its author loses a conflict. What still cannot be judged fails the run. The rule first raised false alarms in the fleet's test, in 5 of about 120 runs, since a conflict over an array can name its author's earlier edit. Such a conflict now counts if its lost side has the pieces. [A third reading](changed-tests-third-reading.md) found that right, and a little looser.
 - **The check of ordinary use** took a conflict under another job for the same one. It now does so only if an item of that job has been moved, or one listing names no job.
 - **The first audit** counted the items of a merged array, and now checks their order too.
 - **The HTTP tests** asked again whenever the caller owed time, which could hide overcharging. Such a refusal now fails a test whose requests have taken less than 2 s.

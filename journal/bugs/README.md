@@ -1411,6 +1411,53 @@ A file says so if its bug is still open.
 - [A sign-out removed nothing while the token function had yet to answer](sign-out-removes-nothing-before-a-token.md)
 - [`files.uploaded()` resolved although another process had queued a file](uploaded-misses-another-process.md)
 - [`files.add` cut a Uint16Array down to bytes](wide-array-is-cut-to-bytes.md)
+- [An amendment undid a side that was kept in release 0.2](amendment-after-the-upgrade-undoes-a-keep-of-0.2.md)
+- [The backlog of a healthy space waited for a dead shard](backlog-of-a-healthy-space-waits-for-a-dead-shard.md)
+- [A change of `--twins` doubled the records of an unchanged file](changing-twins-doubles-an-unchanged-file.md)
+- [The children of a device's own new job were rejected as expired](child-of-own-offline-job-is-rejected-as-expired.md)
+- [The correction of a refused value had a conflict with itself](correction-of-a-refused-value-conflicts-with-itself.md)
+- [A row that a device created anew had its deleted quantity](device-recreated-row-gets-its-deleted-values.md)
+- [After a restore, a dismissed edit was applied, and doubled the work](dismissed-edit-is-applied-after-a-restore-and-doubles-the-work.md)
+- [A form's save hid its author's own earlier edit](form-hides-its-authors-own-earlier-edit.md)
+- [A fresh copy has a needless conflict over a photo that the job was created with](fresh-copy-conflicts-over-a-photo-that-the-job-was-created-with.md)
+- [A new form had a conflict with a change that had been undone](fresh-form-conflicts-with-an-undone-change.md)
+- [A Go form that removes an entry has a needless conflict over an old photo](go-form-that-removes-an-entry-conflicts-with-an-old-photo.md)
+- [After a restore, a held edit landed on another job with the lost job's id](held-edit-lands-on-another-job-with-the-lost-jobs-id.md)
+- [After a restore, an entry that had been dragged went back to the end](held-entry-that-was-dragged-goes-back-after-a-restore.md)
+- [An import dropped a new row that differed only in an ignored column](import-drops-new-rows-that-differ-in-an-ignored-column.md)
+- [A job that was sent again after a restore beat the work on it](job-sent-again-after-a-restore-beats-the-work-on-it.md)
+- [An old app's late visit and note outlived the erasure of their customer](late-child-of-an-old-app-outlives-an-erasure.md)
+- [An old app's late visit and note stayed in the space that their job had left](late-child-of-an-old-app-stays-behind.md)
+- [Nothing could apply a late edit to an unwrapped field](late-edit-to-an-unwrapped-field-is-refused-for-good.md)
+- [One late edit to an erased record cost every restore point](late-edit-wipes-the-restore-points-long-after-an-erasure.md)
+- [An old app's new reading never reached its job, which had moved](old-apps-new-child-is-left-behind-by-a-move.md)
+- [One stray quote made an import leave out 500 good rows](one-stray-quote-swallows-the-good-rows-below-it.md)
+- [An order could not move once a contact had changed customers](order-cannot-move-after-a-contact-changes-customer.md)
+- [A removal in a record that was saved by id was a conflict, although nothing had raced](removal-by-id-conflicts-with-no-race.md)
+- [To remove one item and add an unrelated one was a conflict](removing-one-thing-and-adding-another-is-a-conflict.md)
+- [A map's member that was renamed and changed lost its hidden photo in silence](renamed-and-changed-map-member-loses-its-hidden-photo.md)
+- [A restart cost every restore point, long after a field was erased](restart-wipes-the-restore-points-long-after-a-field-erasure.md)
+- [A restore made conflicts of two deletes that had come in turn](restore-makes-a-conflict-of-deletes-in-turn.md)
+- [After a restore, a rule refuses work that was done before its job was closed](restore-refuses-work-done-before-a-job-was-closed.md)
+- [A restore stripped a moved item of its change](restore-strips-a-moved-item-of-its-change.md)
+- [A restore undid the move of a new item](restore-undoes-the-move-of-a-new-item.md)
+- [A restore that was run again ignored `--set-aside` and `--since`](resumed-restore-ignores-set-aside-and-since.md)
+- [A revert after a restore deleted a job with a colleague's work](revert-after-a-restore-deletes-a-colleagues-work.md)
+- [A revert after a restore left a bad title, and called it harmless](revert-after-a-restore-leaves-the-damage.md)
+- [A revert after a restore spoiled a sum that somebody had corrected](revert-after-a-restore-spoils-a-corrected-sum.md)
+- [A revert deleted a site whose reference the script had saved again](revert-deletes-a-site-whose-reference-the-script-saved-again.md)
+- [A revert kept a job, and deleted its site](revert-deletes-the-site-of-a-job-that-it-keeps.md)
+- [A revert left a script's new child on show in an old version](revert-leaves-a-new-child-on-show-in-an-old-version.md)
+- [A revert did not bring back an older visit that a script had moved and deleted](revert-leaves-an-older-child-deleted.md)
+- [A revert skipped visits that had outlived their job](revert-skips-a-live-record-whose-former-parent-is-deleted.md)
+- [A row that named two fields stopped the whole import](row-that-names-two-fields-stops-the-whole-import.md)
+- [A second form could not save its notes after a colleague's removal](second-form-cannot-save-its-notes-after-a-colleagues-removal.md)
+- [Two removals and a new item gave a conflict about no field](two-removals-and-a-new-item-give-an-empty-conflict.md)
+- [After the upgrade from 0.2, an addition of 1 turned 135 into 244](upgrade-from-0.2-adds-to-a-corrected-sum.md)
+- [An upsert advised a step that would store an erased item again](upsert-advises-bringing-an-erased-item-back.md)
+- [An upsert succeeded, and left an item that a deleted record's row listed](upsert-keeps-an-item-that-a-deleted-row-lists.md)
+- [An upsert mended one formula's field, and spoiled another's](upsert-mends-one-formula-and-spoils-another.md)
+- [An upsert of a list of texts failed at a node of release 0.2](upsert-of-a-list-of-texts-fails-at-a-node-of-0.2.md)
 
 ## Limits
 

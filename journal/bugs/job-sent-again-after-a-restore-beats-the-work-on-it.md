@@ -6,6 +6,6 @@
 
 **Cause.** [Edits had just begun to wait for a lost record](edit-returns-before-its-records-create.md), and any create of its id released them.
 
-**Fix.** Only the create that returns from the lost history releases them. Their author can still retry them.
+**Fix.** Only the create that returns from the lost history releases them. Their author can still retry them, which closes the job.
 
 **Test.** "a held edit does not land on a new job with the lost one's id, unless it is retried" in `lab/bugs/returning-edits.test.js`.

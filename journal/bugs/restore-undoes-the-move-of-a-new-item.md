@@ -6,6 +6,6 @@
 
 **Cause.** By reading, the move found no item, and nothing made it again once the item had returned.
 
-**Fix.** [The move is held until then](item-loses-its-change-after-a-restore.md).
+**Fix.** [The move is held until then](item-loses-its-change-after-a-restore.md). The check shows in the first job for a moment, until the server releases the move.
 
 **Test.** "an item is moved again if its addition returns last" in `lab/bugs/order-of-return.test.js`.
