@@ -30,16 +30,18 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 	}
 	s.by.isDoubtful = s.by.isDoubtful || base != present && (c.mayBeRecount(f.writes, figure(present), figure(result)) || s.by.Create || !s.wasOnShow(f, c))
 	if c.overdraws(figure(present), figure(result)) && !c.isIncrement() && !isNear(figure(result), 0) {
-		s.needRecountTold(f, c)
+		s.needRecountTold(f, c, present, result)
 	}
 }
 
 // needRecountTold requires a conflict if the author of a figure that overdraws a sum had not seen an earlier change.
-func (s step) needRecountTold(f *fieldWatch, c change) {
+func (s step) needRecountTold(f *fieldWatch, c change, present, result value.Raw) {
 	recent := f.writes[max(len(f.writes)-len(f.figures), 0):]
 	i := slices.IndexFunc(recent, func(other change) bool { return other.base != other.value && !s.by.saw(other.by, c.slot) })
 	if i >= 0 && !s.hasWon() {
-		s.fail("P12", "%v had not seen %v change %s, and has typed a figure that takes it below zero, and there is no conflict", s.by, recent[i].by, c.slot.Def.Name)
+		s.fail("P12", "%v had not seen %v change %s, and has typed a figure that takes it below zero, and there is no conflict: "+
+			"%sit had seen %+v, and the sum has gone from %s to %s. The other: %s%d writes have followed it",
+			s.by, recent[i].by, c.slot.Def.Name, s.describeChanges(s.by), s.by.Seen, show(present), show(result), s.describeChanges(recent[i].by), len(recent)-i-1)
 	}
 }
 
