@@ -10,4 +10,4 @@
 
 **Test.** "a save of an array that was read before an amendment" and the same for a list, in `lab/bugs/amendments.test.js`. Both failed without the fix.
 
-**Cost.** Such a save is translated once more for each amendment. Somebody may read after an amendment, before the space has had another edit, and type exactly the former wrong value together with other changes. That value is taken as sent back, and must be saved again. The request is the same as that of the form above.
+**Cost.** Such a save is translated once more for each amendment. The first fix [dropped real changes](save-after-an-amendment-is-silently-dropped.md), and was narrowed. A lone figure, a text or a boolean that is sent back is still written, and the review lists it.

@@ -94,8 +94,8 @@ for (const [kind, versions] of Object.entries({
     const w = await World.start(versions(10));
     const read = async () => {
       const reply = await fetch(`${w.url}/v1/spaces/${SPACE}/records/jobs/j?version=2`);
-      const { m, pits } = await reply.json();
-      return { job: { m, pits }, seen: reply.headers.get("shapeshift-cursor") };
+      const { pits } = await reply.json();
+      return { job: { pits }, seen: reply.headers.get("shapeshift-cursor") };
     };
     const save = async ({ job, seen }) => {
       await w.post(2, create("jobs", "j", job), { seen });
@@ -119,7 +119,7 @@ for (const [kind, versions] of Object.entries({
     assert.deepEqual(await save(before), [300, "north 200", "b 50"]);
     assert.match(w.cli("migrate", "review", 2), /north/);
     const retyped = { job: before.job, seen: (await read()).seen };
-    assert.deepEqual(await save(retyped), [3000, "north 2000", "b 500"]);
+    assert.deepEqual(await save(retyped), [300, "north 2000", "b 500"]);
   });
 
 /** Merges a customer's sum through a wrong lens, and moves an order, which copies the customer. */
@@ -153,4 +153,33 @@ knownBug("an amendment repairs the copy of an entity", /the copy is wrong/, asyn
   listedBy(w, 3, metres("customers", 100));
   const { m } = await w.http("records/customers/Wile?version=3", undefined, { space: "h:other" });
   assert.equal(m, 7, "the copy is wrong");
+});
+
+/** Saves a note and some other values, with the cursor of a read. An amendment does not move that cursor. */
+async function saveAfterAmendment(lens, first, values) {
+  const w = await World.start([
+    "{create: jobs, fields: {note: string, open: bool, cm: number}}",
+    lens(false),
+  ]);
+  await w.post(1, create("jobs", "j", first), { writer: "cy" });
+  w.amend(2, lens(true));
+  const reply = await fetch(`${w.url}/v1/spaces/${SPACE}/records/jobs/j?version=2`);
+  const seen = reply.headers.get("shapeshift-cursor");
+  await w.post(2, update("jobs", "j", { note: "mended", ...values }), { seen });
+  assert.match(w.cli("migrate", "review", 2), /mended/);
+  return w.get(1, "jobs", "j");
+}
+
+story("a tick after an amendment is written, although the wrong lens had shown it", async () => {
+  const lens = (isRight) =>
+    `{convert: jobs.open, to: {done: bool}, up: "open != ${isRight}", down: "done != ${isRight}"}`;
+  assert.equal((await saveAfterAmendment(lens, { open: true }, { done: true })).open, false);
+});
+
+knownBug("a lone figure that is sent back across an amendment stays", /has grown/, async () => {
+  const lens = (isRight, by = isRight ? "100.0" : "10.0") =>
+    `{convert: jobs.cm, to: {m: number}, up: cm / ${by}, down: m * ${by}}`;
+  const { cm } = await saveAfterAmendment(lens, { cm: 300 }, { m: 30 });
+  assert.notEqual(cm, 3000, "the depth has grown");
+  assert.equal(cm, 300);
 });

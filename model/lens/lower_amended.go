@@ -2,7 +2,6 @@ package lens
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -11,9 +10,9 @@ import (
 // which lenses it read through. Compared with the wrong view, each of them would look like a change.
 
 // asRead returns the view from which a program has made a saved value: the present one, or one that earlier lenses give. Those must
-// explain some part that the present ones do not, and no fewer parts in all. But a save of nothing else, which differs from the present
-// view in one part, means that part.
-func (d *draft) asRead(saved, present any, isAlone bool, view func(*Translator) any) any {
+// explain several different numbers that the present ones do not, and no fewer parts in all. Anything less can be chance: every change
+// to a boolean is what an inverted lens had shown. It is then written as it was sent, and a review lists it.
+func (d *draft) asRead(saved, present any, view func(*Translator) any) any {
 	if d.Past == nil || d.Past.Revision == nil {
 		return present
 	}
@@ -23,9 +22,7 @@ func (d *draft) asRead(saved, present any, isAlone bool, view func(*Translator) 
 		}
 		parts, former := partsOf(saved), view(t)
 		changed, formerParts := parts.without(partsOf(present)), partsOf(former)
-		if isAlone && changed.count() <= 1 && parts.without(formerParts).count() == 0 {
-			break
-		} else if changed.without(formerParts).count() < changed.count() && parts.without(formerParts).count() <= changed.count() &&
+		if changed.numbers()-changed.without(formerParts).numbers() > 1 && parts.without(formerParts).count() <= changed.count() &&
 			t.catalog.Revision() >= d.Past.Revision() {
 			return former
 		}
@@ -40,7 +37,7 @@ func (b *builder) fieldAsRead(g given, present any, src Space) any {
 	if len(g.route) == 0 && !g.HasFormula() {
 		return present
 	}
-	return b.asRead(g.value, present, b.setsOneThing(), func(t *Translator) any {
+	return b.asRead(g.value, present, func(t *Translator) any {
 		of, slot := subject{b.op.ID, src.Record(b.op.Table, b.op.ID), src}, t.Slot(g.ID)
 		return t.FoldField(slot, t.started(t.shape(b.Version, b.shape.Identity()).formulas, of))[slot.Index].Value
 	})
@@ -55,8 +52,7 @@ func (d *draft) entriesAsRead(w *wholeList, known []seenEntry) {
 	for i := range present {
 		present[i] = known[i].fields
 	}
-	isAlone := slices.ContainsFunc(d.named, func(n NamedOp) bool { return n.ID == w.parent && len(n.Set) == 1 })
-	read := d.asRead(saved, present, isAlone, func(t *Translator) any {
+	read := d.asRead(saved, present, func(t *Translator) any {
 		former := make([]any, len(known))
 		for i, e := range known {
 			former[i], _ = t.document(t.shape(d.Version, w.Identity()), subject{e.id, d.knew().Record(w.Slot, e.id), d.knew()})
@@ -109,6 +105,16 @@ func (p parts) without(others parts) parts {
 func (p parts) count() (total int) {
 	for _, n := range p {
 		total += n
+	}
+	return total
+}
+
+// numbers counts the different parts that are numbers.
+func (p parts) numbers() (total int) {
+	for each, n := range p {
+		if _, isNumber := each.value.Decode().(float64); isNumber && n > 0 {
+			total++
+		}
 	}
 	return total
 }

@@ -231,8 +231,8 @@ func (b *builder) isSentBack(g given, raw value.Raw) bool {
 	_, isSaid := lookUp(b.name.Base, g.path)
 	if !b.Program || isSaid || b.kind > Update || len(g.route) == 0 || g.hasItems || b.setsOneThing() && !b.repeats || !b.read() {
 		return false
-	} else if shown := g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born)); raw != encoded(shown) {
-		return raw == encoded(b.fieldAsRead(g, shown, b.seen()))
+	} else if raw != encoded(g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born))) {
+		return false
 	} else if g.isTranslatedIn(b.seen().Record(b.op.Table, b.op.ID).Cells) {
 		return true
 	}
