@@ -212,9 +212,19 @@ test("the only user gets back in offline, since she has not signed out", async (
   expect([db.user, inspections.count()]).toEqual(["ana", 2]);
 });
 
+test("after a setToken that fails, a launch with an empty token shows none of her records", async () => {
+  const { db, options } = await anasTablet();
+  db.setToken(offline);
+  await db.close();
+  const next = await launch(1, { ...options, token: async () => "", connect: false });
+  expect([next.db.user, next.inspections.count()]).toEqual(["", 0]);
+});
+
 test.each<[string, (db: Database<any>) => unknown]>([
   ["signOut", (db) => db.signOut()],
   ["an empty token", (db) => db.setToken("")],
+  ["a function that gives an empty token", (db) => db.setToken(() => "")],
+  ["a function that promises an empty token", (db) => db.setToken(async () => "")],
   [
     "a second user",
     async (db) => {

@@ -26,6 +26,8 @@ export class Credentials {
   private signedOut = false;
   /** The present source has given a token. */
   private answered = false;
+  /** The source that `use` was given has given nothing, not even an empty token. */
+  private isSilent = false;
   /** Who has been recorded on the device since that source was given. */
   private recorded?: string;
   /** The last token that the present source has given. */
@@ -77,12 +79,16 @@ export class Credentials {
     this.unsure = false;
     const uses = ++this.uses;
     const token = typeof source === "function" ? ask(source) : source;
-    const identify = (subject: string | undefined) => {
+    const identify = (subject: string | undefined, isSilent = false) => {
       if (uses !== this.uses) return;
+      this.isSilent = isSilent;
       this.learn(subject);
       this.signIn().catch(() => {}); // each connection tries again before it sends anything
     };
-    identify((typeof token === "string" && subjectOf(token)) || "");
+    identify(
+      (typeof token === "string" && subjectOf(token)) || "",
+      !!token && typeof token !== "string",
+    );
     // A function that fails now is asked again by the next connection, which reports the error.
     if (typeof token !== "string") token?.then((late) => identify(subjectOf(late))).catch(() => {});
   }
@@ -114,9 +120,11 @@ export class Credentials {
     if (this.named !== undefined && subject !== undefined && subject !== this.named) {
       throw new Error(`the token is for "${subject}", and the user is "${this.named}"`);
     }
+    const { presumed } = this;
     this.answered = true;
+    this.isSilent = false;
     this.given = token;
-    this.learn(subject);
+    this.learn(subject ?? (presumed ? "" : undefined));
     if (token || !this.isShared) this.endDoubt(); // to have no token is to fail
     return token;
   }
@@ -147,16 +155,16 @@ export class Credentials {
     });
   }
 
-  /** A function that has named nobody is no sign-out. An empty token is one. */
+  /** A function that has not answered is no sign-out. An empty token is one. */
   private noteReplaced(tx: Transaction): void {
     const { user, replaced } = device(tx);
-    const mayBeTheSame = typeof this.source === "function" && !this.signedOut;
+    const mayBeTheSame = this.isSilent && !this.signedOut;
     updateDevice(tx, { replaced: (mayBeTheSame && (user || replaced)) || "" });
   }
 
   /** A device's only user, who has not signed out, but may have handed it over. Her records show, and no new edit is hers. */
   private get presumed(): string {
-    const hasFailed = typeof this.source === "function" && !this.unsure && !this.given;
+    const hasFailed = typeof this.source === "function" && !this.unsure && !this.answered;
     return (
       (hasFailed &&
         (this.named ?? this.subject) === undefined &&
