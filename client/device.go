@@ -221,7 +221,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
 		c.findReapplied(s)
-		c.askAboutHeldNow() // a page does not say which edits it holds
+		c.askAboutHeldIn(s)
 		s.showCopy()
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()

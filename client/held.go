@@ -38,6 +38,16 @@ func (c *Client) askAboutHeldNow() {
 	}
 }
 
+// askAboutHeldIn asks about the held edits whose records a download has brought, since its pages do not say which edits they hold.
+// It leaves the others alone: questions go ahead of the queue, and one for a space that does not answer would stall it.
+func (c *Client) askAboutHeldIn(s *Space) {
+	isOpen, isHere := lens.SetOf(c.held), func(op lens.Op) bool { return s.replica.Record(op.Table, op.ID) != nil }
+	c.held = slices.DeleteFunc(c.heldEdits(), func(e *Edit) bool { return !isOpen[e] && !slices.ContainsFunc(e.edit.Ops, isHere) })
+	if len(c.held) > 0 {
+		c.session.Wake()
+	}
+}
+
 // awaitHeld waits until the client has heard about each held edit that it is asking about.
 func (c *Client) awaitHeld(ctx context.Context) error {
 	c.mu.Lock()

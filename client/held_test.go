@@ -28,7 +28,10 @@ func TestADownloadHasHeldEditsAskedAbout(t *testing.T) {
 	c := offline(t, NewMemory(), bundle(t, 1), here)
 	e := create(t, c.Space(here), fields{"title": "Valve"})
 	must.Do(t, answer(c, e, wire.Verdict{Code: lens.RecordMissing, Reason: lens.AwaitsReturn}))
-	must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: here, First: true, Cursor: 3}))
+	colleague := offline(t, NewMemory(), bundle(t, 1), here)
+	created := logged(c, here, create(t, colleague.Space(here), fields{"title": "Pump"}))
+	must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: here, First: true, Resume: "more", Log: string(wire.AppendFrame(nil, created))}))
+	must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: here, Cursor: 3}))
 	over, cancel := context.WithCancel(t.Context())
 	if cancel(); c.awaitHeld(over) == nil {
 		t.Fatal("a sync would not wait for news of the held edit")
@@ -36,6 +39,18 @@ func TestADownloadHasHeldEditsAskedAbout(t *testing.T) {
 	must.Do(t, answer(c, e, wire.Verdict{At: lens.Cursor{Epoch: firstEpoch, Position: 3}}))
 	if err := c.awaitHeld(over); err != nil || len(c.Rejected()) > 0 {
 		t.Fatalf("the released edit is still awaited or listed: %v", err)
+	}
+}
+
+// A question goes ahead of the queue, and its record may be in a space that does not answer.
+func TestADownloadWithoutItsRecordsLeavesAHeldEditAlone(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), here, there)
+	must.Do(t, answer(c, create(t, c.Space(here), fields{"title": "Valve"}), wire.Verdict{Code: lens.RuleUndecided}))
+	for _, space := range []string{there, here} {
+		must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: space, First: true, Cursor: 3}))
+		if len(locked(c, &c.held)) > 0 {
+			t.Fatalf("after a download of %s, the held edit is due to be sent again", space)
+		}
 	}
 }
 

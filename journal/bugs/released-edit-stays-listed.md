@@ -6,8 +6,8 @@
 
 **Cause.** A device knows a release from its own edit in the log, but the pages of a download do not say which edits they hold. The SDK asks about its held edits after each download, and the Go client did not. Its timer also stopped for good if no edit was held one second after the catalog had come, as happens behind a long backlog.
 
-**Fix.** The Go client asks after each download, `Sync` waits for the answers, and the timer runs while edits are queued. By reasoning, a verdict can also be overtaken by a download, or come from the gateway's memory of unheard verdicts. So both clients now take a hold for applied if a copy already lists all of its ops. We first guessed, wrongly, that the checker read too early or dropped `reapplied`.
+**Fix.** The Go client asks after each download [that has one of the edit's records](go-download-stalls-healthy-edits-behind-a-held-one.md), `Sync` waits for the answers, and the timer runs while edits are queued. By reasoning, a verdict can also be overtaken by a download, or come from the gateway's memory of unheard verdicts. So both clients now take a hold for applied if a copy already lists all of its ops. We first guessed, wrongly, that the checker read too early or dropped `reapplied`.
 
 **Test.** `client/held_test.go`, and "a hold is not listed if a download that has the edit has overtaken it" in `js/client/test/restores.test.ts`.
 
-**Cost.** A Go device sends its held edits once more for each download.
+**Cost.** A Go device sends a held edit once more for each such download.
