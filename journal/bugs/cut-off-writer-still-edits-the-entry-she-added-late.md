@@ -6,8 +6,8 @@
 
 **Cause.** The entry's seat went straight from her space to the third, so the second had no pointer for it that could be cut.
 
-**Fix.** Such a seat goes the way that its parent went, one move at a time.
+**Fix.** None: the bug is open. We had the seat go the way that its parent went, one move at a time, and undid that. It made late entries [wait for a quarantined space on the way](late-entry-waits-for-a-quarantined-space-that-its-job-has-left.md), and [slow after several moves](late-entries-crawl-after-several-moves.md).
 
-**Test.** "A later cut covers an entry that was added after both moves" in [move_test.go](../../internal/edge/api/move_test.go).
+**Test.** `TestALaterCutCoversAnEntryThatWasAddedAfterBothMoves` in [move_known_test.go](../../internal/edge/api/move_known_test.go) is expected to fail.
 
-**Cost.** A late create takes one more read, and one move of its seat for each that its parent has made.
+**Cost.** None.

@@ -273,13 +273,14 @@ func TestMoves(t *testing.T) {
 			verdicts("forbidden", "forbidden", "forbidden")
 	})
 
-	run("a later cut covers an entry that was added after both moves", func(s *server, a, b, c string) {
-		contractor := s.desk("contractor", a)
-		contractor.send(1, create("x", `{"title": "Pump"}`))
+	run("a late entry skips the spaces that its parent has left", func(s *server, a, b, c string) {
+		ana := s.desk("ana", a)
+		ana.send(1, create("x", `{"title": "Pump"}`))
 		s.tour("x", a, b, c)
-		contractor.send(1, photo("p", "x", "")).verdicts("applied")
-		s.do("POST", "/v1/spaces/"+b+"/records/inspections/x/move?version=1", fmt.Sprintf(`{"to": %q, "cutOff": true}`, c)).has(`{"cutOff": true}`)
-		contractor.send(1, op("delete", "inspections.photos", "p", "")).verdicts("forbidden")
+		must.Get(s.client().Quarantine(s.t.Context(), b, true))
+		ana.send(1, photo("p", "x", "")).verdicts("applied")
+		s.job(c, "x", 1).has(`{"photos": [{"id": "p"}]}`)
+		must.Get(s.client().Quarantine(s.t.Context(), b, false))
 	})
 
 	run("to apply an edit again restores its record where it now is", func(s *server, a, b, _ string) {

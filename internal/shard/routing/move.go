@@ -69,15 +69,9 @@ func (c *Client) Move(ctx context.Context, m Move, account *budget.Account) (Dep
 	return answer.Departure, err
 }
 
-// fetch moves the seats of records that are yet to be created towards the space of their parent. Any of them may have gone, or been created.
-// They take one step of the parent's way at a time, so that whichever of its moves is cut off later covers them too.
+// fetch moves the seats of records that are yet to be created to the space of their parent. Any of them may have gone, or been created.
+// They go straight there, since a space that the parent has left may be unable to take them.
 func (k *carrier) fetch(ctx context.Context, children []lens.Address, parent lens.Address, from, to string) error {
-	places, err := AskAbout(ctx, k.Client, from, readSeats, seatQuestion{Space: from, Addresses: wire.AppendAddress(&parent, nil)})
-	if err != nil {
-		return err
-	} else if next := places[0]; !next.IsHere() && next.Left != 0 {
-		to = next.Pointer
-	}
 	answer, err := k.order(ctx, k.Account, moveOrder{
 		From: from, To: to, Subject: k.Subject, IsFetch: true,
 		Addresses: wire.AppendList(nil, slices.Concat([]lens.Address{parent}, children), wire.AppendAddress),
