@@ -1458,6 +1458,9 @@ A file says so if its bug is still open.
 - [An upsert succeeded, and left an item that a deleted record's row listed](upsert-keeps-an-item-that-a-deleted-row-lists.md)
 - [An upsert mended one formula's field, and spoiled another's](upsert-mends-one-formula-and-spoils-another.md)
 - [An upsert of a list of texts failed at a node of release 0.2](upsert-of-a-list-of-texts-fails-at-a-node-of-0.2.md)
+- [After a restore, a returning note joins another job that has moved in under its job's id](returning-note-joins-a-namesake-that-moved-in.md)
+- [A change that was saved after an amendment was dropped](save-after-an-amendment-is-silently-dropped.md)
+- [An unrelated erasure made the sink delete good rows](unrelated-erasure-makes-the-sink-delete-good-rows.md)
 
 ## Limits
 

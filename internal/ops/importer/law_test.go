@@ -86,7 +86,7 @@ func (d *desk) checkRepeat(rows []object) {
 // tellsOfOrphan reports whether a conflict is an edit's with itself, for a record that has no parent although a version embeds it.
 func (d *desk) tellsOfOrphan(conflict object) bool {
 	lost := conflict["lost"].(object)
-	return lost["field"] == d.embeddedBy && lost["value"] == nil && show(lost) == show(conflict["won"])
+	return d.embeddedBy != "" && lost["field"] == d.embeddedBy && lost["value"] == nil && show(lost) == show(conflict["won"])
 }
 
 func show(v any) string { return string(must.Get(json.Marshal(v))) }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -37,8 +36,6 @@ type database struct {
 	guard  *pgx.Conn // see lock.go
 	runKey int64
 	tables map[string]*table // by collection
-
-	cluster *admin.Client
 
 	incomplete bool // the feed has had to pass over a space
 	refused    [writers]refusedRows
@@ -63,7 +60,7 @@ func (db *database) close() {
 
 // open connects, makes the tables unless they are there, and takes their lock.
 func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema.Catalog, version *schema.Version) (_ *database, err error) {
-	db := &database{cluster: s.Client}
+	db := &database{}
 	defer func() {
 		if err != nil {
 			db.close()

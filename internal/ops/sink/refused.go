@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,7 +23,6 @@ import (
 // and stores a cursor that copies the space again, so that the next run finds the record too.
 //
 // A trigger may refuse only for a while. So its refusal leaves the rows as they are, and the sink starts again from time to time.
-// Only a row that may hold erased values is removed meanwhile.
 
 // A rowName names a record within its space.
 type rowName struct{ collection, id string }
@@ -52,10 +50,9 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 		return err
 	}
 	var failure error
-	erased := sync.OnceValues(func() (erasedSpaces, error) { return db.recentErasures(ctx, conn) })
 	lines = refused.withCursors(lines, func(space string, change *model.FeedChange) {
 		if refused.forget(space, change); failure == nil {
-			failure = db.narrow(ctx, conn, refused, erased, space, change)
+			failure = db.narrow(ctx, conn, refused, space, change)
 		}
 	})
 	if failure != nil {
@@ -65,23 +62,12 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 }
 
 // narrow takes out of a change what PostgreSQL refuses. Removals that it refuses are noted under the empty id.
-func (db *database) narrow(
-	ctx context.Context, conn *pgx.Conn, refused *refusedRows, erased func() (erasedSpaces, error), space string, change *model.FeedChange,
-) (err error) {
-	var stale []string
+func (db *database) narrow(ctx context.Context, conn *pgx.Conn, refused *refusedRows, space string, change *model.FeedChange) (err error) {
 	change.Records, err = db.sift(ctx, conn, space, change.Collection, change.Records, func(id string, why error) {
-		if refused.add(space, rowName{change.Collection, id}, why); isFromTrigger(why) {
-			stale = append(stale, id)
-		} else {
+		if refused.add(space, rowName{change.Collection, id}, why); !isFromTrigger(why) {
 			change.Removed = append(change.Removed, id)
 		}
 	})
-	if err == nil && stale != nil {
-		var spaces erasedSpaces
-		if spaces, err = erased(); spaces.has(space) {
-			change.Removed = append(change.Removed, stale...)
-		}
-	}
 	if err != nil || change.Range == nil && len(change.Removed) == 0 {
 		return err
 	}

@@ -117,12 +117,6 @@ func TestARecordThatATriggerCallsBadDataLosesItsOldRow(t *testing.T) {
 	}
 }
 
-func TestAnErasedItemLeavesARowThatATriggerKeepsRefusing(t *testing.T) {
-	if keepsErasedItem(t, "'no contact'") {
-		t.Error("the erased item is still there")
-	}
-}
-
 // Windows-1252 has no Ł. It also puts € before é, where the feed's pages have it after.
 func TestIDsInADatabaseWithAnotherEncoding(t *testing.T) {
 	o := newOrders(t)
