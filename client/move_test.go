@@ -146,7 +146,7 @@ func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {
 	w.shows(here, "x", "title", nil)
 }
 
-// Ana's sum has a base that an amendment has since changed. She is told, and can have the figure that she typed.
+// Ana's sum has a base that an amendment has since changed. Her figure stands, and a conflict offers the one that it replaced.
 func TestAFigureWhoseBaseWasAmendedIsAConflictInItsNewSpace(t *testing.T) {
 	t.Parallel()
 	const blocked = "north:blocked"
@@ -197,9 +197,10 @@ func TestAFigureWhoseBaseWasAmendedIsAConflictInItsNewSpace(t *testing.T) {
 		if conflicts := ana.Conflicts(); len(conflicts) != 1 {
 			t.Fatalf("the conflicts are %v", conflicts)
 		}
+		w.shows(ana.Space(end), "x", "m", 11.0)
 		must.Get(ana.Keep(ana.Conflicts()[0], client.Lost))
 		w.sync(ana)
-		w.shows(ana.Space(end), "x", "m", 11.0)
+		w.shows(ana.Space(end), "x", "m", 10.0)
 	}
 }
 

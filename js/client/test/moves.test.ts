@@ -252,7 +252,7 @@ test("a delete does not conflict with the device's own photo, which is following
   expect([ana.db.rejected, ana.db.conflicts]).toEqual([[], []]);
 });
 
-// Ana's sum has a base that an amendment has since changed. Its difference is added, and a conflict offers her figure.
+// Ana's sum has a base that an amendment has since changed. Its difference would go below zero, so her figure stands, with a conflict.
 test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
   "a pending figure stays as the amendment left it, and is then in doubt, once its job has gone to %j",
   async (way) => {
@@ -289,7 +289,7 @@ test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
     await quarantine(blocked, false, own);
     ana.db.reconnect();
     await ana.db.synced();
-    expect([jobs.get("x").m, ana.db.conflicts]).toMatchObject([-79, [{ lost: { value: 11 } }]]);
+    expect([jobs.get("x").m, ana.db.conflicts]).toMatchObject([11, [{ lost: { value: 10 } }]]);
   },
 );
 
