@@ -6,8 +6,10 @@
 
 **Cause.** A position for a missing entry is skipped, since devices write those beside entries that their users never touched. Only edits that had been applied before the restore were excepted.
 
-**Fix.** A pending edit from before the restore waits for the entry too, unless that is erased.
+**Fix.** A pending edit from before the restore that only reorders waits for the entry too, unless that is erased.
 
-**Test.** `lab/bugs/returning-edits.test.js`.
+**It is still open** for a save that also changes something else: its drag is skipped, and nobody is told. We first held those too, which [kept a report back for good](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md).
+
+**Test.** `lab/bugs/returning-edits.test.js`, where the open case is expected to fail.
 
 **Cost.** If the entry never returns, the edit stays held until it is retried.

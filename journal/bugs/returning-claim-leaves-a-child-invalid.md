@@ -10,4 +10,4 @@
 
 **Test.** `lab/bugs/rules-that-read-a-parent.test.js`.
 
-**Cost.** If the change to the child was made over HTTP and is lost, the parent's stays held until it is retried.
+**Cost.** If the change to the child was made over HTTP and is lost, the parent's stays held [until that is repeated](acknowledged-save-stays-held-after-the-office-repeats-its-edit.md).

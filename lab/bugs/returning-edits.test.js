@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { GoUser, SdkUser, startGoHost } from "./twins/users.js";
-import { SPACE, story, World } from "./world.js";
+import { knownBug, SPACE, story, World } from "./world.js";
 
 const JOBS = `{create: jobs, fields: {status: string, notes: {type: string, merge: text}, used: {type: int, merge: sum},
     visits: {type: list, of: {note: string}}}}`;
@@ -266,4 +266,34 @@ story("the pending drag of an erased entry holds nothing up", async () => {
   await w.restore();
   await visit(bo);
   assert.deepEqual([await order(w), (await w.get(1, "jobs", "j")).status], ["a b", "done"]);
+});
+
+/** Offline, Bo finishes the job and drags to the top a visit that the backup lacks. After the restore he reconnects first. */
+async function finishAndDrag(addVisit) {
+  const [w, ana, bo] = await start([2, 1]);
+  await change(bo, "j", { visits: [{ id: "a" }, { id: "b" }] });
+  w.backup();
+  await addVisit(w, ana);
+  await visit(bo);
+  await bo.s.jobs.update("j", (job) => {
+    job.status = "done";
+    job.visits.unshift(job.visits.pop());
+  });
+  await w.restore();
+  await visit(bo, ana);
+  return [w, bo];
+}
+
+story("a pending save is not held for the drag of an entry that never returns", async () => {
+  const [w, bo] = await finishAndDrag((w) =>
+    w.post(2, { op: "create", collection: "visits", id: "c", set: { job_id: "j" } }),
+  );
+  assert.deepEqual(codes(bo), []);
+  assert.deepEqual([await order(w), (await w.get(1, "jobs", "j")).status], ["a b", "done"]);
+});
+
+knownBug("a pending save keeps its drag of a colleague's entry", /drag is skipped/, async () => {
+  const [w, bo] = await finishAndDrag((_, ana) => add(ana, "c"));
+  await released(w, bo);
+  assert.equal(await order(w), "c a b", "his drag is skipped");
 });
