@@ -1,13 +1,13 @@
 # A third reading: the tests that changed after e62817f5
 
-A model that had written none of these changes read them up to `16cc46f3`, and planted faults in a scratch copy. It read new test files only where they replace old ones. A verdict that names no run is by reading, and each fault was planted in one run. No test was changed.
+A model that had written none of these changes read them up to `8378b246`, and planted faults in a scratch copy. It read new test files only where they replace old ones. A verdict that names no run is by reading, and each fault was planted in one run. No test was changed.
 
 ## Looser than before
 
 | Check | Was the old one wrong? | What passes now |
 |---|---|---|
 | Two lower figures in a sum, and a number on top of a rejected one, in the vectors and judges | No, [the rule was taken back](bugs/racing-withdrawals-are-a-conflict.md) | Two recounts of 300 over 500 give 100, with no conflict. A planted needless conflict fails two of the resolver's laws. **A missing conflict over an overdraft passes all three,** and the stock of one starts at a million, so it is never overdrawn. Five vectors and a test of the fleet's judge catch that |
-| A failed `setToken` | No, it was reversed by choice | If the app has not called `signOut`, whoever holds a tablet with one user sees her records. Release 0.2 hid them. Who gets the edits is still checked |
+| A failed `setToken` | No, it was reversed by choice | If the app has not called `signOut`, whoever relaunches a tablet with one user, while the token function fails, sees her records. Release 0.2 hid them. Who gets the edits is still checked |
 | A withdrawn split | Yes, it required a text that nobody wrote | The judges accept either value where they cannot tell whether the split counts. The laws catch a split that always counts, and one that never does. The fleet's `TestARollbackUnderLoad` passes the first |
 | The lifecycle check's retry of a held edit | Yes, a held edit may be released | The excuse is never cleared, so it also covers an op whose hold has ended in a final rejection. The op must still count once, and be marked |
 | Erased children in the upgrade's seeds | Probably, but the cause is only reasoned | Any child of a job whose erasure had no answer may be missing from a list of erasures, even if its create was answered |
@@ -16,6 +16,7 @@ A model that had written none of these changes read them up to `16cc46f3`, and p
 | The wait in `TestADamagedNoteDoesNotCloseARecoveredCluster` | Yes, a revocation covers its whole second | **Fresh tokens may be refused for two minutes,** where that cause needs one second. A cluster that stays closed still fails |
 | When a sync counts as after a restore, in the promise check | Yes | A device counts as recovering until it has synced after the new cluster's founding. Only syncs before the restore command starts are affected |
 | Orphans after an `embed`, in the judge and the law of imports | They follow a new rule | A conflict of a create with itself, over an empty parent. Only a story in `lab/bugs` requires it. **With no `embed`, the laws of imports also excuse such a conflict about no field,** since both names are then empty. They pass without that excuse |
+| A save that was read before an amendment | No, a fix was narrowed | A field outside any item, which is sent back as the wrong lens showed it, is written. The test no longer sends one, and an expected failure has that case |
 | A removal that is undone twice | Yes, by `spec/arrays.md` | That one conflict. Its test refuses three near misses |
 | The SDK's size | No | The limit rose twice, from 118,000 to 122,000 bytes |
 
@@ -32,6 +33,7 @@ A model that had written none of these changes read them up to `16cc46f3`, and p
 |---|---|
 | `checkNoticed` in the fault suite | Stricter, and it fires. A short run with moves required 44 notices and passed. With a Go client that drops notices, it had 25 violations. **`TestShortRun` has no moves and passes that fault,** and no test of `lab/history` gives the check a conflict |
 | `id_taken` in the fault suite | Stricter. It too needs a run with moves |
+| The judge's required conflict over an overdraft | Stricter, since any missed change now counts, even a null with no base. It has failed two runs of `TestShortRun` in about 30. Whether the judge or the product is wrong there is not settled |
 | Permits and keeps in ordinary use | Stricter. The judge's own test has an untold permit |
 | A part that shows beside a pending write | The old tests required a needless conflict. A resolver that takes hidden parts as shown fails a law and a new test |
 | The two audits | Stricter for split strings, and they follow the new rules for texts and overdrafts. A device now finishes its move before it closes |
