@@ -1,6 +1,6 @@
 # A third reading: the tests that changed after e62817f5
 
-A model that had written none of these changes read them up to `8378b246`, and planted faults in a scratch copy. It read new test files only where they replace old ones. A verdict that names no run is by reading, and each fault was planted in one run. No test was changed.
+A model that had written none of these changes read them up to `0f74082a`, and planted faults in a scratch copy. It read new test files only where they replace old ones. A verdict that names no run is by reading, and each fault was planted in one run. It changed no test itself.
 
 ## Looser than before
 
@@ -15,7 +15,7 @@ A model that had written none of these changes read them up to `8378b246`, and p
 | The judge's rule for any field, in `e62817f5` | Yes | A lost piece, if any conflict that its author lost over that field has an equal piece. The commit has no test of the judge |
 | The wait in `TestADamagedNoteDoesNotCloseARecoveredCluster` | Yes, a revocation covers its whole second | **Fresh tokens may be refused for two minutes,** where that cause needs one second. A cluster that stays closed still fails |
 | When a sync counts as after a restore, in the promise check | Yes | A device counts as recovering until it has synced after the new cluster's founding. Only syncs before the restore command starts are affected |
-| Orphans after an `embed`, in the judge and the law of imports | They follow a new rule | A conflict of a create with itself, over an empty parent. Only a story in `lab/bugs` requires it. **With no `embed`, the laws of imports also excuse such a conflict about no field,** since both names are then empty. They pass without that excuse |
+| Orphans after an `embed`, in the judge and the law of imports | They follow a new rule | A conflict of a create with itself, over an empty parent. Only a story in `lab/bugs` requires it. With no `embed`, the laws of imports also excused such a conflict about no field. That has been mended |
 | A save that was read before an amendment | No, a fix was narrowed | A field outside any item, which is sent back as the wrong lens showed it, is written. The test no longer sends one, and an expected failure has that case |
 | A removal that is undone twice | Yes, by `spec/arrays.md` | That one conflict. Its test refuses three near misses |
 | The SDK's size | No | The limit rose twice, from 118,000 to 122,000 bytes |
@@ -23,6 +23,7 @@ A model that had written none of these changes read them up to `8378b246`, and p
 ## Tests that went without a repair
 
 - **A list's entry that is cut, and pasted in another field,** [loses its hidden values in silence again](bugs/save-is-refused-for-a-locked-field-that-it-never-touched.md). Its two cases were right. They were deleted, and no expected failure took their place.
+- **An erased value behind a trigger,** and **a cut-off writer's late entry,** are expected failures, since their fixes were undone. Their stories are unchanged.
 - **Seed 702124** passes because it now plays another history, so it guards nothing in its new list.
 - **The export of an item whose parent moves** may now have it once or fail. It fails in five of the test's six orders, and the test would pass if all six did.
 - **An orphan after an `embed`,** and **an edit that release 0.1 held** and a restore lost, are reported and not repaired. The old tests accepted that too.
@@ -34,6 +35,8 @@ A model that had written none of these changes read them up to `8378b246`, and p
 | `checkNoticed` in the fault suite | Stricter, and it fires. A short run with moves required 44 notices and passed. With a Go client that drops notices, it had 25 violations. **`TestShortRun` has no moves and passes that fault,** and no test of `lab/history` gives the check a conflict |
 | `id_taken` in the fault suite | Stricter. It too needs a run with moves |
 | The judge's required conflict over an overdraft | Stricter, since any missed change now counts, even a null with no base. It has failed two runs of `TestShortRun` in about 30. Whether the judge or the product is wrong there is not settled |
+| A figure that was typed over a wrong lens, in both clients' tests of moves | As strict, and the Go test now checks both sides. The SDK's old test was wrong to require -79, which nobody meant. It still requires that figure on her screen until the verdict |
+| Held edits after a download, in the Go client | They follow a narrower rule, with a test for each side of it |
 | Permits and keeps in ordinary use | Stricter. The judge's own test has an untold permit |
 | A part that shows beside a pending write | The old tests required a needless conflict. A resolver that takes hidden parts as shown fails a law and a new test |
 | The two audits | Stricter for split strings, and they follow the new rules for texts and overdrafts. A device now finishes its move before it closes |
