@@ -1,12 +1,13 @@
 # A third reading: the tests that changed after e62817f5
 
-A model that had written none of these changes read them up to `0f74082a`, and planted faults in a scratch copy. It read new test files only where they replace old ones. A verdict that names no run is by reading, and each fault was planted in one run. It changed no test itself.
+A model that had written none of these changes read them up to `9de926a7`, and planted faults in a scratch copy. It read new test files only where they replace old ones. A verdict that names no run is by reading, and each fault was planted in one run. It changed no test itself.
 
 ## Looser than before
 
 | Check | Was the old one wrong? | What passes now |
 |---|---|---|
 | Two lower figures in a sum, and a number on top of a rejected one, in the vectors and judges | No, [the rule was taken back](bugs/racing-withdrawals-are-a-conflict.md) | Two recounts of 300 over 500 give 100, with no conflict. A planted needless conflict fails two of the resolver's laws. **A missing conflict over an overdraft passes all three,** and the stock of one starts at a million, so it is never overdrawn. Five vectors and a test of the fleet's judge catch that |
+| The judge's required conflict over an overdraft, which now skips all writes up to the last null | **It is not shown.** A null that fills an empty sum is no change, but the failure's null may have cleared a figure. Its message does not say who made the two later writes, or why the author's base was 30,102 too high | An overdraft with no conflict after an unseen clearing. That run's sum did fall to -26,648.625 with none. To skip only nulls that found the sum empty would be as strict as before. In four small stories with an unseen clearing, the record did end with a conflict |
 | A failed `setToken` | No, it was reversed by choice | If the app has not called `signOut`, whoever relaunches a tablet with one user, while the token function fails, sees her records. Release 0.2 hid them. Who gets the edits is still checked |
 | A withdrawn split | Yes, it required a text that nobody wrote | The judges accept either value where they cannot tell whether the split counts. The laws catch a split that always counts, and one that never does. The fleet's `TestARollbackUnderLoad` passes the first |
 | The lifecycle check's retry of a held edit | Yes, a held edit may be released | The excuse is never cleared, so it also covers an op whose hold has ended in a final rejection. The op must still count once, and be marked |
@@ -34,7 +35,6 @@ A model that had written none of these changes read them up to `0f74082a`, and p
 |---|---|
 | `checkNoticed` in the fault suite | Stricter, and it fires. A short run with moves required 44 notices and passed. With a Go client that drops notices, it had 25 violations. **`TestShortRun` has no moves and passes that fault,** and no test of `lab/history` gives the check a conflict |
 | `id_taken` in the fault suite | Stricter. It too needs a run with moves |
-| The judge's required conflict over an overdraft | Stricter, since any missed change now counts, even a null with no base. It has failed two runs of `TestShortRun` in about 30. Whether the judge or the product is wrong there is not settled |
 | A figure that was typed over a wrong lens, in both clients' tests of moves | As strict, and the Go test now checks both sides. The SDK's old test was wrong to require -79, which nobody meant. It still requires that figure on her screen until the verdict |
 | Held edits after a download, in the Go client | They follow a narrower rule, with a test for each side of it |
 | Permits and keeps in ordinary use | Stricter. The judge's own test has an untold permit |

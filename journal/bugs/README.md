@@ -1461,6 +1461,13 @@ A file says so if its bug is still open.
 - [After a restore, a returning note joins another job that has moved in under its job's id](returning-note-joins-a-namesake-that-moved-in.md)
 - [A change that was saved after an amendment was dropped](save-after-an-amendment-is-silently-dropped.md)
 - [An unrelated erasure made the sink delete good rows](unrelated-erasure-makes-the-sink-delete-good-rows.md)
+- [After a restore, an acknowledged save stays held although the office has repeated its edit](acknowledged-save-stays-held-after-the-office-repeats-its-edit.md)
+- [After a token function answered with an empty token, the next launch showed the last user's records](empty-answer-to-settoken-shows-the-last-users-records.md)
+- [A download stalled a Go device's edits behind a held one](go-download-stalls-healthy-edits-behind-a-held-one.md)
+- [Late entries were slow to reach a job that had moved several times](late-entries-crawl-after-several-moves.md)
+- [A late entry waited for a quarantined space that its job had left](late-entry-waits-for-a-quarantined-space-that-its-job-has-left.md)
+- [An older backup's restore set aside an edit that a newer one had kept](older-backup-sets-aside-a-kept-edit-that-followed-a-move.md)
+- [After a restore, a pending save is held for a dragged entry that never returns](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md)
 
 ## Limits
 
