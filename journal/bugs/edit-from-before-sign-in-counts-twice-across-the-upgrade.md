@@ -6,8 +6,8 @@
 
 **Cause.** Release 0.2 does not [note a device's users](restored-tablet-applies-an-edit-twice.md). The clients' search, which covered this case, was removed because it dropped refused edits.
 
-**Fix.** There is none yet. To look for the writer under every subject of the space was considered and not built.
+**Fix.** The leader [looks for the writer under every subject of the space](restored-tablet-applies-a-userless-edit-twice.md).
 
-**Test.** [known_test.go](../../internal/shard/decide/known_test.go), which is expected to fail.
+**Test.** [inherited_test.go](../../internal/shard/decide/inherited_test.go).
 
-**Cost.** None.
+**Cost.** That of the same fix.

@@ -10,7 +10,7 @@
 
 The first fix had each client look for the edit in its records before sending it. That failed if the device did not follow the space, and [dropped edits that had been refused](inherited-edit-that-was-refused-vanishes-untold.md). It is removed. A flag on such edits was rejected by reasoning, since it needed a new capability and left old SDKs out.
 
-By reasoning, an edit is still applied twice if a leader of release 0.2 decided it the first time, since that keeps no such note, or if both users retry it after a rejection. A held edit that is released later stays listed as held for the second user.
+By reasoning, an edit is still applied twice if both users retry it after a rejection. A held edit that is released later stays listed as held for the second user.
 
 **Test.** [access.test.ts](../../js/client/test/access.test.ts) and [inherited_test.go](../../internal/shard/decide/inherited_test.go).
 

@@ -169,7 +169,7 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 		d.noticed.Store(shard, true)
 	}
 	reply.Outcomes, reply.Stop, reply.Search = append(reply.Outcomes, w.reply.Outcomes...), w.reply.Stop, w.reply.Search
-	reply.Work += w.reply.Work
+	reply.Work, reply.IsInherited = reply.Work+w.reply.Work, w.reply.IsInherited
 	return nil
 }
 

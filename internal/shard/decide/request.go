@@ -174,10 +174,24 @@ type Visit struct {
 	Erased []ErasedSeat
 	// Renumbered is empty unless release 0.1 has moved the edit's records. For each op it then has 0, or its cursor as a position of Space.
 	Renumbered []uint64
+	// IsNewWriter says that the edit's own space has no receipt of its writer under this subject.
+	IsNewWriter bool
 }
 
-// renumberedTag is that of [Visit.Renumbered], a later field which a leader of release 0.2 ignores.
-const renumberedTag = 1
+// These are the tags of later fields, which a node of release 0.2 ignores.
+const (
+	renumberedTag = 1 // [Visit.Renumbered]
+	newWriterTag  = 2 // [Visit.IsNewWriter]
+	inheritedTag  = 1 // [Reply.IsInherited]
+)
+
+// appendFlag appends an empty later field if a flag is set.
+func appendFlag(b []byte, tag uint64, isSet bool) []byte {
+	if isSet {
+		b = wire.AppendString(wire.AppendUint(b, tag), "")
+	}
+	return b
+}
 
 // Encode returns the request for [Method].
 func (q *Request) Encode() []byte {
@@ -196,6 +210,7 @@ func (q *Request) Encode() []byte {
 		if len(v.Renumbered) > 0 {
 			b = wire.AppendString(wire.AppendUint(b, renumberedTag), wire.Freeze(seat.AppendNumbers(nil, v.Renumbered)))
 		}
+		b = appendFlag(b, newWriterTag, v.IsNewWriter)
 	}
 	return b
 }
@@ -213,8 +228,13 @@ func (q *Request) decode(encoded []byte) error {
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()
 		}
-		if later := r; later.More() && later.Uint() == renumberedTag {
-			q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(later.Text())))
+		for later := r; later.More(); {
+			switch tag, field := later.Uint(), later.Text(); tag {
+			case renumberedTag:
+				q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(field)))
+			case newWriterTag:
+				q.Visit.IsNewWriter = true
+			}
 		}
 	}
 	return r.End()
@@ -251,6 +271,8 @@ type Reply struct {
 	Search Search
 	// Work is what the sender could not price from the edits' sizes: their ops beyond the first, and the time for which they held their spaces.
 	Work time.Duration
+	// IsInherited says that a visitor's verdict is the one that it has had under another user of its device.
+	IsInherited bool
 }
 
 // A Search is what the carrier of an edit must find before the edit can be decided. Its addresses all name their homes.
@@ -282,7 +304,8 @@ func (s *Search) read(r *wire.Reader) {
 
 func (a *Reply) encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64), a.Outcomes, (*wire.Outcome).Append)
-	return a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Work.Microseconds()))
+	b = a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Work.Microseconds()))
+	return appendFlag(b, inheritedTag, a.IsInherited)
 }
 
 // DecodeReply decodes the answer of [Method], and keeps the bytes.
@@ -290,5 +313,7 @@ func DecodeReply(encoded []byte) (a Reply, _ error) {
 	r := wire.NewReader(wire.Freeze(encoded))
 	a.Outcomes, a.Stop, a.Work = wire.ReadList(&r, (*wire.Outcome).Read), Stop(r.Uint32()), time.Duration(r.Uint32())*time.Microsecond
 	a.Search.read(&r)
+	later := r
+	a.IsInherited = later.More() && later.Uint() == inheritedTag
 	return a, r.End()
 }

@@ -52,6 +52,8 @@ type work struct {
 	edit  wire.Edit
 	stamp lens.Stamp
 	log   stretch
+	// firstOwn is the number before which its edits may be inherited, if this is their own space.
+	firstOwn uint64
 	// afterRejection says that an earlier edit of the request was rejected.
 	afterRejection bool
 	// decided are the verdicts on the run so far.
@@ -98,8 +100,9 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	}
 	known := rs.between(run.Seq, run.Seq+uint64(run.Count()))
 	var inherited []wire.Verdict
-	if len(run.Drafts) == 0 && !w.isGuest() {
-		inherited = w.inheritedVerdicts(&rs)
+	if w.firstOwn = 0; len(run.Drafts) == 0 && !w.isGuest() {
+		w.firstOwn = rs.firstOwn(run.Seq)
+		inherited = w.inheritedVerdicts()
 	}
 	if outcome.Next = rs.next; len(run.Drafts) > 0 && !w.isGuest() {
 		if w.reply.Stop = w.checkNumbers(&rs); w.reply.Stop != NotStopped {

@@ -165,6 +165,8 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 		return // it was sent to another space, by a launch of release 0.1, which had one writer for all
 	} else if found && v.Seq == e.seq {
 		e.verdict, e.isRepeat = v.Verdict, true
+	} else if theirs, ok := w.inheritedOnSeat(anchor, e.seq); ok {
+		e.verdict, e.isRepeat, w.reply.IsInherited = theirs, true, w.isGuest()
 	} else if found {
 		e.isOvertaken = true
 	}

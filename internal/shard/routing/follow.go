@@ -174,7 +174,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	}
 	reply, err := k.send(ctx, found.Space, []Run{renumbered}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: found.allowed, Named: found.named, Held: found.held, Erased: found.erased, Renumbered: cursors,
+		Allowed: found.allowed, Named: found.named, Held: found.held, Erased: found.erased, Renumbered: cursors, IsNewWriter: k.begun.Next <= 1,
 	})
 	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
 		// Its author may have had the record, in a history that a restore has lost.
@@ -185,7 +185,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	}
 	if err != nil || reply.Stop != decide.NotStopped {
 		return reply, err
-	} else if found.Space == run.Space {
+	} else if found.Space == run.Space || reply.IsInherited { // a receipt of this subject's own would end what it inherits
 		return decide.Reply{}, k.take(reply.Outcomes)
 	}
 	return decide.Reply{}, k.bringHome(&run, &reply.Outcomes[0].Verdicts[0])

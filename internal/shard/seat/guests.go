@@ -68,6 +68,28 @@ func HasGuest(v *space.View, a lens.Address, subject string) bool {
 	return false
 }
 
+// Guests ranges over the subjects that have any receipt on a seat.
+func Guests(v *space.View, a lens.Address) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		const afterEveryWriter = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+		prefix := wire.Freeze(receiptsOn(a))
+		next := func(from string) (subject string, found bool) {
+			for row := range v.Rows(guestRows, prefix, from) {
+				return new(wire.NewReader(row[len(prefix):])).Text(), true
+			}
+			return "", false
+		}
+		for from := ""; ; {
+			subject, found := next(from)
+			after := wire.Freeze(wire.AppendString(receiptsOn(a), subject)) + afterEveryWriter
+			if !found || after <= from || !yield(subject) {
+				return
+			}
+			from = after
+		}
+	}
+}
+
 // PutReceipt stores a receipt on a seat.
 func PutReceipt(tx *lead.Tx, a lens.Address, receipt *Receipt) {
 	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), wire.Freeze(receipt.Append(nil)))

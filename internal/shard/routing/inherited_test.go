@@ -1,0 +1,43 @@
+package routing_test
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+)
+
+func TestLateEditsCountOnceUnderAnotherUserOfTheirDevice(t *testing.T) {
+	for _, end := range []string{a, b, c} {
+		t.Run(end, func(t *testing.T) {
+			n, tablet := withJobs(t)
+			al := n.tablet("al", a)
+			n.tablet("bo", a)
+			n.moveJob("j", a, b)
+			n.expect(al.push(al.edit(update("j", `"title": "Pump"`))), "ok@b")
+			edits := []*pending.Edit{
+				tablet.edit(update("j", `"count": 5`)), tablet.edit(update("k", `"count": 1`)), tablet.edit(update("j", `"count": 7`)),
+				tablet.edit(update("j", `"count": 8`)), tablet.edit(update("k", `"count": 2`)),
+			}
+			for _, e := range edits[:3] {
+				tablet.push(e)
+			}
+			if tablet.Subject = "bo"; end != b {
+				n.moveJob("j", b, end)
+			}
+			first := tablet.push(edits...)
+			n.expect(tablet.push(edits...), first)
+			n.expect([]string{n.field(end, "j", "count"), n.field(a, "k", "count")}, []string{"8", "2"})
+		})
+	}
+}
+
+func TestNobodyUsesUpTheNumberOfAnothersLateEdit(t *testing.T) {
+	n, ana := withJobs(t)
+	eve := n.tablet("eve", a)
+	n.moveJob("j", a, b)
+	n.expect(ana.push(ana.edit(update("k", `"count": 1`))), "ok")
+	eve.Author, eve.writer, eve.seq = ana.Author, ana.writer, ana.seq
+	n.expect(eve.push(eve.edit(update("j", `"title": "Pump"`))), "ok@b")
+	n.expect(ana.push(ana.edit(update("j", `"count": 5`))), "ok@b")
+	n.expect(n.field(b, "j", "count"), "5")
+}
