@@ -24,6 +24,8 @@ The ranges overlap both times, so this shows neither a cost nor a gain.
 - At about 1.6 times its capacity, a cluster gave 8% fewer verdicts, and the p99 of an acknowledgement was 30 s against 15 s. That was one run of each.
 - Needless conflicts in ordinary use went from 6 to 8 in 10,048 saves on seed 80001, and from 7 to 9 in 20,000 on seed 80012. That was one run of each.
 - The further fixes took them from 29 to 28 in 60,288 saves on seed 91001, in one run of each. The second audit types its withdrawals and has many rejected edits, and its checker counted 263 to 371 new conflicts in runs of about 10,000 edits.
+- At 08c798d3 the small storm took 38.1, 40.1 and 45.1 s of the servers' CPU, against 38.0, 40.5 and 51.7 s for release 0.2, timed in turn. Its p99 was 225 to 255 ms against 224 to 355 ms, and no run had a violation.
+- At 6b814ce5 seed 91001 had 29 needless conflicts in 60,288 saves, and the second audit passed with the narrower rule for sums. The SDK's core had grown to about 120 KB.
 - Pacing devices' pings gave about 13% fewer verdicts under severe overload, in one run of each.
 
 Each [bug's file](bugs/README.md) has its own costs, most of which are reasoned.

@@ -1468,6 +1468,8 @@ A file says so if its bug is still open.
 - [A late entry waited for a quarantined space that its job had left](late-entry-waits-for-a-quarantined-space-that-its-job-has-left.md)
 - [An older backup's restore set aside an edit that a newer one had kept](older-backup-sets-aside-a-kept-edit-that-followed-a-move.md)
 - [After a restore, a pending save is held for a dragged entry that never returns](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md)
+- [After the upgrade, a restored tablet's edit from before sign-in overwrote a correction](restored-tablet-applies-a-userless-edit-twice.md)
+- [A late edit from before sign-in counted twice on a restored tablet](userless-late-edit-is-applied-twice.md)
 
 ## Limits
 
