@@ -1470,6 +1470,13 @@ A file says so if its bug is still open.
 - [After a restore, a pending save is held for a dragged entry that never returns](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md)
 - [After the upgrade, a restored tablet's edit from before sign-in overwrote a correction](restored-tablet-applies-a-userless-edit-twice.md)
 - [A late edit from before sign-in counted twice on a restored tablet](userless-late-edit-is-applied-twice.md)
+- [A corrected lead removed a colleague's addition](corrected-lead-silently-removes-a-colleagues-addition.md)
+- [A dismissed save counted twice once a child was mended](dismissed-save-counts-twice-once-a-child-is-mended.md)
+- [A restored form could not clear a field of its new entry](restored-form-cannot-clear-a-field-of-its-entry.md)
+- [A restored form doubled the items in its new entry](restored-form-doubles-the-items-in-its-entry.md)
+- [A sign-out missed a tab that awaited its token](sign-out-misses-a-tab-that-awaits-its-token.md)
+- [A sign-out removed nothing after an empty token](sign-out-removes-nothing-after-an-empty-token.md)
+- [A sign-out said that nothing was unsent](sign-out-says-nothing-is-unsent.md)
 
 ## Limits
 

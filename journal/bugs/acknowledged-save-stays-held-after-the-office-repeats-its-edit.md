@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](returning-claim-leaves-a-child-invalid.md) began to hold such a save. Only an edit that returned from a device had it judged again, and a repeat over HTTP is a new edit.
 
-**Fix.** The rules' verdict names the child, and any change to that child has the save judged again. We did not let every edit do that for every refusal, since by reasoning a job that is reopened weeks later would then get work which its user had dismissed.
+**Fix.** None yet. We had any change to the child judge the save again. That [doubled work which its user had dismissed and entered again](dismissed-save-counts-twice-once-a-child-is-mended.md), and was undone. A retry applies the save.
 
-**Test.** `lab/bugs/rules-that-read-a-parent.test.js`.
+**Test.** None yet.
 
-**Cost.** In a restored cluster, while a space holds any edit, each of its edits looks for waiters once for each record that it writes. That was not measured. By reasoning, the save is applied however late the child is mended, even if its user has dismissed it.
+**Cost.** None.

@@ -70,27 +70,3 @@ story("a new child returns after a restore, ahead of the change to its parent", 
   await w.until(() => ana.db.rejected.length === 0);
   assert.equal((await w.get(1, "jobs", "j")).visits[0].hours, 60);
 });
-
-story("a change to a parent returns once the lost edits to its children are repeated", async () => {
-  const w = await World.start([JOBS, "{extract: jobs.visits, into: visits, parent: job}"]);
-  w.publishRules(2, { ...WITHIN, collection: "visits" });
-  const visits = ["a", "b"].map((id) => ({ id, hours: 50 }));
-  await w.post(1, { op: "create", ...job, set: { most: 100, visits } });
-  const mend = async (writer) => {
-    const lower = { op: "update", id: "a", set: { hours: 5 }, base: { hours: 50 } };
-    for (const op of [lower, { op: "delete", id: "b" }])
-      assert.equal((await w.post(2, { collection: "visits", ...op }, { writer })).code, undefined);
-  };
-  const ana = await w.device(1);
-  w.backup();
-  await mend("lost");
-  await ana.sync();
-  await ana.s.jobs.update("j", { most: 10 });
-  await ana.sync();
-  await w.restore();
-  await ana.sync();
-  await w.until(() => ana.db.rejected.length === 1);
-  await mend("repeated");
-  await w.until(() => ana.db.rejected.length === 0);
-  assert.equal((await w.get(1, "jobs", "j")).most, 10);
-});

@@ -57,7 +57,6 @@ func (j *Judge) testChildren(r *rule, parentID string) {
 			return
 		} else if now := verdictOn(id, j.current); now.Code != "" && now.Code != j.verdict.Code && verdictOn(id, j.stored).Code == "" {
 			j.verdict = now
-			j.verdict.Child = lens.Key{Table: tb.slot, ID: id}
 		}
 	}
 }

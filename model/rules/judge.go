@@ -15,8 +15,6 @@ type Verdict struct {
 	Reason string // it begins with the rule's name
 	// Claim is set if the rule refused the edit because the token lacks this claim.
 	Claim string
-	// Child is set if the verdict is on this record, whose parent the edit changes.
-	Child lens.Key
 }
 
 // A Judge judges edits, one after another, for one goroutine.

@@ -213,7 +213,7 @@ func (w *work) apply(e *edit) *lens.Error {
 			return out.Rejection
 		}
 	}
-	if problem := cmp.Or(w.obeyRules(e, isJudged, out.Effects), w.checkQuotas(&out)); problem != nil {
+	if problem := cmp.Or(w.obeyRules(isJudged, out.Effects), w.checkQuotas(&out)); problem != nil {
 		return problem
 	}
 	index := w.log.count
@@ -227,7 +227,6 @@ func (w *work) apply(e *edit) *lens.Error {
 	w.noteLosers(out.Effects)
 	w.noteCreates()
 	w.noteConflicts(out.Effects)
-	w.noteChanges(out.Effects)
 	w.bindCreated()
 	w.written, w.reply.Work = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Work+budget.Ops(max(len(ops)-1, 0))
 	e.verdict = w.verdictAt(e, w.stamp.Position)
@@ -316,7 +315,7 @@ func (w *work) isJudged() bool {
 }
 
 // obeyRules has the rules judge the resolved edit.
-func (w *work) obeyRules(e *edit, isJudged bool, effects []lens.Effect) *lens.Error {
+func (w *work) obeyRules(isJudged bool, effects []lens.Effect) *lens.Error {
 	if !isJudged {
 		return nil
 	} else if w.judge.Book == nil {
@@ -327,9 +326,6 @@ func (w *work) obeyRules(e *edit, isJudged bool, effects []lens.Effect) *lens.Er
 		}
 	}
 	if verdict := w.judge.Edit(w.edit.Ops, effects, w.stamp); verdict.Code != "" {
-		if verdict.Code == lens.RuleRefused && verdict.Child.ID != "" && w.hasPassedRules() {
-			e.missing = changeTo(verdict.Child)
-		}
 		return &lens.Error{Code: verdict.Code, Reason: verdict.Reason}
 	}
 	return nil

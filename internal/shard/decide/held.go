@@ -23,7 +23,6 @@ import (
 //
 // An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned.
 // One that returns and lacks an item, or is refused by a rule, is due only when another edit has returned.
-// If the rule refuses it for the sake of a child, any change to that child makes it due too, such as the repeat of a lost HTTP edit.
 //
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
 
@@ -40,14 +39,6 @@ const (
 func rowsAbout(kind string, record lens.Key) string {
 	return wire.Freeze(wire.AppendKey([]byte(kind), record))
 }
-
-// changeTo returns what an edit awaits that a change to a record may let pass. Like [resolve.AnyReturn], it is a key of no table.
-func changeTo(record lens.Key) lens.Key {
-	return lens.Key{ID: wire.Freeze(wire.AppendKey(nil, record))}
-}
-
-// returnWaiterRows begins the rows of the edits that await such keys. Any edit that returns makes those due.
-var returnWaiterRows = wire.Freeze(wire.AppendUint([]byte(waiterRow), 0))
 
 // ops returns those of a kept edit, or none if it cannot be read.
 func (k *Kept) ops() []lens.Op {
@@ -210,11 +201,9 @@ func unhold(tx *lead.Tx, kept *Kept) (unblocks bool) {
 }
 
 // wake makes the edits that await a record due, and reports whether there are any.
-func wake(tx *lead.Tx, record lens.Key) bool { return wakeRows(tx, rowsAbout(waiterRow, record)) }
-
-func wakeRows(tx *lead.Tx, prefix string) bool {
+func wake(tx *lead.Tx, record lens.Key) bool {
 	var waiters []uint64
-	for row := range tx.Rows(HeldRows, prefix, "") {
+	for row := range tx.Rows(HeldRows, rowsAbout(waiterRow, record), "") {
 		waiters = append(waiters, lastNumber(row))
 	}
 	for _, position := range waiters {
@@ -239,7 +228,7 @@ func (w *work) holdsAny() bool {
 
 // noteCreates wakes the held edits that await what the edit just applied has brought, and amends those whose creates it withdraws.
 func (w *work) noteCreates() {
-	if w.hasReturned() && w.holdsAny() && wakeRows(w.tx, returnWaiterRows) {
+	if w.hasReturned() && w.holdsAny() && wake(w.tx, resolve.AnyReturn) {
 		w.hasUnblocked = true
 	}
 	for i := range w.edit.Ops {
@@ -260,16 +249,6 @@ func (w *work) noteConflicts(effects []lens.Effect) {
 	}
 }
 
-// noteChanges wakes the held edits that await a change to a record which the edit just applied has written.
-func (w *work) noteChanges(effects []lens.Effect) {
-	if len(w.tx.Epochs()) < 2 || !w.holdsAny() {
-		return
-	}
-	for step := range lens.Steps(w.edit.Ops, effects, w.stamp) {
-		w.hasUnblocked = wake(w.tx, changeTo(step.Key)) || w.hasUnblocked
-	}
-}
-
 // holdIfAwaited turns a rejection for want of a record into a hold, if a held edit would create that record, or if it may yet return.
 func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
 	if problem.Code == lens.RecordMissing {
@@ -279,7 +258,7 @@ func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
 			return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
 		}
 	} else if problem.Code == lens.RuleRefused && w.hasPassedRules() {
-		e.missing = cmp.Or(e.missing, resolve.AnyReturn)
+		e.missing = resolve.AnyReturn
 	}
 	return w.awaitsReturn(e, problem)
 }
@@ -309,8 +288,7 @@ func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 	return func(yield func(uint64, bool) bool) {
 		for row, stored := range v.Rows(HeldRows, heldRow, heldRow+space.Number(after+1)) {
 			r := wire.NewReader(stored)
-			tried, awaited := r.Uint(), wire.ReadKey(&r)
-			if awaitsEdit := awaited.Table == 0 && awaited.ID != ""; !yield(lastNumber(row), tried != v.Facts().Revision() && !awaitsEdit) {
+			if tried, awaited := r.Uint(), wire.ReadKey(&r); !yield(lastNumber(row), tried != v.Facts().Revision() && awaited != resolve.AnyReturn) {
 				return
 			}
 		}

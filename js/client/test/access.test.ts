@@ -310,8 +310,9 @@ test("a sign-out removes the last user's records although the token function has
   const { db, options } = await anasTablet();
   await db.close();
   const waiting = await launch(1, { ...options, token: () => new Promise<string>(() => {}) });
-  await waiting.db.signOut({ remove: true });
+  await waiting.inspections.create({ id: "b", title: "Nobody's yet" });
+  expect(await waiting.db.signOut({ remove: true })).toEqual({ unsent: 1 });
   await waiting.db.close();
   const { inspections } = await launch(1, { ...options, user: "ana", connect: false });
-  expect(inspections.count()).toBe(0);
+  expect(inspections.get("a")).toBeUndefined();
 });

@@ -313,7 +313,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
    * unless another user may read them. Their unsent edits are kept until they sign in again.
    */
   async signOut({ remove = false } = {}): Promise<{ unsent: number }> {
-    const { store } = this;
+    const { store, user: present } = this;
     // Until a token names somebody, the turn that ends is the last user's.
     const last = device(store.rows);
     const user = this.credentials.identifying ? last.user || last.replaced || "" : this.user;
@@ -329,7 +329,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     });
     await saved;
     if (remove) await this.fileKeeper?.tidy();
-    return { unsent: new Map(Object.entries(this.unsent)).get(user) ?? 0 };
+    const own = Object.entries(this.unsent).filter(([by]) => by === user || by === present);
+    return { unsent: own.reduce((sum, [, count]) => sum + count, 0) };
   }
 
   /** Makes every edit in `setAside` pending again, in the order in which they were made. */

@@ -1,0 +1,13 @@
+# A sign-out missed a tab that awaited its token
+
+**Found by** an independent test of the fixes.
+
+**How it showed.** A second database on the same file signed in as Ana after `signOut({remove: true})`, and downloaded her records again.
+
+**Cause.** By reading, a tab heeds only the sign-out of its present user, and it had none.
+
+**Fix.** None yet, and none was tried.
+
+**Test.** None yet.
+
+**Cost.** None.
