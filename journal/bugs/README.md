@@ -1477,6 +1477,7 @@ A file says so if its bug is still open.
 - [A sign-out missed a tab that awaited its token](sign-out-misses-a-tab-that-awaits-its-token.md)
 - [A sign-out removed nothing after an empty token](sign-out-removes-nothing-after-an-empty-token.md)
 - [A sign-out said that nothing was unsent](sign-out-says-nothing-is-unsent.md)
+- [A restored form counted its new entry's sum twice](restored-form-doubles-its-entrys-sum.md)
 
 ## Limits
 
