@@ -6,7 +6,7 @@
 
 **Cause.** Release 0.2 does not [note a device's users](restored-tablet-applies-an-edit-twice.md), and the clients' own search had been removed.
 
-**Fix.** A leader indexes a space's writers in memory, and so finds a writer's receipts under any subject. They count unless the log shows that another device sent the edit. No stored format changes. A `forbidden` edit of release 0.2 is decided again, since anybody can leave such a receipt.
+**Fix.** A leader indexes a space's writers in memory, and so finds a writer's receipts under any subject. [The log says whether they count](forged-receipt-skips-anothers-edit.md). No stored format changes. A `forbidden` edit of release 0.2 is decided again, since anybody can leave such a receipt.
 
 **Test.** [inherited_test.go](../../internal/shard/decide/inherited_test.go).
 

@@ -14,4 +14,4 @@ By reasoning, an edit is still applied twice if both users retry it after a reje
 
 **Test.** [access.test.ts](../../js/client/test/access.test.ts) and [inherited_test.go](../../internal/shard/decide/inherited_test.go).
 
-**Cost.** One small row for each device in a space, which a writer's first run reads. That was not measured. Somebody who may write to a space, and sends a writer's numbers under its device's name before the device does, has those edits skipped. Only a restore that loses all of a writer's edits gives that chance.
+**Cost.** One small row for each device in a space, which a writer's first run reads. That was not measured. It also opened [a hole that has since been closed](forged-receipt-skips-anothers-edit.md).

@@ -10,4 +10,4 @@
 
 **Test.** [inherited_test.go](../../internal/shard/routing/inherited_test.go).
 
-**Cost.** A new writer's first late edit to a record reads two rows for each subject with a receipt on its seat. That was not measured. By reasoning, somebody who may write to the space, and forges a device's name and writer, can have its edits skipped while all of that writer's have been late ones.
+**Cost.** A new writer's first late edit to a record reads two rows for each subject with a receipt on its seat. That was not measured. It also widened [a hole that has since been closed](forged-receipt-skips-anothers-edit.md).

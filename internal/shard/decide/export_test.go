@@ -1,5 +1,10 @@
 package decide
 
+import "github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+
+// ForgetDeviceUsers removes the note that release 0.2 did not keep.
+func ForgetDeviceUsers(tx *lead.Tx, device string) { tx.Delete(programRows, usersRow+device) }
+
 // TakeFullSteps turns the shortcuts off.
 func (d *Decider) TakeFullSteps() { d.noShortcuts = true }
 

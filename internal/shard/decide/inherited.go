@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -44,29 +45,43 @@ func (rs *receipts) firstOwn(from uint64) uint64 {
 	return 0
 }
 
-// inheritedVerdicts returns, in order, those that the run's edits have had under the device's other users.
-func (w *work) inheritedVerdicts() (found []wire.Verdict) {
+// inheritedVerdicts returns, in order, those that the run's edits take from the receipts of the device's other users.
+// The seats answer for the edits that were decided in other spaces.
+func (w *work) inheritedVerdicts(bodies wire.Edits) (found []wire.Verdict) {
 	from, to := w.run.Seq, min(w.run.Seq+uint64(w.run.Count()), w.firstOwn)
 	if from >= to {
 		return nil
 	}
-	noted := w.deviceUsers()
-	unnoted := slices.DeleteFunc(w.earlierSubjects(), func(subject string) bool { return slices.Contains(noted, subject) })
-	for i, subject := range slices.Concat(unnoted, noted) {
+	var others [][]wire.Verdict
+	for _, subject := range slices.Concat(w.deviceUsers(), w.earlierSubjects()) {
 		if subject == w.request.Subject {
 			continue
+		} else if theirs := readReceipts(w.tx.View, subject, w.run.Writer); theirs.next > from {
+			others = append(others, theirs.between(from, to))
 		}
-		theirs := readReceipts(w.tx.View, subject, w.run.Writer)
-		for _, v := range theirs.between(from, to) {
-			if i >= len(unnoted) || v.Space == "" && w.mayBeOfDevice(&v) {
-				found, from = append(found, withoutReason(v)), v.Seq+v.Count
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	var edit wire.Edit
+	for i, body := range bodies.All {
+		var receipts []wire.Verdict
+		seq := from + uint64(i)
+		for j := range others {
+			if v := seek(&others[j], seq); v != nil && v.Space == "" {
+				receipts = append(receipts, v.Of(seq))
 			}
+		}
+		if w.core.Yield(); len(receipts) == 0 || edit.Decode(body) != nil {
+			continue
+		} else if v, ok := w.inherit(&edit, receipts); ok {
+			found = wire.AddVerdict(found, v)
 		}
 	}
 	return found
 }
 
-// inheritedOnSeat returns the verdict that an edit has had as a guest, under another user of its device.
+// inheritedOnSeat returns the verdict that the work's edit takes from the receipts of its seat's other guests.
 func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict, ok bool) {
 	mayInherit := seq < w.firstOwn
 	if visit := w.request.Visit; visit != nil && w.isGuest() {
@@ -77,24 +92,68 @@ func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict,
 	} else if own, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, 1); found && own.Seq < seq {
 		return wire.Verdict{}, false
 	}
+	var receipts []wire.Verdict
 	for subject := range seat.Guests(w.tx.View, anchor) {
-		if v, found := seat.Next(w.tx.View, anchor, subject, w.run.Writer, seq); found && v.Seq == seq && v.Via == w.run.Space && w.mayBeOfDevice(&v.Verdict) {
-			return withoutReason(v.Verdict), true
+		if v, found := seat.Next(w.tx.View, anchor, subject, w.run.Writer, seq); found && v.Seq == seq && v.Via == w.run.Space {
+			receipts = append(receipts, v.Verdict)
 		}
 	}
-	return wire.Verdict{}, false
+	return w.inherit(&w.edit, receipts)
 }
 
-// mayBeOfDevice judges a verdict whose subject is not a noted user of the device. The log tells, for as long as it has the edit.
-func (w *work) mayBeOfDevice(v *wire.Verdict) bool {
-	if v.Code == lens.Forbidden {
-		return false
-	} else if !v.Inexact && (v.Space == "" || v.Space == w.tx.Name()) && v.At.Position > w.tx.Floor() {
-		for change := range w.tx.Log(v.At.Position - 1) {
-			return change.Author == w.request.Author
+// inherit answers an edit from the receipts that other subjects have for its number, unless all are about other edits. Anybody can
+// leave such a receipt, so one is repeated only if the log shows that it is about this very edit. If the log cannot tell, the edit is
+// rejected, and its device keeps it. That leaves no receipt, which would end what the writer's next edits inherit.
+func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict) (v wire.Verdict, ok bool) {
+	for _, theirs := range receipts {
+		if theirs.Code == lens.Forbidden { // which says nothing of this user
+			continue
+		}
+		logged, change, isLogged := w.loggedEdit(&theirs)
+		if isLogged && (change.Author != w.request.Author || logged.Time != 0 && logged.Time != edit.Time) {
+			continue // the server may rewrite an edit's ops, but never gives it another time
+		} else if isLogged && change.Version == w.run.Version && theirs.Earlier == nil && bytes.Equal(logged.Append(nil), edit.Append(nil)) {
+			return withoutReason(theirs), true
+		}
+		const reason = "another user may have sent this edit from the same device, and the server cannot tell"
+		v, ok = wire.Verdict{Seq: theirs.Seq, Count: 1, Code: lens.Forgotten, Reason: reason}, true
+	}
+	if ok {
+		w.standing.rejected = max(w.standing.rejected, w.position())
+	}
+	return v, ok
+}
+
+// An openChange is one from the log, with the bodies of its edits.
+type openChange struct {
+	*wire.Change
+	bodies []string
+}
+
+// loggedEdit returns the edit of the run's writer that a verdict is about, with its change, if this space's log has it.
+func (w *work) loggedEdit(v *wire.Verdict) (edit wire.Edit, _ *wire.Change, ok bool) {
+	at, c := v.At.Position, &w.consulted
+	if v.Inexact || v.Space != "" && v.Space != w.tx.Name() || at <= w.tx.Floor() {
+		return edit, nil, false
+	}
+	if c.Change == nil || at < c.Position || at > c.Last() {
+		*c = openChange{}
+		for change := range w.tx.Log(at - 1) {
+			edits, err := change.Edits.Unpack()
+			if w.tx.Unreadable(err); err == nil {
+				c.Change = change
+				for _, body := range edits.All {
+					c.bodies = append(c.bodies, body)
+				}
+			}
+			break
 		}
 	}
-	return true
+	if c.Change == nil || at < c.Position || c.Writer != w.run.Writer || c.Seq+at-c.Position != v.Seq {
+		return edit, nil, false
+	}
+	err := edit.Decode(c.bodies[at-c.Position])
+	return edit, c.Change, err == nil
 }
 
 // withoutReason keeps from one user what another's edit said.

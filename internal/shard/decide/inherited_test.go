@@ -1,6 +1,8 @@
 package decide_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -39,7 +41,14 @@ func TestAnotherUserOfADeviceGetsTheVerdictsOfAnEarlierRelease(t *testing.T) {
 	r.Do(crew, func(tx *lead.Tx) { decide.AdoptWriter(tx, "ana", tablet.writer, 2, nil, 1000) })
 	tablet.Subject = "bo"
 	r.Do(crew, (*lead.Tx).DropMemos) // as a new leader has none
-	r.expect(tablet.push(tablet.edit(create("b", `"title": "Pump"`))), "1")
+	r.expect(tablet.push(tablet.edit(create("b", `"title": "Pump"`))), "0:writer_forgotten")
+
+	logged := cleo.edit(create("c", `"title": "Seal"`))
+	r.expect(cleo.push(logged), "2")
+	r.Do(crew, func(tx *lead.Tx) { decide.ForgetDeviceUsers(tx, cleo.Author) })
+	r.Do(crew, (*lead.Tx).DropMemos)
+	cleo.Subject = "bo"
+	r.expect(cleo.push(logged), "2")
 }
 
 func TestAnotherDeviceWithTheSameWriterInheritsNothing(t *testing.T) {
@@ -49,4 +58,74 @@ func TestAnotherDeviceWithTheSameWriterInheritsNothing(t *testing.T) {
 	r.expect(ana.push(ana.edit(create("a", `"title": "Valve"`))), "1")
 	r.Do(crew, (*lead.Tx).DropMemos)
 	r.expect(bo.push(bo.edit(create("b", `"title": "Pump"`))), "2")
+}
+
+// impostor returns a client of Eve's that gives the name and the writer of another's tablet.
+func impostor(r *rig, of *tablet) *tablet {
+	eve := r.tablet("eve")
+	eve.Author, eve.writer = of.Author, of.writer
+	return eve
+}
+
+// trimLog takes one position, since the log always keeps its last entry.
+func trimLog(r *rig) {
+	r.Fold(crew)
+	cleo := r.tablet("cleo")
+	cleo.push(cleo.edit(create("z", `"title": "Seal"`)))
+	r.Fold(crew)
+	r.Do(crew, func(tx *lead.Tx) { tx.Trim(1, 1) })
+}
+
+func TestAForgedReceiptDoesNotSpeakForAnothersEdit(t *testing.T) {
+	for name, story := range map[string]struct {
+		forged    string
+		time      uint64
+		isTrimmed bool
+		want      string
+	}{
+		"applied":            {forged: create("b", `"title": "Pump"`), time: 1000, want: "2"},
+		"rejected":           {forged: update("nowhere", `"title": "Pump"`), time: 1000, want: "2"},
+		"with the same time": {forged: create("a", `"title": "Pump"`), time: 2000, want: "0:writer_forgotten"},
+		"no longer logged":   {forged: create("b", `"title": "Pump"`), time: 1000, isTrimmed: true, want: "0:writer_forgotten"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, quota.Default)
+			ana := r.tablet("ana")
+			eve := impostor(r, ana)
+			own, forged := ana.edit(create("a", `"title": "Valve"`)), eve.edit(story.forged)
+			own.Time, forged.Time = 2000, story.time
+			if eve.push(forged); story.isTrimmed {
+				trimLog(r)
+			}
+			for range 2 {
+				r.expect(ana.push(own), story.want)
+			}
+			if story.want != "2" {
+				r.expect(strings.Contains(fmt.Sprint(ana.push(ana.retry(own))), ":"), false)
+			}
+		})
+	}
+}
+
+func TestAForgedReceiptDoesNotHideTheTrueOne(t *testing.T) {
+	r := newRig(t, quota.Default)
+	tablet := r.tablet("ana")
+	eve := impostor(r, tablet)
+	own, forged := tablet.edit(create("a", `"title": "Valve"`)), eve.edit(create("b", `"title": "Pump"`))
+	own.Time, forged.Time = 2000, 1000
+	r.expect(eve.push(forged), "1")
+	r.expect(tablet.push(own), "2")
+	tablet.Subject = "bo"
+	r.expect(tablet.push(own), "2")
+}
+
+func TestAnotherUserOfADeviceIsToldOfEachEditThatTheLogNoLongerHas(t *testing.T) {
+	r := newRig(t, quota.Default)
+	tablet := r.tablet("ana")
+	first, second := tablet.edit(create("a", `"title": "Valve"`)), tablet.edit(update("a", `"title": "Pump"`))
+	r.expect(tablet.push(first, second), "1 2")
+	trimLog(r)
+	tablet.Subject = "bo"
+	r.expect(tablet.push(first), "0:writer_forgotten")
+	r.expect(tablet.push(second), "0:writer_forgotten")
 }

@@ -54,6 +54,8 @@ type work struct {
 	log   stretch
 	// firstOwn is the number before which its edits may be inherited, if this is their own space.
 	firstOwn uint64
+	// consulted is the change in which an inherited edit was last looked for.
+	consulted openChange
 	// afterRejection says that an earlier edit of the request was rejected.
 	afterRejection bool
 	// decided are the verdicts on the run so far.
@@ -102,7 +104,7 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	var inherited []wire.Verdict
 	if w.firstOwn = 0; len(run.Drafts) == 0 && !w.isGuest() {
 		w.firstOwn = rs.firstOwn(run.Seq)
-		inherited = w.inheritedVerdicts()
+		inherited = w.inheritedVerdicts(bodies)
 	}
 	if outcome.Next = rs.next; len(run.Drafts) > 0 && !w.isGuest() {
 		if w.reply.Stop = w.checkNumbers(&rs); w.reply.Stop != NotStopped {

@@ -41,3 +41,23 @@ func TestNobodyUsesUpTheNumberOfAnothersLateEdit(t *testing.T) {
 	n.expect(ana.push(ana.edit(update("j", `"count": 5`))), "ok@b")
 	n.expect(n.field(b, "j", "count"), "5")
 }
+
+// A writer whose edits have all been late has no receipt in its own space, though another's log shows it.
+func TestNobodyUsesUpTheNumbersOfAWriterThatHasOnlyBeenLate(t *testing.T) {
+	for _, end := range []string{a, b} {
+		t.Run(end, func(t *testing.T) {
+			n, ana := withJobs(t)
+			eve := n.tablet("eve", a)
+			if n.moveJob("j", a, b); end != a {
+				n.moveJob("k", a, end)
+			}
+			n.expect(ana.push(ana.edit(update("j", `"count": 1`))), "ok@b")
+			eve.Author, eve.writer, eve.seq = ana.Author, ana.writer, ana.seq
+			own, forged := ana.edit(update("k", `"count": 5`)), eve.edit(update("k", `"title": "Pump"`))
+			own.Time, forged.Time = 2000, 1000
+			eve.push(forged)
+			ana.push(own)
+			n.expect(n.field(end, "k", "count"), "5")
+		})
+	}
+}
