@@ -87,6 +87,7 @@ type Client struct {
 	lastID      uint64
 	owesRequeue bool // requeueForToken has failed
 	hasUnplaced bool
+	queueFirst  bool   // the server has put off a question about a held edit
 	requeues    uint64 // how often this launch has queued decided edits again, for a restore or a new token
 
 	status session.Status

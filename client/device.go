@@ -78,7 +78,7 @@ func (d *device) Fill(batch *session.Batch) {
 	if !c.subjectIsSure || c.commit() != nil { // if it cannot commit, it could not save a verdict
 		return
 	}
-	for _, edits := range [...][]*Edit{c.held, c.queue} {
+	for _, edits := range [...][]*Edit{c.dueQuestions(), c.queue} {
 		for _, e := range edits {
 			if head := e.run(); c.isSendable(e) && c.has(e) {
 				if c.pushed = true; !batch.Add(&head, wire.Freeze(e.body)) {

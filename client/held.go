@@ -39,13 +39,31 @@ func (c *Client) askAboutHeldNow() {
 }
 
 // askAboutHeldIn asks about the held edits whose records a download has brought, since its pages do not say which edits they hold.
-// It leaves the others alone: questions go ahead of the queue, and one for a space that does not answer would stall it.
+// It leaves the others alone, since Sync would wait for one whose space does not answer.
 func (c *Client) askAboutHeldIn(s *Space) {
 	isOpen, isHere := lens.SetOf(c.held), func(op lens.Op) bool { return s.replica.Record(op.Table, op.ID) != nil }
 	c.held = slices.DeleteFunc(c.heldEdits(), func(e *Edit) bool { return !isOpen[e] && !slices.ContainsFunc(e.edit.Ops, isHere) })
 	if len(c.held) > 0 {
 		c.session.Wake()
 	}
+}
+
+// Postpone keeps a question that cannot be answered, as in a quarantine, from holding up the queue.
+func (d *device) Postpone(run *wire.Run) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e := d.edits[stamp{run.Space, run.Writer, run.Seq}]
+	isQuestion := e == nil || e.edit.Verdict != nil // it may have been dismissed or retried meanwhile
+	d.queueFirst = d.queueFirst || isQuestion
+	return isQuestion
+}
+
+// dueQuestions returns the held edits that go ahead of the queue.
+func (c *Client) dueQuestions() []*Edit {
+	if c.queueFirst = c.queueFirst && slices.ContainsFunc(c.queue, c.isSendable); c.queueFirst {
+		return nil
+	}
+	return c.held
 }
 
 // awaitHeld waits until the client has heard about each held edit that it is asking about.

@@ -142,6 +142,9 @@ func (p *pushes) holding(h *wire.Holding, node uint64) {
 	}
 }
 
+// forget has all pushes built anew, once the server is ignoring them.
+func (p *pushes) forget() { p.flights, p.current, p.rewind = nil, nil, true }
+
 // answered takes the outcomes of the first push. Unless they decide all of it, the server ignores the
 // pushes behind it, and they all go again.
 func (p *pushes) answered(outcomes []wire.Outcome) {
@@ -159,7 +162,7 @@ func (p *pushes) answered(outcomes []wire.Outcome) {
 	}
 	first := p.flights[0]
 	if status != wire.Decided || len(outcomes) < len(first.runs) {
-		p.flights, p.current, p.rewind = nil, nil, true
+		p.forget()
 		return
 	}
 	if first.inParts {

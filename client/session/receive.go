@@ -390,6 +390,9 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 		c.inbox.Reached(runs[i].Space, reached)
 	}
 	c.pushes.answered(f.Outcomes)
+	if device, ok := c.device.(Asker); ok && len(f.Outcomes) == 0 && device.Postpone(&runs[0]) {
+		c.pushes.forget()
+	}
 	c.pushAt = time.Now().Add(wait)
 	if device, ok := c.device.(Deferrer); ok && decided == 0 {
 		device.Stalled()

@@ -88,6 +88,13 @@ type Deferrer interface {
 	Stalled()
 }
 
+// An Asker is a [Device] that sends edits again only to ask for their present verdicts.
+type Asker interface {
+	// Postpone is given the first run of a push that the server has put off. It reports whether that begins with such a question.
+	// If so, the session forgets its pushes, and Fill should offer the queue first.
+	Postpone(*wire.Run) bool
+}
+
 // State is what a device can tell its user about its connection.
 type State string
 

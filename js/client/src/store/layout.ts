@@ -91,6 +91,8 @@ export interface QueuedEdit extends WrittenEdit {
   applied?: Applied;
   /** It has been rejected, and is sent only so that the server knows that, or says otherwise. It is neither shown nor listed. */
   quiet?: boolean;
+  /** It is quiet, and the server has it already as a held edit. So other edits may pass it. */
+  asks?: boolean;
   /** The log says that it was rejected, and only its verdict will say why. It is no longer shown. */
   refused?: boolean;
   /** The device's count of restores, if there has been one since it was queued. */

@@ -237,7 +237,7 @@ export function withoutValues({
 export function askAboutHeld(tx: Transaction, user: string): void {
   for (const [key, edit] of tx.all(REJECTED))
     if (isHold(edit) && isOwn(edit, user) && !tx.get(QUEUE, key))
-      tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
+      tx.put(QUEUE, key, { ...asWritten(edit), quiet: true, asks: true });
 }
 
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */

@@ -69,6 +69,8 @@ export class Pushes {
   private losses = 0;
   /** One has been lost since the last was decided. The first does not count, since any restart of a node causes one. */
   private hasLost = false;
+  /** The server has put off a question about a held edit, as in a quarantine. Questions then wait until nothing else is queued. */
+  private editsFirst = false;
   /** What has been decided of the present backlog. */
   private decided = { edits: 0, bytes: 0 };
 
@@ -192,8 +194,10 @@ export class Pushes {
       this.hasLost = true;
     }
     if (status !== DECIDED || outcomes.length < first.runs.length) {
+      const asks = status === undefined && this.rows.get(QUEUE, first.runs[0].keys[0])?.asks;
+      if (asks) this.editsFirst = true;
       // If it has only asked for a wait, the server still has their bytes.
-      if (status !== undefined) this.flights = [];
+      if (status !== undefined || asks) this.flights = [];
       this.rewind = true;
       return this.restart();
     }
@@ -244,7 +248,7 @@ export class Pushes {
     if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
-    const { runs, edits, left } = cut(undecided(this.rows, this.user), after, limit);
+    const { runs, edits, left } = cut(this.due(), after, limit);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
@@ -259,6 +263,13 @@ export class Pushes {
       checkpoints: [],
     });
     return this.flights.at(-1);
+  }
+
+  private due(): Iterable<[string, QueuedEdit]> {
+    const all = () => undecided(this.rows, this.user);
+    const edits = this.editsFirst ? [...all()].filter(([, { asks }]) => !asks) : [];
+    this.editsFirst = edits.length > 0;
+    return this.editsFirst ? edits : all();
   }
 }
 
