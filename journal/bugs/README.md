@@ -1478,6 +1478,17 @@ A file says so if its bug is still open.
 - [A sign-out removed nothing after an empty token](sign-out-removes-nothing-after-an-empty-token.md)
 - [A sign-out said that nothing was unsent](sign-out-says-nothing-is-unsent.md)
 - [A restored form counted its new entry's sum twice](restored-form-doubles-its-entrys-sum.md)
+- [A database's file with tabs was stored with its escapes](database-tsv-keeps-its-escapes.md)
+- [A modified client could have another device's edits skipped](forged-receipt-skips-anothers-edit.md)
+- [A held edit to a quarantined space held up a device's queue](held-edit-in-quarantine-holds-up-the-queue.md)
+- [A second import doubled an array's item that had left the space](import-again-doubles-an-array-row-that-has-moved.md)
+- [`--null` did nothing for NDJSON and queries](null-flag-is-ignored-outside-csv.md)
+- [A proposal gave two columns one field](proposal-names-two-columns-alike.md)
+- [A file with no ids was imported again after a migration](same-file-doubles-its-rows-after-a-migration.md)
+- [The same file failed once an item's job had moved](same-file-fails-once-an-array-rows-job-has-moved.md)
+- [An import replaced good references with spoiled ones](spoiled-reference-is-imported.md)
+- [A row of totals with a percentage became a record](totals-row-with-a-percentage-is-imported.md)
+- [A database's value was stored as the field's default](typed-value-from-postgres-becomes-the-default.md)
 
 ## Limits
 

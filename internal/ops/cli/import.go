@@ -96,7 +96,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&im.Decimal, "decimal", "", "point or comma (default by each column's values)")
 	flags.StringVar(&im.DateOrder, "date-order", "", "dmy or mdy, for a date such as 01/02/2027 (default by each column's values)")
 	flags.StringVar(&zone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/London")
-	flags.StringArrayVar(&im.Nulls, "null", nil, "a `cell` that stands for no value even in a column of text; '' if there is none")
+	flags.StringArrayVar(&im.Nulls, "null", nil, "a `text` that stands for no value even in a column of text; '' if there is none")
 	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import rows that look like totals, a footer or a different header")
 	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")
 	flags.StringVar(&im.Twins, "twins", "", "same or new: the record that a row with no id is, if only ignored columns tell it from an earlier import's")

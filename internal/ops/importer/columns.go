@@ -70,6 +70,7 @@ type columns struct {
 	lists          map[string]bool            // likewise
 	seen, unheaded map[string]bool
 	targets        map[string]*target
+	hasOwnNulls    bool // see [Source]
 }
 
 func (im *Import) newColumns(fields []schema.Column) *columns {
@@ -181,7 +182,7 @@ func (c *columns) targetOf(column string) (*target, error) {
 		return t, nil
 	}
 	renamed := c.renamed(column)
-	t := &target{isID: c.isID(column), ignored: renamed == Ignore}
+	t := &target{isID: c.isID(column), ignored: renamed == Ignore, hasOwnNulls: c.hasOwnNulls}
 	if field, ok := fieldFor(c.fields, cmp.Or(renamed, column)); ok && !t.ignored {
 		t.Column, t.slot, t.isList = field, c.slots[field.Path], field.Kind == schema.JSON && c.lists[field.Path]
 		t.way = map[*convention]string{decimalMarks: c.Decimal, dateOrders: c.DateOrder}[conventionOf(t.Kind)]

@@ -48,7 +48,7 @@ var (
 type target struct {
 	// Column has no path if nothing is filled.
 	schema.Column
-	isID, ignored, isList bool
+	isID, ignored, isList, hasOwnNulls bool
 	// slot is nil for a list, or an object.
 	slot *schema.SlotDef
 	// way is that of the field's convention, if it is known.
@@ -79,12 +79,12 @@ func isUsualNull(text string) bool {
 	return slices.Contains(usualNulls, strings.ToLower(strings.TrimSpace(text)))
 }
 
-// isNull reports whether v stands for no value. The usual words do, wherever they could not be a value.
+// isNull reports whether v stands for no value. In a file the usual words do, wherever they could not be a value.
 func (im *Import) isNull(t *target, v any) bool {
 	text, isText := textOf(v)
-	if _, isCell := v.(cell); !isText || isCell && slices.Contains(im.Nulls, strings.TrimSpace(text)) && strings.TrimSpace(text) != "" {
+	if !isText || slices.Contains(im.Nulls, strings.TrimSpace(text)) && strings.TrimSpace(text) != "" {
 		return v == nil || isText
-	} else if t.holdsText() || !isUsualNull(text) {
+	} else if t.holdsText() || !isUsualNull(text) || t.hasOwnNulls && strings.TrimSpace(text) != "" {
 		return false
 	}
 	_, chosen := t.choice(text)

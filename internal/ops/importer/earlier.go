@@ -139,11 +139,17 @@ func (r *run) eachEvent(ctx context.Context, space string, key recordID, visit f
 }
 
 func (r *run) eachEventAt(ctx context.Context, version uint32, space string, key recordID, visit func(*model.Event)) error {
+	err := r.readHistory(ctx, version, space, key, visit)
+	if admin.Is(err, model.NoRecord) || admin.Is(err, model.NoCollection) {
+		return nil
+	}
+	return err
+}
+
+func (r *run) readHistory(ctx context.Context, version uint32, space string, key recordID, visit func(*model.Event)) error {
 	for after := new(model.Cursor); after != nil; {
 		page, err := r.Client.History(ctx, space, key.collection, key.id, version, after.Position)
-		if admin.Is(err, model.NoRecord) || admin.Is(err, model.NoCollection) {
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		for i := 0; after.Position == 0 && i < len(page.Earlier); i++ {

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ type Import struct {
 
 	// Decimal is "point" or "comma", and DateOrder "dmy" or "mdy". By default, each column's values must show which.
 	Decimal, DateOrder string
-	// Nulls are the cells that stand for no value even in a column of text. If it is nil, a cell that may be either stops the import.
+	// Nulls are the values that stand for no value even in a column of text. If it is nil, a cell that may be either stops the import.
 	Nulls []string
 	// Zone is that of times that name none. Without it, such a time is ambiguous.
 	Zone *time.Location
@@ -102,6 +103,8 @@ type run struct {
 	hasUnwritten atomic.Bool
 
 	shape *shape // of a record
+	// readings are the other ways in which an earlier import may have read the source.
+	readings func() []*run
 	// firstID is the first line of a file that has an id.
 	firstID int
 	// firstUnread is the first line that is too bad for its items to be known.
@@ -157,6 +160,7 @@ func (im *Import) Run(ctx context.Context, source Source) (Counts, error) {
 	if err != nil {
 		return Counts{}, err
 	}
+	r.hasOwnNulls, r.readings = source.hasOwnNulls, sync.OnceValue(func() []*run { return r.otherReadings(source) })
 	if !source.once {
 		if err := r.survey(source); err != nil {
 			return Counts{}, err
@@ -219,28 +223,33 @@ func (im *Import) start(ctx context.Context) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{
-		version: catalog.Version(im.Version), writer: writerPrefix + rand.Text()[:12],
-		spaces: map[string]*spaceState{}, lines: map[xxh3.Uint128]int{}, turns: map[xxh3.Uint128]int{}, awaited: map[xxh3.Uint128]bool{},
-	}
-	if r.version == nil {
+	if version := catalog.Version(im.Version); version == nil {
 		return nil, fmt.Errorf("version %d is not published", im.Version)
-	} else if all := r.version.Collections(); !slices.Contains(all, im.Collection) {
+	} else if all := version.Collections(); !slices.Contains(all, im.Collection) {
 		return nil, fmt.Errorf("version %d has no collection %q; it has %s", im.Version, im.Collection, strings.Join(all, ", "))
-	} else if table := r.version.Table(im.Collection); table != nil && table.Part != nil {
+	} else if table := version.Table(im.Collection); table != nil && table.Part != nil {
 		return nil, fmt.Errorf("%s has only some fields of another collection's records: import at a version that has them together", im.Collection)
 	} else if err := wire.CheckSpace(im.Space); err != nil && !placeholder.MatchString(im.Space) {
 		return nil, err
 	}
-	r.columns = im.newColumns(catalog.Columns(r.version, im.Collection))
-	if r.t, err = lens.New(catalog); err != nil {
+	t, err := lens.New(catalog)
+	if err != nil {
 		return nil, err
 	}
+	return im.newRun(t), nil
+}
+
+func (im *Import) newRun(t *lens.Translator) *run {
+	r := &run{
+		t: t, version: t.Catalog().Version(im.Version), writer: writerPrefix + rand.Text()[:12], readings: func() []*run { return nil },
+		spaces: map[string]*spaceState{}, lines: map[xxh3.Uint128]int{}, turns: map[xxh3.Uint128]int{}, awaited: map[xxh3.Uint128]bool{},
+	}
+	r.columns = im.newColumns(t.Catalog().Columns(r.version, im.Collection))
 	r.shape = shapeOf(r.t, r.version, im.Collection)
 	for _, path := range r.shape.paths() {
 		if r.lists[path] = r.shape.isList(path); !r.lists[path] && r.shape.fields[path].slot != nil {
 			r.slots[path] = r.shape.fields[path].slot.Def
 		}
 	}
-	return r, nil
+	return r
 }

@@ -61,6 +61,7 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 		return errUpsertNeedsID
 	} else if !hasID {
 		r.makeIDs(it, row, set, encoded)
+		r.addFormerIDs(it, row, encoded)
 	} else if it.row.id == "" {
 		return errors.New("it has no id")
 	}

@@ -92,6 +92,7 @@ func (im *Import) Propose(source Source) (string, error) {
 		return "", err
 	}
 	var fields strings.Builder
+	filler := map[string]string{} // by field
 	for _, name := range names {
 		field, kind := columns.renamed(name), possible[name][0]
 		if field == Ignore || columns.isKey(name) {
@@ -101,7 +102,11 @@ func (im *Import) Propose(source Source) (string, error) {
 		} else if !filled[name] {
 			kind = schema.String
 		}
-		fmt.Fprintf(&fields, "      %s: %s\n", plainYAML(fieldName(cmp.Or(field, name))), kind)
+		if field = fieldName(cmp.Or(field, name)); filler[field] != "" {
+			return "", fmt.Errorf("the columns %q and %q would both be the field %s: give --map '%[2]s=FIELD' or --ignore '%[2]s'", filler[field], name, field)
+		}
+		filler[field] = name
+		fmt.Fprintf(&fields, "      %s: %s\n", plainYAML(field), kind)
 	}
 	if fields.Len() == 0 {
 		return "", errors.New("the source has no rows, or no columns to make fields of")

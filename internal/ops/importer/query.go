@@ -28,7 +28,7 @@ const begin = `BEGIN READ ONLY; SET LOCAL client_encoding = 'UTF8'; SET LOCAL ex
 
 // Query reads the rows of a query, which runs once, in the database's own time zone, and can change nothing.
 func Query(ctx context.Context, url, query string) Source {
-	return Source{once: true, read: func(_ func(string) bool, yield func(Row) bool) error {
+	return Source{once: true, hasOwnNulls: true, read: func(_ func(string) bool, yield func(Row) bool) error {
 		return readQuery(ctx, url, strings.TrimRight(query, "; \t\r\n"), yield)
 	}}
 }

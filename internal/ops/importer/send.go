@@ -172,7 +172,7 @@ func (r *run) taken(ctx context.Context, space string, items []*item) (map[recor
 	asked, taken := map[string][]string{}, map[recordID]bool{}
 	for _, it := range items {
 		asked[r.Collection] = append(append(asked[r.Collection], it.row.id), it.otherIDs...)
-		for _, record := range it.listed() {
+		for _, record := range append(it.listed(), r.doubtfulReferences(it)...) {
 			asked[record.collection] = append(asked[record.collection], record.id)
 		}
 	}
@@ -203,17 +203,24 @@ func (r *run) lookUp(ctx context.Context, space *spaceState, rows []*item) error
 			return err
 		} else if err := r.lookUpRow(ctx, space, it, taken); err != nil {
 			return err
+		} else if !it.exists || len(it.differs)+len(it.claims) > 0 {
+			it.err = cmp.Or(it.err, r.checkReferences(it, taken))
 		}
 	}
-	return nil
+	return r.findDeparted(ctx, space.name, rows)
 }
 
-func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
+// takeID notes that a row is there already, if any id that it may have is taken.
+func (r *run) takeID(it *item, taken map[recordID]bool) {
 	for _, id := range append(slices.Clone(it.otherIDs), it.row.id) {
 		if taken[recordID{r.Collection, id}] {
 			it.row.id, it.exists, it.ops = id, true, nil
 		}
 	}
+}
+
+func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
+	r.takeID(it, taken)
 	if err := r.readRecord(ctx, space, it); err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type Source struct {
 	read func(isColumn func(string) bool, yield func(Row) bool) error
 	// once says that the source is not read ahead of the import.
 	once bool
+	// hasOwnNulls says that no word stands for a null unless a flag names it, and hasCells that every value is a cell.
+	hasOwnNulls, hasCells bool
 }
 
 // A Row is one line of a file, or one row of a query.
@@ -44,6 +46,8 @@ type Row struct {
 	titles int
 	// commaIsCommon says that the file's separator is one that goes with decimal commas.
 	commaIsCommon bool
+	// isBare says that the file has no quoting, so it could only hold a line break as an escape.
+	isBare bool
 }
 
 // A Column has a kind if the source knows it.

@@ -39,6 +39,9 @@ type survey struct {
 	otherIDs bool
 	// summary is the first row that may be no record.
 	summary error
+	// escape is the first cell that may have an escape, and hasBackslash says that some backslash cannot be one.
+	escape       example
+	hasBackslash bool
 }
 
 // survey reads a whole source before anything is written. It settles how each column is spelled, or says why it cannot.
@@ -53,7 +56,7 @@ func (r *run) survey(source Source) error {
 		}
 		return failure == nil
 	})
-	return cmp.Or(failure, err, r.checkFlags(), s.settleSpellings(), s.settleNulls(), s.checkIDs(), s.checkLast(last, isSpaced))
+	return cmp.Or(failure, err, r.checkFlags(), s.checkEscapes(), s.settleSpellings(), s.settleNulls(), s.checkIDs(), s.checkLast(last, isSpaced))
 }
 
 func (s *survey) add(row Row) error {
@@ -72,6 +75,9 @@ func (s *survey) add(row Row) error {
 			continue
 		}
 		found := example{row.Line, column, strings.TrimSpace(text)}
+		if row.isBare && text != `\N` && strings.Contains(text, `\`) {
+			s.escape, s.hasBackslash = cmp.Or(s.escape, found), s.hasBackslash || !escaped.MatchString(text)
+		}
 		if t.isID {
 			s.firstID = cmp.Or(s.firstID, row.Line)
 		}
@@ -154,6 +160,16 @@ func (s *survey) settleNulls() error {
 	return nil
 }
 
+// escaped matches a cell in which every backslash is an escape that PostgreSQL or MySQL writes.
+var escaped = regexp.MustCompile(`^([^\\]|\\[\\bfnrtv0])*$`)
+
+func (s *survey) checkEscapes() error {
+	if s.escape.line > 0 && !s.hasBackslash {
+		return fmt.Errorf("%v: the backslashes of %.60s may be a database's escapes: export the table as CSV, or give --format quoted-tsv if they are plain text", s.escape, s.escape.text)
+	}
+	return nil
+}
+
 // floatID matches a whole number that a data frame has written as a fraction. As an id, it would double the record.
 var floatID = regexp.MustCompile(`^\d+[.,]0$`)
 
@@ -179,6 +195,15 @@ func (s *survey) checkLast(row Row, isSpaced bool) error {
 	return nil
 }
 
+// unitSigns matches what a spreadsheet's formats put beside a number.
+var unitSigns = regexp.MustCompile(`[%\p{Sc}]`)
+
+// isFigure reports whether a cell could be the sum of a column, or say that it has none.
+func isFigure(text string) bool {
+	text = strings.TrimSpace(unitSigns.ReplaceAllString(text, ""))
+	return text == "" || text == "-" || decimalMarks.readings(text) != [2]string{}
+}
+
 // checkTotals refuses a row of a label and numbers. One with an id of its own is a record, unless it is the last.
 func (s *survey) checkTotals(row Row, isLast bool) error {
 	labels := 0
@@ -187,7 +212,7 @@ func (s *survey) checkTotals(row Row, isLast bool) error {
 			return nil
 		} else if totalLabel.MatchString(string(text)) {
 			labels++
-		} else if decimalMarks.readings(strings.TrimSpace(string(text))) == [2]string{} || !isLast && s.isID(column) {
+		} else if !isFigure(string(text)) || !isLast && s.isID(column) {
 			return nil
 		}
 	}

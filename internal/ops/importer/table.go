@@ -140,7 +140,7 @@ func (l layout) columns() (columns []Column) {
 
 // Rows reads a file that has a header. An empty cell is left out of its row.
 func (t Table) Rows(file *File) Source {
-	return Source{read: func(isColumn func(string) bool, yield func(Row) bool) error {
+	return Source{hasCells: true, read: func(isColumn func(string) bool, yield func(Row) bool) error {
 		l, err := t.findLayout(file, isColumn)
 		if err != nil {
 			return err
@@ -165,6 +165,7 @@ func (t Table) Rows(file *File) Source {
 				continue
 			}
 			row := rowOf(columns, found)
+			row.isBare = in.bare
 			if row.Progress, row.titles, row.commaIsCommon = in.progress(), len(l.titles), l.separator != ","; !yield(row) {
 				break
 			}

@@ -90,3 +90,20 @@ func TestADatabasesOwnSettingsChangeNoValue(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestOnlyAFlagMakesANullOfADatabasesValue(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "")
+	must.Get(o.client.Publish(t.Context(), model.File{
+		Name: "001.yaml", Source: "version: 1\nsteps: [{create: jobs, fields: {permit: {type: enum, values: [granted], default: granted}, gas: {type: number, default: 0}}}]",
+	}))
+	im := importer.Import{Client: o.client, Version: 1, Collection: "jobs", Space: "north:a"}
+	source := importer.Query(t.Context(), o.url, "SELECT * FROM (VALUES (1, 'none', 5::float8), (2, 'granted', 'NaN')) v(id, permit, gas)")
+	if got := must.Get(im.Run(t.Context(), source)); got != (importer.Counts{Bad: 2}) {
+		t.Errorf("with no flag: %+v", got)
+	}
+	im.Nulls = []string{"none", "NaN"}
+	if got := must.Get(im.Run(t.Context(), source)); got != (importer.Counts{Imported: 2}) {
+		t.Errorf("with the flag: %+v", got)
+	}
+}

@@ -1,0 +1,76 @@
+package importer
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+)
+
+// historiesAtOnce is how many histories are read side by side in each space.
+const historiesAtOnce = 4
+
+// findDeparted finds the rows whose items have left the space. A space does not remember the ids of an array's items,
+// so the record that each new row names is asked instead.
+func (r *run) findDeparted(ctx context.Context, space string, rows []*item) error {
+	if r.shape.source == nil {
+		return nil
+	}
+	byHolder := map[string][]*item{}
+	for _, it := range rows {
+		if holder, _ := it.row.values[r.shape.source.Parent].(string); holder != "" && !it.exists && it.err == nil {
+			byHolder[holder] = append(byHolder[holder], it)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(historiesAtOnce)
+	for holder, rows := range byHolder {
+		group.Go(func() error {
+			departed, err := r.departedFrom(ctx, space, holder, rows)
+			for _, it := range rows {
+				r.takeID(it, departed)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// departedFrom returns the items that a record has given to others, or else those of some rows that it has taken to another space.
+func (r *run) departedFrom(ctx context.Context, space, holder string, rows []*item) (map[recordID]bool, error) {
+	key, departed := recordID{r.version.Sources(r.Collection)[0].Name, holder}, map[recordID]bool{}
+	for visited := map[string]bool{}; !visited[space]; {
+		visited[space] = true
+		err := r.readHistory(ctx, r.Version, space, key, func(event *model.Event) {
+			if to := event.Written.Set[r.shape.source.Parent]; event.Written.Collection == r.Collection && to != nil && to != holder {
+				departed[recordID{r.Collection, event.Written.ID}] = true
+			}
+		})
+		if problem, is := errors.AsType[*model.Problem](err); is && problem.MovedTo != "" {
+			space = problem.MovedTo
+			departed, err = r.heldBy(ctx, space, holder, rows)
+		}
+		if admin.Is(err, model.NoRecord) || admin.Is(err, model.NoCollection) || admin.Is(err, model.Forbidden) { // the shard judges the rows
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return departed, nil
+}
+
+// heldBy returns the items of some rows that a record has. Another record's item with such an id is no row's.
+func (r *run) heldBy(ctx context.Context, space, holder string, rows []*item) (map[recordID]bool, error) {
+	held, err := r.taken(ctx, space, rows)
+	for key := range held {
+		stored, _, err := r.Client.Record(ctx, space, key.collection, key.id, r.Version)
+		if err != nil {
+			return nil, err
+		}
+		held[key] = stored[r.shape.source.Parent] == holder
+	}
+	return held, err
+}
