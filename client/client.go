@@ -34,6 +34,9 @@ import (
 // ErrClosed is returned by a client that has been closed.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrUpgradeRequired is returned by [Client.Sync] if the app's version is retired, or its client is too old. Its edits stay queued.
+var ErrUpgradeRequired = errors.New("the app must be upgraded before it can sync")
+
 // Config is what an app gives [Open].
 type Config struct {
 	Network session.Network
@@ -207,6 +210,7 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
+	go c.cancelIfRefused(ctx, cancel)
 	for {
 		requeues := locked(c, &c.requeues)
 		for _, edit := range c.Pending() {
@@ -226,6 +230,20 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 			return err
 		} else if locked(c, &c.requeues) == requeues {
 			return cmp.Or(c.awaitHeld(ctx), c.askAboutErasures(ctx), finish())
+		}
+	}
+}
+
+// cancelIfRefused ends a wait that only an upgrade of the app could satisfy.
+func (c *Client) cancelIfRefused(ctx context.Context, cancel context.CancelCauseFunc) {
+	for ctx.Err() == nil {
+		changed := c.Changed()
+		if status := c.Status(); status.State == session.UpgradeRequired {
+			cancel(errors.Join(ErrUpgradeRequired, status.Err))
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
 	}
 }

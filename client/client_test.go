@@ -398,6 +398,9 @@ func retiredUntilUpgraded(w *world) {
 	must.Get(admin.New(w.url, "").Retire(w.ctx, 1))
 	c.Connect()
 	w.await(c, session.UpgradeRequired)
+	if err := c.Sync(w.ctx); !errors.Is(err, client.ErrUpgradeRequired) {
+		w.Fatalf("Sync returned %v", err)
+	}
 	must.Get(0, c.Close())
 
 	var applied atomic.Int64

@@ -1489,6 +1489,8 @@ A file says so if its bug is still open.
 - [An import replaced good references with spoiled ones](spoiled-reference-is-imported.md)
 - [A row of totals with a percentage became a record](totals-row-with-a-percentage-is-imported.md)
 - [A database's value was stored as the field's default](typed-value-from-postgres-becomes-the-default.md)
+- [Go's `Sync` waited for ever on a retired version](go-sync-waits-for-ever-on-a-retired-version.md)
+- [A moved record's history starts at its arrival](moved-records-history-starts-at-its-arrival.md)
 
 ## Limits
 
