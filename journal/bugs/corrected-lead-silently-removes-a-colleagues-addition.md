@@ -4,10 +4,10 @@
 
 **How it showed.** An old app cleared the lead, picked Cy, and corrected that to Di. Bo had appended Cy unseen, and that was lost with no conflict.
 
-**Cause.** By reading, `refill` skips an equal value, so her next write replaces his item.
+**Cause.** `refill` skipped a value that equalled the item which had moved up. The two became one item, so her next write replaced his.
 
-**Fix.** None yet, and none was tried.
+**Fix.** That exception is gone, and her item always goes before his. To keep one item and part the two at her next write was rejected by reasoning: once she has synced, nothing says that she takes Cy for her own.
 
-**Test.** None yet.
+**Test.** "An old app clears the first item" in [wrap.yaml](../../spec/vectors/lenses/wrap.yaml) has two stories that fail without the fix. Only the server merges, so they cover both clients.
 
-**Cost.** None.
+**Cost.** If she does not correct it, the crew is [Cy, Cy].

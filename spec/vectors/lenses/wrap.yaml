@@ -178,6 +178,18 @@ vectors:
     - bo v1 updates: {lead: Di}
     - conflicts: []
     - v2 reads: {crew: [Di, Cy]}
+  a new first item that equals the added one can be corrected:
+    - ana v2 updates: {crew: [Al, Cy]}
+    - bo v1 updates: {lead: Cy}
+    - bo v1 updates: {lead: Di}
+    - conflicts: []
+    - v2 reads: {crew: [Di, Cy]}
+  it can be cleared too:
+    - ana v2 updates: {crew: [Al, Cy]}
+    - bo v1 updates: {lead: Cy}
+    - bo v1 updates: {lead: null}
+    - conflicts: []
+    - v2 reads: {crew: [Cy]}
   an addition is no conflict if a newer app has emptied the array:
     - v2 updates: {crew: [Ed]}
     - di goes offline
