@@ -52,3 +52,19 @@ test("a create in a union returns the id under which its record shows", async ()
   const mail = await contacts.create({ id: "7", kind: "mails", who: "Bo" });
   expect([call, mail].map(({ id }) => contacts.get(id).who)).toEqual(["Ada", "Bo"]);
 });
+
+test("a search may name a list that has no text", async () => {
+  const { jobs } = await appAfter("{add: jobs.days, type: list, of: date}");
+  await jobs.update("j", { days: ["2020-01-01"] });
+  expect(ids(await search(jobs, "open", { fields: ["status", "days"] }))).toEqual(["j"]);
+});
+
+test("an unwrapped reference is searched only if it is named", async () => {
+  const { jobs, people } = await appAfter(`
+    {create: people, fields: {name: string}},
+    {add: jobs.team, type: list, of: {who: {type: ref, to: people}}}, {unwrap: jobs.team, field: who, into: boss}`);
+  await people.create({ id: "okafor" });
+  await jobs.update("j", { boss: "okafor" });
+  expect(await search(jobs, "okafor")).toEqual([]);
+  expect(ids(await search(jobs, "okafor", { fields: ["boss"] }))).toEqual(["j"]);
+});

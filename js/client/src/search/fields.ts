@@ -18,23 +18,27 @@ const whole = (value: unknown) => (value === null || value === undefined ? [] : 
 export function textFields(shape: Shape, paths?: readonly string[]): TextField[] {
   if (paths && !(Array.isArray(paths) && paths.length > 0))
     throw invalid("`fields` must be a list of at least one field");
-  const { link, position, source, refs = [] } = shape;
-  const ties = [link?.slot, position, ...refs.map(({ slot }) => slot)].filter(Boolean);
   const chosen = paths ?? [
-    ...shape.fields
-      .filter(({ def, slot }) => hasText(def.type) && !ties.includes(slot))
-      .map(({ path }) => path)
-      .filter((path) => path !== source?.parent && path !== source?.position),
+    ...ownTexts(shape),
     // To the app, a list in another form is an array or a single value.
     ...shape.lists.filter((child) => child.list!.form && holdsText(child)).map(pathOf),
   ];
   return [...new Set(chosen)].sort().map((path) => textField(shape, path));
 }
 
+function ownTexts({ fields, link, position, source, refs = [] }: Shape): string[] {
+  const ties = [link?.slot, position, ...refs.map(({ slot }) => slot)].filter(Boolean);
+  return fields
+    .filter(({ def, slot }) => hasText(def.type) && !ties.includes(slot))
+    .map(({ path }) => path)
+    .filter((path) => path !== source?.parent && path !== source?.position);
+}
+
 function textField(shape: Shape, path: string): TextField {
   const type = shape.fields.find((field) => field.path === path)?.def.type;
   if (path === "id" || type?.kind === "int") return { path, texts: whole };
-  if (type && hasText(type)) return { path, texts: (value) => textsIn(value, type) };
+  if (type && (hasText(type) || shape.list?.scalar))
+    return { path, texts: (value) => textsIn(value, type) };
   if (type) throw invalid(`"${path}" has no text to search`);
   const child = shape.lists.find((each) => pathOf(each) === path);
   if (!child) throw invalid(`${shape.name} has no field "${path}"`);
@@ -53,8 +57,8 @@ function textField(shape: Shape, path: string): TextField {
 
 const pathOf = ({ list }: Shape) => list!.path;
 
-const holdsText = ({ fields, lists }: Shape): boolean =>
-  fields.some(({ def }) => hasText(def.type)) || lists.some(holdsText);
+const holdsText = (shape: Shape): boolean =>
+  ownTexts(shape).length > 0 || shape.lists.some(holdsText);
 
 function hasText({ kind, of, fields = {} }: Type): boolean {
   if (kind === "string" || kind === "enum" || kind === "json") return true;
