@@ -4,10 +4,10 @@
 
 **How it showed.** A form added an entry with its own id, was restored after a relaunch, and cleared a field of it. The field kept its value.
 
-**Cause.** By reading, `unseen` in the SDK takes null for the base of every field.
+**Cause.** The SDK took null for the base of every field of that entry, so null was no change.
 
-**Fix.** None yet, and none was tried.
+**Fix.** A value that this device has written is the base. The op claims to have seen the entry only as it was made, so to undo a later change is a conflict. If a colleague has written the field since, a null still leaves his value alone, since nothing says that the form ever had another.
 
-**Test.** None yet.
+**Test.** [restored-forms.test.js](../../lab/bugs/restored-forms.test.js) fails without the fix. The Go client did not have the bug, as [resaves_test.go](../../client/resaves_test.go) shows.
 
-**Cost.** None.
+**Cost.** A user can have a conflict with her own change to that entry.

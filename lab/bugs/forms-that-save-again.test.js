@@ -1,7 +1,7 @@
 // Promised (docs/sdk.md): a form's later save writes what its user has changed, and nothing else, or says that it has not.
 import assert from "node:assert/strict";
 import { open } from "../../js/client/dist/index.js";
-import { SPACE, story, World } from "./world.js";
+import { knownBug, SPACE, story, World } from "./world.js";
 
 const ITEM = "{name: string, qty: int, safe: bool}";
 
@@ -134,3 +134,48 @@ story("two tabs that write a text at once each show both changes", async (t) => 
   await w.until(() => [ana.db, other].every(({ pending }) => pending.length === 2));
   for (const tab of tabs) assert.equal(tab.get("j").notes, "z a b c d");
 });
+
+/** Each has a field's type, and makes one of its items. */
+const KINDS = {
+  "a list": [`{type: list, of: ${ITEM}}`, (name) => ({ name })],
+  "a list of texts": ["{type: list, of: string}", String],
+  "an array": [`{type: array, of: ${ITEM}}`, (name) => ({ name })],
+  "an array of texts": ["{type: array, of: string}", String],
+  "a set": ["{type: array, of: string, merge: set}", String],
+  "a merged list": ["{type: array, of: string, merge: list}", String],
+};
+for (const [name, [type, item]] of Object.entries(KINDS))
+  story(`saves from one record leave ${name} as the last one has it, or say so`, async () => {
+    const w = await World.start([`{create: jobs, fields: {notes: string, items: ${type}}}`]);
+    const ana = await w.device(1);
+    // Each letter is an item, and a save with a mark changes the notes too.
+    for (const saves of ["a b", "a a! !", "ab a", "a ab b!", "a ! a!", "a b ab!"]) {
+      const { id } = await ana.s.jobs.create({ items: [] });
+      const shown = ana.s.jobs.get(id);
+      for (const [i, save] of saves.split(" ").entries()) {
+        const names = [...save.replace("!", "")];
+        const values = { items: names.map(item), ...(save.endsWith("!") && { notes: `${i}` }) };
+        const { code } = await ana.s.jobs.update(shown, values).catch((error) => error);
+        if (code === "invalid" && !values.notes) break;
+        for (const edit of ana.db.rejected) await edit.retry();
+        await ana.sync();
+        const result = ana.s.jobs.get(id).items.map((each) => each.name ?? each);
+        assert.deepEqual(result.sort(), names, `save ${i} of "${saves}" leaves ${result}`);
+      }
+    }
+  });
+
+knownBug(
+  "a form that is restored with its first record adds its item once",
+  /doubled/,
+  async () => {
+    const { ana } = await crew({});
+    const shown = structuredClone(ana.s.jobs.get("j"));
+    for (let i = 0; i < 2; i++) {
+      await ana.s.jobs.update(shown, { list: [{ name: "Valve" }] });
+      await ana.launch();
+    }
+    await ana.sync();
+    assert.notEqual(ana.s.jobs.get("j").list.length, 2, "it is doubled");
+  },
+);

@@ -123,8 +123,8 @@ story("a second save that may take a value back keeps that part as a rejected ed
   const { w, ana, bo } = await crew([PHOTOS], { notes: "Open" });
   const shown = ana.s.jobs.get("j");
   await ana.s.jobs.update(shown, { ...shown, notes: "Isolated" });
-  for (const url of ["a.jpg", "b.jpg"])
-    await ana.s.jobs.update(shown, { ...shown, photos: [{ url }] });
+  for (const urls of [["a.jpg"], ["a.jpg", "b.jpg"]])
+    await ana.s.jobs.update(shown, { ...shown, photos: urls.map((url) => ({ url })) });
   await w.settle();
   await ana.launch();
   assert.deepEqual(

@@ -147,13 +147,13 @@ func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []NamedO
 	key, src := Key{w.Slot, n.ID}, d.holding(w.shape, n.ID)
 	r, was := src.Record(w.Slot, n.ID), d.wholeLists().bases[key]
 	if n.Base = was.fields; was.fields == nil && r.Deleted() {
-		return []NamedOp{{Op: Restore.String(), Collection: w.Name, ID: n.ID}, n}
+		return []NamedOp{{Op: Restore.String(), Collection: w.Name, ID: n.ID, missed: d.missedByForm(w, r)}, n}
 	} else if was.fields == nil && d.recalls(key) {
 		was.parent = r.Text(w.Link.Slot)
 		was.fields, _ = d.document(w.shape, subject{n.ID, r, src})
 	}
 	if was.fields == nil || !r.Exists() {
-		n.Base = nil
+		n.Base, n.missed = nil, d.missedByForm(w, r)
 		return []NamedOp{n}
 	}
 	n.Op, n.Set, n.inCreate = Update.String(), w.changes(was.fields, "", fields), true
@@ -163,4 +163,23 @@ func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []NamedO
 		n.missed = []Exception{{Slot: w.Link.Slot}}
 	}
 	return []NamedOp{n}
+}
+
+// missedByForm returns the slots of an entry that a colleague may have written since a form was opened. The form's base lacks the
+// entry, which it may have added itself before a relaunch.
+func (d *draft) missedByForm(w *wholeList, r *Record) (missed []Exception) {
+	if d.Program || w.base == nil || d.opening == nil || !r.Exists() || r.Text(w.Link.Slot) != w.parent {
+		return nil
+	}
+	for _, c := range r.withOwnCells().Cells {
+		if c.Author == d.Device || c.Position >= PendingPosition || !d.opening.IsUndated && c.Position <= d.opening.Cursor.Position {
+			continue
+		}
+		for set := range c.All {
+			if x := (Exception{Slot: set.Slot}); !slices.Contains(missed, x) {
+				missed = append(missed, x)
+			}
+		}
+	}
+	return missed
 }

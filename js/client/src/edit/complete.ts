@@ -39,6 +39,8 @@ export interface Intent extends FormWrites {
   wholeCopy?: boolean;
   /** It deletes an entry again, only so that the loss of its hidden values is a conflict. */
   doubts?: boolean;
+  /** It restores an entry, and its author may not have seen the removal. */
+  isUnaware?: boolean;
   /** The objects that a draft has put in other places. */
   carried?: object[];
   /**
@@ -192,12 +194,14 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   const touched = move ? [{ slot: move.slot, value: null }] : writes;
   sight.saw(basis, isDelete ? undefined : touched);
   noteUnseen(view, sight, intent);
+  if (shown?.seenUpTo) sight.sawOnlyBefore(shown.seenUpTo);
   for (const write of writes)
     if (shown?.isGuess || losesHiddenEntry(view, shape, id, write, intent.carried))
       sight.sawNothingOf(write.slot);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
-  if (kindOf(intent) === "restore" && shown?.stale?.length) sight.sawNothingOf(DELETED);
+  if (kindOf(intent) === "restore" && (intent.isUnaware || shown?.stale?.length))
+    sight.sawNothingOf(DELETED);
   for (const { slot } of intent.redo ? writes : []) sight.sawOnlyBase(slot);
   if (move)
     sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });

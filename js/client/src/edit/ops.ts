@@ -3,13 +3,14 @@
 // Ops name only the slots and the entries that changed. That is all it takes for a write to leave
 // alone what its version cannot see: hidden fields, and entries that it has not heard of yet.
 
-import { equal, put, valueAt } from "../base/data.js";
+import { equal, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { newId } from "../base/random.js";
 import { compareText } from "../expr/index.js";
 import { bornKey, checkValue, DELETED, entriesOf, isDeleted, makeDiff } from "../lens/index.js";
 import { MAX_OPS, meets, text, visible, zero } from "../lens/index.js";
 import type {
+  Cursor,
   Fields,
   Shape,
   ShapeField,
@@ -23,7 +24,6 @@ import { restated } from "./restated.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { guessesIn, type Basis } from "../replica/sight.js";
 import { device } from "../store/layout.js";
-import { rewrittenIn } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Intent } from "./complete.js";
 import { mayBeCopyOf } from "./copies.js";
@@ -33,6 +33,7 @@ import { identify, withAdded, type Origins } from "./identity.js";
 import { match, matchChanged } from "./match.js";
 import { Memo } from "./memo.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
+import { savedBefore, unseenEntry } from "./restored.js";
 import { after, baseIn, checkNames } from "./saved.js";
 import { asEntries, asShown, type Shown } from "./shown.js";
 
@@ -40,6 +41,8 @@ import { asEntries, asShown, type Shown } from "./shown.js";
 export interface Manner extends Origins {
   /** They are a form's, whose record may have changed since it was shown. */
   form?: boolean;
+  /** How far the device had read when that was opened, if it knows. */
+  opened?: Cursor;
 }
 
 /** By the view of a record and the name of a list, the entries that saves from that view have added. */
@@ -291,7 +294,7 @@ export class OpBuilder {
     // A plain value that has gone has no id, so to change it is to add another.
     if (first && !first.id && !mayBeCopyOf(shape, wanted, first.fields)) first = undefined;
     const [unseen] = first ? [] : entriesOf(shape, parent, this.view);
-    if (unseen) first = this.unseen(shape, unseen.id);
+    if (unseen) first = unseenEntry(this.view, shape, this.present(shape, unseen.id));
     if (first) return [this.update(shape, first, wanted)];
     let id = `${parent}~${shape.slot}`;
     for (let n = 1; this.view.record(shape.slot, id).born; n++) id = `${parent}~${shape.slot}-${n}`;
@@ -300,35 +303,6 @@ export class OpBuilder {
       saved.push(this.add(shape, parent, { ...wanted, id: wanted.id ?? id }, [])),
     );
     return saved;
-  }
-
-  /** Returns a present entry as a form sees it that has none of its values but the `known`. */
-  private unseen(shape: Shape, id: string, known: Fields = {}): Shown {
-    const nulls = Object.fromEntries(shape.fields.map(({ keys }) => [keys[0], null]));
-    const shown = asShown(this.view, shape, this.present(shape, id), { ...nulls, ...known });
-    // The form's own cursor is from before the entry was made.
-    const basis = shown.basis as Basis;
-    return { ...shown, basis: { ...basis, cursor: basis.cursor ?? this.view.cursor } };
-  }
-
-  /** Returns an entry that a restored form has added before. Its figures in sums have been counted. */
-  private savedBefore(shape: Shape, id: string, wanted: Fields): Shown {
-    const { reader, version } = this.view.lenses;
-    const rewritten = rewrittenIn(this.view.record(shape.slot, id));
-    const sums: Fields = {};
-    for (const { slot, keys, path } of shape.fields) {
-      if (reader.rules.of(slot, version) !== "sum") continue;
-      const figure = valueAt(this.present(shape, id).fields, keys) as Value;
-      if (
-        (valueAt(wanted, keys) ?? figure) !== figure &&
-        rewritten.some((each) => reader.marks(each, slot))
-      )
-        throw invalid(
-          `${shape.name} "${id}" has been saved before, and its ${path} has changed since`,
-        );
-      put(sums, keys, figure);
-    }
-    return this.unseen(shape, id, sums);
   }
 
   private list(shape: Shape, parent: Shown, seen: Shown[], wanted: Fields[]): Shown[] {
@@ -342,7 +316,7 @@ export class OpBuilder {
       const isHere =
         text(record, shape.link!.slot) === parent.id && visible(shape, id, record, this.view);
       if (isHere && !matches.some((each) => each?.id === id))
-        matches[i] = this.savedBefore(shape, id, wanted[i]);
+        matches[i] = savedBefore(this.view, shape, this.present(shape, id), wanted[i]);
     }
     matchChanged(shape, seen, wanted, matches, this.unnamed);
     const kept = new Set(matches);
@@ -462,12 +436,12 @@ export class OpBuilder {
     const live = { ...record, cells: record.cells.filter(({ slot }) => slot !== DELETED) };
     const shown = this.takenOut.get(keyOf(shape, id));
     // An entry that a colleague has removed from another record stays there.
-    const { author } = record.cells.findLast(({ slot }) => slot === DELETED)?.stamp ?? {};
-    const mayReturn =
-      shown ||
-      text(record, shape.link!.slot) === parent ||
-      !author ||
-      author === device(this.view.rows).author;
+    const { author, position } = record.cells.findLast(({ slot }) => slot === DELETED)?.stamp ?? {};
+    const isOwn = !author || author === device(this.view.rows).author;
+    const mayReturn = shown || text(record, shape.link!.slot) === parent || isOwn;
+    // A restored form may have added it before a colleague removed it.
+    const { form, opened } = this.manner;
+    const isUnaware = form && !shown && !isOwn && position! > (opened?.position ?? 0);
     if (
       first &&
       (this.isLeaving(shape, id) ||
@@ -475,7 +449,7 @@ export class OpBuilder {
     )
       this.removed.delete(keyOf(shape, id));
     else if (first && isDeleted(record) && mayReturn && visible(shape, id, live, this.view))
-      this.intents.push({ ...deletion(shape, id, false), shown });
+      this.intents.push({ ...deletion(shape, id, false), shown, isUnaware });
     else {
       const copy = newId();
       this.copies.set(keyOf(shape, id), copy);

@@ -16,7 +16,7 @@ import { OpBuilder, type Copies, type Manner } from "./ops.js";
 import type { Repeat } from "./repeats.js";
 import { withLists } from "./saved.js";
 import { findForm, type Save, type Shown } from "./shown.js";
-import { takenBack } from "./taken-back.js";
+import { itemsOf, takenBack, without } from "./taken-back.js";
 import { ageOf } from "./unseen.js";
 
 /** The edit that is being made. To call it adds ops, and returns what they do to each record. */
@@ -48,6 +48,8 @@ type SavedPath = [keys: readonly string[], saved: Document];
  */
 const savedPaths = new Memo<SavedPath>();
 const withheld = new Memo<unknown>();
+/** By that record and a path, the items that a save has added and a later one has left out. */
+const leftOut = new Memo<unknown>();
 
 export const SAVED_BEFORE =
   "a save from this record has changed it, so pass the values that were saved in its place";
@@ -109,37 +111,68 @@ export class RecordWriter {
         /set|text/.test(reader.rules.of(slot, version) ?? ""),
     );
     const saved = this.saveFrom(shown, values, manner, { opening, last, wholeCopy });
-    for (const path of earlier)
-      if (isUnmet(path[0])) this.withholdTakenBack(path, shown, values, changed.includes(path[0]));
-    for (const keys of saved ? changed : [])
-      savedPaths.add(form, shown.fields, [keys, saved!], () => !this.write.hasFailed);
+    const doubted = [...earlier].filter(
+      (path) =>
+        given.includes(path[0]) &&
+        this.withholdTakenBack(path, form, shown, values, changed.includes(path[0])),
+    );
+    // There is no edit beside which to list them.
+    if (!saved && doubted.length > 0) throw invalid(SAVED_BEFORE);
+    // A save that only repeats an addition has written nothing there.
+    for (const keys of changed)
+      if (saved && !isCopiedAt(shape, keys, saved.fields, shown.fields))
+        savedPaths.add(form, shown.fields, [keys, saved], () => !this.write.hasFailed);
   }
 
   /** Withholds what a form's values take back of an earlier save, at a path in which they may have changed something else. */
   private withholdTakenBack(
     [keys, saved]: SavedPath,
+    form: object,
     shown: Shown,
     values: unknown,
     hasChanged: boolean,
-  ): void {
+  ): boolean {
     const { reader, version } = this.view.lenses;
     const field = this.shape.fields.find((each) => each.keys === keys);
     const isOneValue = field && !field.node.hasIds && !reader.rules.of(field.slot, version);
-    const [was, first, last] = [shown.fields, saved.fields, values].map((v) => valueAt(v, keys));
-    const [whole, part]: Fields[] = [{}, {}];
-    put(whole, keys, last as Value);
-    put(part, keys, (hasChanged ? takenBack(was, first, last) : last) as Value);
-    if (isCopiedAt(this.shape, keys, part, saved.fields)) return;
+    const present = this.view.document(this.shape, saved.id);
+    if (!present) return false;
+    const [was, first, last, now] = [shown.fields, saved.fields, values, present.fields].map((v) =>
+      valueAt(v, keys),
+    );
+    const only = (value: unknown, fields: Fields = {}) => (
+      put(fields, keys, value as Value),
+      fields
+    );
+    // Such an item counts as added once, although a retry may have removed it.
+    const missing = without(last, now);
+    const addedAgain = without(missing, without(missing, leftOut.of(form, keys)));
+    const dropped = without(without(first, was), last);
+    for (const item of dropped) leftOut.add(form, keys, item, () => !this.write.hasFailed);
+    if (isCopiedAt(this.shape, keys, values, present.fields)) {
+      const merged = [...without(last, without(was, first)), ...dropped];
+      if (!isOneValue || !hasChanged || equal(merged, itemsOf(last))) return false;
+      // This array shows as it was saved, but the server will merge the two saves.
+      const fields = only(merged, detach(present.fields) as Fields);
+      return this.withhold({ ...present, fields }, only(last));
+    }
+    const isBack =
+      addedAgain.length > 0 && this.withhold(present, only([...itemsOf(now), ...addedAgain]));
+    const part = only(hasChanged ? takenBack(was, first, last, now) : last);
+    if (isCopiedAt(this.shape, keys, part, saved.fields)) return isBack;
     // A write of one value from the earlier save would replace this save's.
-    if (isOneValue && hasChanged) this.withhold(this.present(saved.id), whole);
-    else this.withhold(saved, part);
+    return (
+      (isOneValue && hasChanged
+        ? this.withhold(present, only(last))
+        : this.withhold(saved, part)) || isBack
+    );
   }
 
-  /** Withholds, once, the values that a form would write if it had gone on from an earlier save. */
-  withhold(saved: Document, doubted: Fields, manner: Manner = {}): void {
+  /** Withholds, once, the values that a form would write if it had gone on from an earlier save. It reports whether there are any. */
+  withhold(saved: Document, doubted: Fields, manner: Manner = {}): boolean {
     const { view, write } = this;
     const text = JSON.stringify(doubted);
-    if (withheld.of(saved, text).length > 0) return;
+    if (withheld.of(saved, text).length > 0) return false;
     withheld.add(saved, text, true, () => !write.hasFailed);
     const builder = new OpBuilder(view, {
       ...this.originsOf(saved.id),
@@ -153,12 +186,9 @@ export class RecordWriter {
     const isLive = (intent: Intent) =>
       !intent.shown ||
       visible(intent.shape, intent.id, view.record(intent.shape.slot, intent.id), view);
-    write.withhold(
-      builder
-        .finish()
-        .filter(isLive)
-        .map((intent) => ({ ...intent, ...form })),
-    );
+    const intents = builder.finish().filter(isLive);
+    write.withhold(intents.map((intent) => ({ ...intent, ...form })));
+    return intents.length > 0;
   }
 
   /** Compares some values with the document that was on show. With no opening, that is the present one. */
@@ -174,7 +204,7 @@ export class RecordWriter {
     const [takenOut, unnamed] = [new Map(last?.takenOut), new Set(last?.unnamed)];
     let saved!: Shown;
     const parts = this.build(
-      { ...manner, form: true },
+      { ...manner, form: true, opened: opening ? opening.cursor : cursor },
       (builder) => {
         Object.assign(builder, { takenOut, unnamed });
         saved = builder.update(shape, shown, values);
