@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -56,6 +57,7 @@ func (c *Client) retryAllowed() error {
 	err := c.update(func() error {
 		allowed := c.editsWhere(isAllowed)
 		replaced, restsOn := chainsOfFigures(c.translator, allowed)
+		maps.Copy(replaced, enteredAgain(c.translator, allowed, c.queue))
 		for _, e := range allowed {
 			undoes := func(later *Edit) bool {
 				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && mayUndo(c.translator, e, later)
@@ -106,6 +108,35 @@ func chainsOfFigures(t *lens.Translator, edits []*Edit) (replaced map[*Edit]bool
 		}
 	}
 	return replaced, restsOn
+}
+
+// enteredAgain returns the rejected edits with an item that their user added again once it had left the screen.
+func enteredAgain(t *lens.Translator, rejected, queue []*Edit) map[*Edit]bool {
+	if len(rejected) == 0 {
+		return nil
+	}
+	found, addedAfter := map[*Edit]bool{}, map[[2]string]uint64{}
+	for _, e := range slices.Concat(rejected, queue) {
+		for _, item := range t.Additions(e.Version, e.edit.Ops) {
+			if key := [2]string{e.Space, item}; e.edit.Ops[0].Again == nil {
+				addedAfter[key] = max(addedAfter[key], e.notes.LastForbidden)
+			}
+		}
+	}
+	for _, e := range rejected {
+		isRepeated := func(item string) bool { return addedAfter[[2]string{e.Space, item}] >= e.id }
+		if slices.ContainsFunc(t.Additions(e.Version, e.edit.Ops), isRepeated) {
+			found[e] = true
+		}
+	}
+	return found
+}
+
+func (c *Client) noteForbidden(e *Edit) {
+	if v := e.edit.Verdict; v != nil && v.Code == lens.Forbidden {
+		s := c.space(e.Space)
+		s.lastForbidden = max(s.lastForbidden, e.id)
+	}
 }
 
 // mayUndo reports whether an edit may undo a later one. Two versions may keep one field in different slots.

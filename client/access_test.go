@@ -120,3 +120,30 @@ func TestOnlyAnEditToTheSameFieldKeepsAForbiddenOneFromBeingRetried(t *testing.T
 	shows(t, c.Space(here), "used", 5.0)
 	shows(t, c.Space(here), "state", "done")
 }
+
+func TestAnItemThatWasEnteredAgainIsSentAgainOnce(t *testing.T) {
+	for field, item := range map[string]any{"due": fields{"text": "Seal"}, "steps": fields{"text": "Seal"}, "log": "Seal"} {
+		for isTwin, want := range map[bool]string{false: "1 pending, 1 rejected", true: "2 pending, 0 rejected"} {
+			c := offline(t, NewMemory(), bundleOf(t, 1, `{create: inspections, fields: {due: {type: array, of: {text: string}},
+				steps: {type: list, of: {text: string}}, log: {type: array, of: string, merge: list}}}, {alter: inspections.steps, type: array}`), here)
+			echo(t, c, create(t, c.Space(here), nil))
+			enter := func(items ...any) *Edit {
+				return must.Get(c.Space(here).Update("inspections", "i1", fields{field: items}))
+			}
+			forbid := func(edits ...*Edit) {
+				for _, e := range edits {
+					must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
+				}
+			}
+			if isTwin {
+				forbid(enter(item), enter(item, item))
+			} else {
+				forbid(enter(item))
+				forbid(enter(item))
+			}
+			c.writable = []string{"*"}
+			must.Do(t, c.retryAllowed())
+			counts(t, c, want+", 0 aside, 0 conflicts")
+		}
+	}
+}

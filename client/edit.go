@@ -53,6 +53,8 @@ type notes struct {
 	MayBeErased bool `json:"mayBeErased,omitempty"`
 	// Overtaken says that it was rejected for want of access, and that to retry it unasked would undo a later edit.
 	Overtaken bool `json:"overtaken,omitempty"`
+	// LastForbidden is that of its space when it was made.
+	LastForbidden uint64 `json:"lastForbidden,omitempty"`
 	// Reapplied says that an admin has applied it since it was rejected, and that the app has yet to dismiss it.
 	Reapplied bool `json:"reapplied,omitempty"`
 	// Rejection is the verdict that it had before a restore, if that was one. It stands until the edit is decided again.
@@ -71,7 +73,7 @@ func (e *Edit) stamp() stamp { return stamp{e.Space, e.edit.Writer, e.edit.Seq} 
 func (s *Space) newEdit(others int, version uint32, fingerprint string) *Edit {
 	c, n := s.client, uint64(others)+1
 	return &Edit{
-		Space: s.name, Version: version, client: c, id: c.lastID + n, notes: notes{User: c.config.User, Fingerprint: fingerprint}, promise: newPromise(),
+		Space: s.name, Version: version, client: c, id: c.lastID + n, notes: notes{User: c.config.User, Fingerprint: fingerprint, LastForbidden: s.lastForbidden}, promise: newPromise(),
 		edit: pending.Edit{Space: s.name, Writer: s.writer, Seq: s.seq + n, Version: version, Time: uint64(max(0, time.Now().UnixMilli()))},
 	}
 }

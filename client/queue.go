@@ -195,6 +195,7 @@ func (c *Client) commitEdits(edits []*Edit, instead *Edit) error {
 // track lists an edit where its state says that it belongs.
 func (c *Client) track(e *Edit) {
 	c.edits[e.stamp()] = e
+	c.noteForbidden(e)
 	if e.isAbsorbed {
 		s := c.space(e.Space)
 		s.history, s.historyBytes = append(s.history, e), s.historyBytes+len(e.body)
@@ -269,6 +270,7 @@ func (c *Client) decide(e *Edit, v wire.Verdict) {
 		e.promise = newPromise()
 	}
 	c.setReapplied(e, v.Code == "" && (e.notes.Reapplied || wasFinal))
+	c.noteForbidden(e)
 	c.saveVerdict(e)
 	if v.Code != "" {
 		c.hide(e)

@@ -22,6 +22,8 @@ type Space struct {
 	isAsked      bool   // this launch has asked to follow it
 	isCrowdedOut bool   // it is followed, and too many others come first
 	hasFeed      bool   // the session has been told to follow it
+	// lastForbidden is the id of the last edit that has left the screen because it was forbidden.
+	lastForbidden uint64
 	// download is that of the replica, without its last step. It outlasts an event that cannot be saved: see staging.go.
 	download replica.Download
 	held
@@ -72,7 +74,7 @@ func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 //
 // Pass the very map that [Space.Get] or [Space.List] returned, if you can. A copy may be from an earlier launch, so it can have a
 // conflict with any value that the app's version cannot show. For a form's next save, the Base is the values that it has saved.
-// It is an error to give a field as the Base has it, if an earlier save from that map has changed it.
+// It is an error to take back what an earlier save from that very map has changed, or to add its new items again.
 func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
 	return s.write(func(e *pending.Edit) error {
 		_, err := s.shown().Save(e, named)

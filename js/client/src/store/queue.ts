@@ -177,6 +177,12 @@ export const isHold = ({ code, reason }: Grounds): boolean =>
 /** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
 const NO_ACCESS = "the token does not allow writing to ";
 
+/** What is stored besides with an edit that awaits access. */
+export interface Unshown {
+  /** The key of the last edit that was made while it was on show. */
+  shownUntil?: string;
+}
+
 /** Takes a rejected edit out of the queue, and returns it for the history. `at` is where it was decided. */
 export function reject(
   tx: Transaction,
@@ -205,7 +211,7 @@ export function reject(
       code,
       reason,
       ...(held && { held }),
-      ...(awaitsAccess && { awaitsAccess }),
+      ...(awaitsAccess && { awaitsAccess, shownUntil: numbered(device(tx).edits) }),
     });
   // It may be the retry of an edit that has been applied. A copy from before a restore proves nothing.
   const retry = edit.ops[0]?.again && tx.get(REJECTED, key);

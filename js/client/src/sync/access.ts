@@ -2,12 +2,14 @@
 // again once the user has a token that can.
 
 import { entry } from "../base/data.js";
+import { toJson } from "../expr/index.js";
 import { connectedSlots, kindOf, type SlotWrite, type Translator } from "../lens/index.js";
 import type { Value } from "../lens/index.js";
-import { baseOf } from "../replica/lay.js";
+import { strip } from "../lens/items/index.js";
+import { baseOf, surplusOf } from "../replica/lay.js";
 import type { Readable } from "../store/buckets.js";
 import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
-import { isOwn } from "../store/queue.js";
+import { isOwn, type Unshown } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { claimsOf } from "./credentials.js";
 
@@ -36,8 +38,16 @@ export function takeAllowed(
   const allowed = allowedBy(token, tx, user).sort(([a], [b]) => (a < b ? -1 : 1));
   const queue = [...tx.all(QUEUE)].filter(([, edit]) => isOwn(edit, user));
   const { leftOut, restsOn } = chainsOfFigures(allowed, lenses);
+  // An item that had left the screen may have been entered again.
+  const lastAdded = new Map<string, string>();
+  for (const [key, edit] of allowed.length > 0 ? [...allowed, ...queue] : [])
+    for (const item of edit.ops[0]?.again ? [] : additionsOf(edit, lenses))
+      lastAdded.set(item, key);
   return allowed.flatMap(([key, edit]) => {
     if (
+      !additionsOf(edit, lenses).some(
+        (item) => lastAdded.get(item)! > (edit as Unshown).shownUntil!,
+      ) &&
       !leftOut.has(key) &&
       !restsOn.get(key)?.some((earlier) => leftOut.has(earlier)) &&
       !queue.some(([at, later]) => at > key && !later.ops[0].again && undoes(edit, later, lenses))
@@ -75,6 +85,31 @@ function chainsOfFigures(edits: [string, WrittenEdit][], lenses: Translator) {
     }
   }
   return { leftOut, restsOn };
+}
+
+/** Returns a text for each item and entry that an edit adds. It has the place and the values, and no id. */
+function additionsOf({ space, version, ops }: WrittenEdit, lenses: Translator): string[] {
+  return ops.flatMap(({ table, id, create, writes }) => {
+    const plain = (slot: number, value: Value) => strip(lenses.nodes.get(slot)?.def.type, value);
+    const list = create && lenses.shape(version, table)?.list;
+    if (list)
+      return (
+        space +
+        toJson(
+          writes
+            .map(({ slot, value }) => slot !== list.order && [slot, plain(slot, value)])
+            .filter(Boolean),
+        )
+      );
+    return writes.flatMap((write) => {
+      const { slot, base, value } = write;
+      if (!base || !(lenses.nodes.get(slot)?.hasIds || lenses.rules.of(slot, version) === "list"))
+        return [];
+      return [...surplusOf(plain(slot, baseOf(write)), plain(slot, value))].flatMap(
+        ([item, count]) => (count > 0 ? [space, slot, id, item].join(" ") : []),
+      );
+    });
+  });
 }
 
 /** Reports whether an edit may undo a later one. Two versions may keep one field in different slots. */
