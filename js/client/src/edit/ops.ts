@@ -35,7 +35,7 @@ import { Memo } from "./memo.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
 import { savedBefore, unseenEntry } from "./restored.js";
 import { after, baseIn, checkNames } from "./saved.js";
-import { asEntries, asShown, type Shown } from "./shown.js";
+import { asEntries, type Shown } from "./shown.js";
 
 /** How the values of one call were given. */
 export interface Manner extends Origins {
