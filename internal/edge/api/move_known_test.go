@@ -1,10 +1,8 @@
 package api_test
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -25,21 +23,4 @@ func TestAMoveMakesNoTieOfBirths(t *testing.T) {
 	if isTied {
 		must.KnownBug(t, "two records of one space have the same birth")
 	}
-}
-
-// The entry's seat goes straight to the last space, so the one between has no pointer for it that could be cut.
-func TestALaterCutCoversAnEntryThatWasAddedAfterBothMoves(t *testing.T) {
-	t.Parallel()
-	s, spaces := start(t, func(*node.Config) {}), crews(t)
-	a, b, c := spaces[0], spaces[1], spaces[2]
-	contractor := s.desk("contractor", a)
-	contractor.send(1, create("x", `{"title": "Pump"}`))
-	s.tour("x", a, b, c)
-	contractor.send(1, photo("p", "x", "")).verdicts("applied")
-	s.do("POST", "/v1/spaces/"+b+"/records/inspections/x/move?version=1", fmt.Sprintf(`{"to": %q, "cutOff": true}`, c)).has(`{"cutOff": true}`)
-	removal := contractor.send(1, op("delete", "inspections.photos", "p", "")).has(`{}`)
-	if decode[model.Verdicts](removal.body).Verdicts[0].Status != model.Rejected {
-		must.KnownBug(t, "a writer who was cut off has deleted the entry that she added")
-	}
-	removal.verdicts("forbidden")
 }

@@ -43,6 +43,8 @@ type Place struct {
 	Held []byte `json:",omitempty"`
 	// Holders are the spaces that were holding such writes when the record left them. They need not be on the way.
 	Holders []string `json:",omitempty"`
+	// Detours is the result of [detours], if the seat is not in the space that was asked first.
+	Detours []byte `json:",omitempty"`
 }
 
 // addressOf returns the address of the seat, with its home.
@@ -76,6 +78,9 @@ var readSeats = query.Read[seatQuestion, []Place]{
 			if place.IsHere() {
 				record := v.Record(a.Table, a.ID)
 				place.Exists = record.Exists() && record.Home == a.Home
+				if place.Exists && q.From != "" && q.From != q.Space {
+					place.Detours = detours(v, a, q.From)
+				}
 				if place.Erased {
 					place.Origin = erase.OriginOf(v, a)
 				}
@@ -238,6 +243,9 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	places, err := k.locate(ctx, k.Account, run.Space, subject, program, search.Named)
 	if err == nil {
 		err = k.askHolders(ctx, program, search.Named, places)
+	}
+	if err == nil {
+		err = k.followDetours(ctx, run.Space, places)
 	}
 	if err != nil {
 		return decide.Reply{}, err
