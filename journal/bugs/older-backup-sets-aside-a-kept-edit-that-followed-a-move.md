@@ -2,12 +2,12 @@
 
 **Found by** an independent test of the fixes. The fix that keeps damage aside across an older backup had caused it.
 
-**How it showed.** An edit followed its job to a busier space between two backups. The newer was restored with `--set-aside`, and then the older. The edit was rejected as `restored`, and kept.
+**How it showed.** An edit followed its job to a busier space between two backups. The newer was restored with `--set-aside`, and then the older. The edit was rejected as `restored`, and kept. Its test then showed the reverse too: if the old space was the busier, damage that had been set aside returned in silence.
 
-**Cause.** By reading, `SetAside.mayHave` compares a position in the new space with the head of the old.
+**Cause.** `SetAside.mayHave` compared a position in the new space with the head of the old.
 
-**Fix.** None yet, and none was tried. The earlier fix stays, since without it damage returned in silence.
+**Fix.** An order also lists each record that has moved, with the head of the space in which its backup has it. Positions rise along a record's life, so that head divides its edits wherever they were applied. The entries have the form of those for spaces. To have devices name the space would have changed the protocol, and left out the SDKs of release 0.2.
 
-**Test.** None yet.
+**Test.** `TestAnOlderBackupSetsAsideAnEditThatFollowedItsJobOnlyIfTheNewerDid` in [lasting_test.go](../../internal/ops/backup/lasting_test.go). Both of its cases fail without the fix.
 
-**Cost.** None.
+**Cost.** An order takes 26 bytes more for each moved record. It lists at most 10,000, and none if it would then take over half of the room that orders have left. The bug remains for a record that is not listed.

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -290,4 +291,36 @@ func TestDamageThatWasMadeOfflineStaysAsideWhenAnOlderBackupIsRestored(t *testin
 	third.run(true, "Restored backup", "restore", monday, "--since", second.URLs[0])
 	third.sync(third.tablet(clones(storages, 1)[0]))
 	third.setsAside(third.tablet(clones(storages, 0)[0]), "Kept")
+}
+
+// The edit's position is one of the job's new space, whose log may be longer or shorter than the old one's.
+func TestAnOlderBackupSetsAsideAnEditThatFollowedItsJobOnlyIfTheNewerDid(t *testing.T) {
+	const away = "north:away"
+	for busy, isKept := range map[string]bool{away: true, crew: false} {
+		t.Run(busy, func(t *testing.T) {
+			old, storages, ana, _ := withRecord(t)
+			monday := old.backUpTo()
+			must.Get(ana.Space(crew).Update("inspections", "a", fields{"title": "Late"}))
+			time.Sleep(time.Millisecond) // which is how finely edits are dated
+			must.Get(old.Move(old.ctx, crew, "inspections", "a", 1, away))
+			for i := range 30 {
+				old.write(busy, "office", edit(i+1, "create", fmt.Sprint("other", i), fields{"title": "Other"}))
+			}
+			if isKept {
+				old.sync(ana)
+			}
+			tuesday := old.backUpTo()
+			old.sync(ana)
+			second := start(t, local.Config{Shards: 1})
+			second.run(true, "Restored backup", "restore", tuesday, "--set-aside")
+
+			third := start(t, local.Config{Shards: 1})
+			third.run(true, "Restored backup", "restore", monday, "--since", second.URLs[0])
+			if ana = third.tablet(clones(storages, 0)[0]); isKept {
+				third.agree([]*client.Client{ana}, "Late")
+			} else {
+				third.setsAside(ana, "Dover")
+			}
+		})
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -184,9 +185,13 @@ func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool)
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }
 
+// maxListedRecords is how many moved records one order lists. The edits to any others are judged by their spaces' heads.
+const maxListedRecords = 10_000
+
 // heads returns where each space's log ends in the backup, or nothing if the cluster's orders have no room for that.
+// It lists the moved records too, if that leaves half of the room to later orders.
 func (b *Backup) heads() (string, error) {
-	heads := map[string]uint64{}
+	heads, spaceOf := map[string]uint64{}, map[string]string{}
 	for part := range b.Parts {
 		file, err := os.Open(PartPath(b.parts, part))
 		if err != nil {
@@ -195,6 +200,11 @@ func (b *Backup) heads() (string, error) {
 		_, err = inspect(file, func(item command.Item) {
 			if h, isHeader, _ := store.HeaderIn(item); isHeader { // inspect reports one that is damaged
 				heads[strings.Clone(item.Space)] = max(heads[item.Space], h.Head)
+			}
+			for _, a := range seat.ArrivalsIn(item) {
+				if len(spaceOf) < maxListedRecords {
+					spaceOf[seat.Name(a)] = strings.Clone(item.Space)
+				}
 			}
 		})
 		if err := errors.Join(err, file.Close()); err != nil {
@@ -207,6 +217,12 @@ func (b *Backup) heads() (string, error) {
 	}
 	if len(text) > room {
 		return "", nil
+	}
+	for record, space := range spaceOf {
+		heads[record] = heads[space]
+	}
+	if whole := model.JoinHeads(heads); len(whole) <= room/2 {
+		return whole, nil
 	}
 	return text, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -28,14 +29,14 @@ type SetAside struct {
 // epochSlack is how far the name of an epoch may be ahead of its time. Each recovery adds up to a minute, and clocks differ.
 const epochSlack = uint64(time.Hour / time.Millisecond)
 
-// covers reports whether the restore set aside an op of a space that was made at some time. The lineage says so
+// covers reports whether the restore set aside an op that was made at some time. The lineage says so
 // of the epochs that the cluster descends from. Any other has been lost whole, and only its name can tell, unless it is known to be that of
 // a later restore. In doubt its edits are set aside, which keeps them.
 //
 // A cluster that does not descend from the restore may lack edits which that one kept. Their dates and their positions tell those.
-func (s SetAside) covers(space string, again *lens.Again, made uint64, lineage []uint64, all []SetAside) bool {
+func (s SetAside) covers(places []string, again *lens.Again, made uint64, lineage []uint64, all []SetAside) bool {
 	own, epoch := slices.Index(lineage, s.Epoch), again.First.Epoch
-	if (s.Origin != 0 || own < 0) && made != 0 && made < s.Since && s.mayHave(space, again, all) {
+	if (s.Origin != 0 || own < 0) && made != 0 && made < s.Since && s.mayHave(places, again, all) {
 		return false
 	} else if at := slices.Index(lineage, epoch); at >= 0 {
 		return at < own
@@ -45,13 +46,26 @@ func (s SetAside) covers(space string, again *lens.Again, made uint64, lineage [
 }
 
 // mayHave reports whether the backup of the first restore with this order reached a place at which an op had been applied.
-func (s SetAside) mayHave(space string, again *lens.Again, all []SetAside) bool {
+// Positions rise along a record's life, so the head that counts is that of the first of the [work.placesOf] that the order lists.
+func (s SetAside) mayHave(places []string, again *lens.Again, all []SetAside) bool {
 	first := slices.IndexFunc(all, func(other SetAside) bool { return other.Epoch == cmp.Or(s.Origin, s.Epoch) && other.Heads != "" })
 	if first < 0 {
 		return true
 	}
-	isReached := func(c lens.Cursor) bool { return c.Position <= model.HeadIn(all[first].Heads, space) }
+	var head uint64
+	for _, name := range places {
+		head = cmp.Or(head, model.HeadIn(all[first].Heads, name))
+	}
+	isReached := func(c lens.Cursor) bool { return c.Position <= head }
 	return isReached(again.First) || slices.ContainsFunc(again.Former, isReached)
+}
+
+// placesOf returns the names of an op's records, and then that of the space.
+func (w *work) placesOf(op *lens.Op) (names []string) {
+	for _, a := range w.named(op) {
+		names = append(names, seat.Name(seat.Rebase(a, w.tx.Name(), "")))
+	}
+	return append(names, w.tx.Name())
 }
 
 // setAside marks the ops of an edit that has returned, if the restore that lost it was to set such edits aside. The resolver then
@@ -65,8 +79,8 @@ func (w *work) setAside() (isSetAside bool, _ Stop) {
 		return false, Moving // which has the carrier wait a moment
 	}
 	for i := range w.edit.Ops {
-		again := w.edit.Ops[i].Again
-		covers := func(order SetAside) bool { return order.covers(w.tx.Name(), again, w.edit.Time, w.tx.Epochs(), orders) }
+		again, places := w.edit.Ops[i].Again, w.placesOf(&w.edit.Ops[i])
+		covers := func(order SetAside) bool { return order.covers(places, again, w.edit.Time, w.tx.Epochs(), orders) }
 		if again.Rejected == "" && (slices.ContainsFunc(orders, covers) || w.wasUndoneInOldRelease(&w.edit.Ops[i], len(orders) > 0)) {
 			again.Rejected, isSetAside = lens.Restored, true
 		}

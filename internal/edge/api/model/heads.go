@@ -11,6 +11,7 @@ import (
 )
 
 // The heads of a backup are one text, in which each space has a hash of its name and then its last position, in order of hash.
+// A record that has moved may be listed likewise, with the head of the space that has it.
 const nameDigits, positionDigits = 12, 14
 
 // MaxHeadsBytes bounds the heads of all of a cluster's orders together, since those are copied whole. It is some 40,000 spaces.
@@ -28,10 +29,10 @@ func JoinHeads(heads map[string]uint64) string {
 	return strings.Join(all, "")
 }
 
-// HeadIn returns the head of a space in such a text, or 0.
-func HeadIn(heads, space string) uint64 {
+// HeadIn returns the head of a space or a record in such a text, or 0.
+func HeadIn(heads, name string) uint64 {
 	const width = nameDigits + positionDigits
-	hash := hashOfSpace(space)
+	hash := hashOfSpace(name)
 	i, found := sort.Find(len(heads)/width, func(i int) int { return strings.Compare(hash, heads[i*width:][:nameDigits]) })
 	if !found {
 		return 0
