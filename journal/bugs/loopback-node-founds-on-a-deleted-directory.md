@@ -6,7 +6,9 @@
 
 **Cause.** The node looks just like a first trial.
 
-**Fix.** There is none yet.
+**Fix.** None is possible while the scripts of release 0.2 keep working. This is reasoned. One such script deletes its data directory and starts a node on loopback, and must get a new cluster. An operator whose directory was deleted by mistake starts the node with the same flags, on a machine with the same files and the same past, and must not. No note, wherever it is kept, differs between the two, and the first request can be the same too.
+
+So the only fix is that no node founds a cluster unasked, which a release that may break those scripts can do. [Three other designs](empty-disk-behind-a-proxy-founds-a-cluster.md) were weighed.
 
 **Test.** It is in [settings_known_test.go](../../internal/ops/cli/settings_known_test.go), and is expected to fail.
 

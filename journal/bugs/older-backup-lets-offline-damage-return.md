@@ -6,8 +6,8 @@
 
 **Cause.** By reasoning, the second restore goes by the time at which the device made the edit.
 
-**Fix.** There is none yet.
+**Fix.** An order [records where each log ended](damage-that-was-set-aside-returns-from-an-older-backup.md).
 
-**Test.** It is in [known_test.go](../../internal/ops/backup/known_test.go), and is expected to fail.
+**Test.** It is in [lasting_test.go](../../internal/ops/backup/lasting_test.go).
 
 **Cost.** None so far.

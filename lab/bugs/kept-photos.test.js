@@ -3,20 +3,31 @@
 // Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
-import { show, SPACE, story, World } from "./world.js";
+import { knownBug, show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
 const photoAt = (w) => `${w.url}/v1/spaces/${SPACE}/files/${HASH}`;
 
+const job = (op, id, set) => ({ op, collection: "jobs", id, set });
+
+/** Returns the fields of a job that has the photo. */
+async function upload(w) {
+  const options = { method: "POST", body: BYTES };
+  const reply = await fetch(`${photoAt(w)}/upload?type=image/jpeg`, options);
+  return { photo: (await reply.json()).ref };
+}
+
+/** `erase again` takes the step "hold" first, and "release" last. */
+async function take(w, step) {
+  const body = show({ space: SPACE, file: HASH, step });
+  const reply = await fetch(`${w.url}/v1/admin/erasures/file`, { method: "POST", body });
+  assert.equal(reply.status, 200);
+}
+
 async function start({ isRejected = false } = {}) {
   const w = await World.start([`{create: jobs, fields: {photo: file}}`]);
-  const upload = await fetch(`${photoAt(w)}/upload?type=image/jpeg`, {
-    method: "POST",
-    body: BYTES,
-  });
-  const set = { photo: (await upload.json()).ref };
-  const job = (op, id, set) => ({ op, collection: "jobs", id, set });
+  const set = await upload(w);
   await w.post(1, [job("create", "1", set), job("create", "2", isRejected ? {} : set)]);
   if (isRejected)
     await w.post(1, [job("update", "2", set), job("update", "missing", { photo: null })]);
@@ -25,15 +36,9 @@ async function start({ isRejected = false } = {}) {
 }
 
 async function eraseDuringARepeat(w) {
-  // The command takes these two steps first and last.
-  const take = async (step) => {
-    const body = show({ space: SPACE, file: HASH, step });
-    const reply = await fetch(`${w.url}/v1/admin/erasures/file`, { method: "POST", body });
-    assert.equal(reply.status, 200);
-  };
-  await take("hold");
+  await take(w, "hold");
   await w.http("records/jobs/2/erase?version=1", {});
-  await take("release");
+  await take(w, "release");
   assert.deepEqual(await w.list(1, "jobs"), []);
   assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
 }
@@ -52,3 +57,31 @@ story("a backup is restored although a quarantined space has a kept photo", asyn
   w.backup();
   await assert.doesNotReject(w.restore());
 });
+
+/** Holds a photo, as `erase again` does, while something new erases the last value that names it. */
+async function whileHeld(erase) {
+  const w = await World.start([`{create: jobs, fields: {photo: file}}`, `{remove: jobs.photo}`]);
+  const set = await upload(w);
+  await take(w, "hold");
+  await erase(w, set);
+  // An erasure returns only once its space has dealt with the files of every earlier one.
+  await w.http("records/jobs/none/erase?version=2", { reserve: true });
+  assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
+}
+
+knownBug("a held photo goes with its erased field", /can still be downloaded/, () =>
+  whileHeld(async (w, set) => {
+    await w.post(1, job("create", "1", set));
+    w.cli("migrate", "retire", 1);
+    w.cli("erase", "field", "jobs.photo", "--version", 1);
+    await w.until(async () => !show(await w.http("log")).includes(HASH));
+  }),
+);
+
+knownBug("a held photo goes with a late edit to an erased job", /can still be downloaded/, () =>
+  whileHeld(async (w, set) => {
+    await w.post(1, job("create", "1", {}));
+    await w.http("records/jobs/1/erase?version=1", {});
+    await w.post(1, job("update", "1", set));
+  }),
+);
