@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,6 +93,7 @@ type work struct {
 	paid   time.Time                    // when all the work so far will have been paid for
 	taken  time.Time                    // when the subject may next do bulky work: see [Account.Steady]
 	queues map[Lane]*semaphore.Weighted // in nanoseconds of work
+	light  []time.Time                  // when each light job that is under way began
 }
 
 func (w *work) paidAt(now time.Time) bool {
@@ -157,6 +159,31 @@ func (a *Account) Turn(ctx context.Context, lane Lane, work time.Duration) (done
 // TurnToCompute waits until the subject has no other heavy job, and may cause more work. The caller charges that once it is known.
 func (a *Account) TurnToCompute(ctx context.Context) (done func(), err error) {
 	return a.turn(ctx, Processors, window, 0)
+}
+
+// BeginLight notes the start of a job that is taken to be light, and so needs no turn. The caller calls end when that is over.
+func (a *Account) BeginLight() (end func()) {
+	began := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.light = append(a.light, began)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		i := slices.Index(a.light, began)
+		a.light = slices.Delete(a.light, i, i+1)
+	}
+}
+
+// IsLightWorkSlow reports whether the subject's light jobs that are under way have together taken more than a lane may hold.
+func (a *Account) IsLightWorkSlow() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var taken time.Duration
+	for _, began := range a.light {
+		taken += time.Since(began)
+	}
+	return taken > window
 }
 
 // TurnToStore waits until the subject may write so many bytes to the file store. Large writes go one at a time, since

@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 )
 
 // The node that takes an edit charges for its work only when the leader has answered. By then a subject could have sent a costly edit to
 // every shard, or have hung up. So the leader keeps accounts too: it decides one subject's large edits one at a time, and charges at once.
+
+// slowWorkPoll is how often the request that has a subject's turn looks whether its slow small edits are done.
+const slowWorkPoll = 5 * time.Millisecond
 
 func areLarge(runs []Run) bool {
 	bytes := 0
@@ -33,20 +37,49 @@ func (run *Run) Bytes() int {
 }
 
 // inTurn is [lead.Leader.Do] for a function that decides some runs of a request, and returns how much work that was.
+//
+// A small edit to a large value is costly too, and only its progress shows that. So small runs also take the subject's turn, if its
+// others are proving slow when they come to begin. They wait outside the transaction, where they hold up nobody else.
 func (d *Decider) inTurn(ctx context.Context, shard uint32, name string, q *Request, runs []Run, f func(*lead.Tx) (time.Duration, error)) error {
-	var account *budget.Account
-	var hasBegun atomic.Bool
-	end := func() {}
-	if !q.Unmetered && areLarge(runs) {
-		account = d.accounts.Open(strings.Clone(q.Subject)) // the account outlasts the request
-		defer account.Close()
-		done, err := account.TurnToCompute(ctx)
-		if err != nil {
-			return ctx.Err()
-		}
-		end = sync.OnceFunc(done)
+	if q.Unmetered {
+		return d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+			_, err := f(tx)
+			return err
+		})
 	}
-	err := d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+	account := d.accounts.Open(strings.Clone(q.Subject)) // the account outlasts the request
+	defer account.Close()
+	if areLarge(runs) {
+		return d.alone(ctx, shard, name, account, f)
+	}
+	timed := func(tx *lead.Tx) (time.Duration, error) {
+		defer account.BeginLight()()
+		return f(tx)
+	}
+	mustWait := false
+	err := d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) (err error) {
+		if mustWait = account.IsLightWorkSlow(); !mustWait {
+			_, err = timed(tx)
+		}
+		return err
+	})
+	if err != nil || !mustWait {
+		return err
+	}
+	return d.alone(ctx, shard, name, account, timed)
+}
+
+// alone runs f once the subject has no other heavy job, and charges for it.
+func (d *Decider) alone(ctx context.Context, shard uint32, name string, account *budget.Account, f func(*lead.Tx) (time.Duration, error)) error {
+	done, err := account.TurnToCompute(ctx)
+	if err != nil {
+		return ctx.Err()
+	}
+	for account.IsLightWorkSlow() && pause.For(ctx, slowWorkPoll) {
+	}
+	var hasBegun atomic.Bool
+	end := sync.OnceFunc(done)
+	err = d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
 		hasBegun.Store(true)
 		defer end()
 		work, err := f(tx)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
@@ -48,4 +49,20 @@ func TestASubjectsLargeEditsAreDecidedOneAtATimeEvenIfItHangsUp(t *testing.T) {
 	r.expect(isDecided(brief, "mallory", "d:large", quota.LargeValueBytes), false)
 	finish()
 	r.expect(isDecided(t.Context(), "mallory", "d:large", quota.LargeValueBytes), true)
+}
+
+// The size of an edit does not show that its value is large. Before it had paid for any, a subject could begin one in each of its spaces (P17).
+func TestASubjectsSmallEditsWaitBehindOneThatHasProvedCostly(t *testing.T) {
+	r, isDecided, finish := startSlowEdit(t, 10)
+	defer finish()
+	pause.For(t.Context(), 500*time.Millisecond) // so that it has been costly
+	brief, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	patient := make(chan bool, 1)
+	go func() { patient <- isDecided(t.Context(), "mallory", "c:patient", 10) }()
+	r.expect(isDecided(brief, "mallory", "b:next", 10), false)
+	r.expect(isDecided(t.Context(), "ana", "c:patient", 10), true)
+	finish()
+	r.expect(<-patient, true)
+	r.expect(isDecided(t.Context(), "mallory", "b:next", 10), true)
 }
