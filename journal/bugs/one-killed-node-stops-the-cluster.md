@@ -11,7 +11,7 @@
 - **Work begins through a turnstile** (`pause.Turnstile`). It is open for a few milliseconds, and then shut until Go's scheduler has run everything else and has looked at the network. There is one each for accepting connections, for handshakes, for transactions, for reading a space's tail, and for other long computations.
 - **The newest handshake goes first,** and one whose client has hung up is dropped. In a queue in order of arrival, each would be served just as its client gave up.
 - **The space that has waited longest for its tail is finished first.** When hundreds took turns, none was served until all were.
-- **A node has at most 128 live pushes for each core in flight to one shard.** The rest wait where they cost nothing, and groups and spaces take turns. A push's 10 s begin when it leaves that queue.
+- **A node has at most 128 live pushes for each core in flight to one shard.** The rest wait where they cost nothing, and groups and spaces take turns. A push's 10 s begin when it leaves that queue. The limit [has since become 512](busy-nodes-fall-behind-release-0.2.md).
 - **A node sends its devices away only if it cannot reach the other nodes.** If most of a shard's voters answer and none leads, no other node could serve them either.
 - **A request that waits for a leader sleeps** until one is known. One goroutine for each shard asks.
 

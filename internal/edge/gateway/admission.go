@@ -26,7 +26,7 @@ const (
 	backlogsPerShard    = 2
 	latePerShard        = 16 // backlogs to records that have moved
 	pullsPerShard       = 16
-	livePerShardAndCore = 128
+	livePerShardAndCore = 512
 
 	// Long backlogs that wait may take one part in queueShare of the node's budget. A subject's own share is not enough of a
 	// limit, since thousands of subjects would together leave nothing for live edits, changes and downloads.

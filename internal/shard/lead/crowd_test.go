@@ -51,3 +51,11 @@ func TestTheMemosOfSpacesThatAreAtWorkAreCountedAndBounded(t *testing.T) {
 	close(release)
 	all.Wait()
 }
+
+func TestATransactionTakesUpTheWorkThatCameBeforeItsTurn(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	s.Do(crew, func(*lead.Tx) {}) // which gives the shard its epoch
+	if s.Leader.Transact(shardtest.ID, crew, func(*lead.Tx) error { return nil }) > 0 {
+		t.Error("that work waits for another turn")
+	}
+}

@@ -145,6 +145,7 @@ func (l *Leader) drain(q *queue, jobs []*job) {
 func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 	rank := pause.Arrival()
 	_ = computing.Pass(l.ctx, rank) // if the leader has closed, begin fails
+	jobs = l.withWaiting(q, jobs)
 	replica, passed := l.Replica(q.shard), time.Now()
 	begun, err := l.begin(replica, q.spaceID)
 	if err != nil {
@@ -197,6 +198,14 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 		return again(taken, jobs)
 	}
 	return finish(taken, jobs, err)
+}
+
+// withWaiting adds the work that has come while the space waited for its turn. So the busier the node, the more each transaction does.
+func (l *Leader) withWaiting(q *queue, jobs []*job) []*job {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	jobs, q.waiting = append(jobs, q.waiting...), nil
+	return jobs
 }
 
 func finish(jobs, left []*job, err error) []*job {
