@@ -87,3 +87,21 @@ func TestARecountIsInDoubtJustIfItsAuthorHadMissedAnother(t *testing.T) {
 		r.needFinding(t, want)
 	}
 }
+
+func TestARecountAfterAnUnseenClearingMustBeTold(t *testing.T) {
+	for want, spoil := range map[string]func(*lens.Record){
+		"":                    func(*lens.Record) {},
+		"takes it below zero": func(r *lens.Record) { r.Conflicts = r.Conflicts[:1] },
+	} {
+		r := newWatchedTrial("testdata/stock")
+		ana := r.device("ana")
+		r.send(ana, edit(ana, 7, "update", "pump", set{"stock": 500}), "")
+		bo := r.device("bo")
+		r.send(ana, edit(ana, 7, "update", "pump", set{"stock": nil}), "")
+		added := must.Get(bo.Edit(7, []lens.NamedOp{{Op: "update", Collection: inspections, ID: "pump", Increment: map[string]float64{"stock": 5}}}, false))
+		typed := edit(bo, 7, "update", "pump", set{"stock": 12})
+		r.send(bo, added, "")
+		r.send(bo, typed, "", spoil)
+		r.needFinding(t, want)
+	}
+}

@@ -37,12 +37,6 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 // needRecountTold requires a conflict if the author of a figure that overdraws a sum had not seen an earlier change.
 func (s step) needRecountTold(f *fieldWatch, c change, present, result value.Raw) {
 	recent := f.writes[max(len(f.writes)-len(f.figures), 0):]
-	for i, w := range slices.Backward(recent) {
-		if w.value == value.Null { // neither it nor any earlier write has a share in the total
-			recent = recent[i+1:]
-			break
-		}
-	}
 	i := slices.IndexFunc(recent, func(other change) bool { return other.base != other.value && !s.by.saw(other.by, c.slot) })
 	if i >= 0 && !s.hasWon() {
 		s.fail("P12", "%v had not seen %v change %s, and has typed a figure that takes it below zero, and there is no conflict: "+

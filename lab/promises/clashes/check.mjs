@@ -148,7 +148,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         lost.subject.startsWith(`${x.a}-`) &&
         lost.value === typed(x) &&
         (edits.some((y) => y.a === x.a && y.n <= x.before.marks[x.a] && (y.code || y.held)) ||
-          (won.value < 0 &&
+          ((won.set?.units ?? won.value) < 0 && // in boxes it may round to 0
             lost.value >= 0 &&
             applied.some((y) => y.a !== x.a && y.act.add < 0 && !saw(x, y)))),
       needless = conflicts.find((conflict) => !applied.some((x) => offers(conflict, x)));

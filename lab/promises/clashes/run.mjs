@@ -559,7 +559,8 @@ for (const line of internalErrors()) wrong("D68", "a node met an internal error"
 
 const events = load(`${w.dir}/record.ndjson`),
   result = check(events),
-  missed = opt.tamper ? tamper(events, result) : 0;
+  // One episode has too little to spoil.
+  missed = opt.tamper && !opt.episode ? tamper(events, result) : 0;
 w.keep = opt.keep;
 report(result);
 process.exit(result.violations.length || missed ? 1 : 0);

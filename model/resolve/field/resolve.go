@@ -173,7 +173,7 @@ func (r *resolution) makeAll(isWhole bool) State {
 			state = r.makeMisled(state, c)
 			continue
 		} else if r.isDoubtful(c) {
-			r.lose(w.By, w.Slot, encode(w.Value))
+			r.offerFigure(state, c)
 		}
 		if c.rule == "" || c.rule == schema.MergeSum {
 			state = r.make(state, c)

@@ -126,6 +126,13 @@ vectors:
     - ana v1 increments: {n: -488}
     - bo v1 updates: {n: 12}
     - v1 compares: [{lost: {n: 12}, won: {n: -476}}]
+  so is a recount of what an unseen clearing has left, although the author's own increment has replaced that:
+    - bo starts a backlog
+    - ana v1 updates: {n: null}
+    - bo v1 increments: {n: 5}
+    - bo v1 updates: {n: 12}
+    - v1 reads: {n: -488}
+    - v1 compares: [{lost: {n: 12}, won: {n: -488}}]
   a backlog has that conflict once:
     - ana v1 updates: {n: 12}
     - bo v1 updates: {n: 12}
@@ -169,6 +176,29 @@ vectors:
     - cy v1 increments: {n: -2}
     - conflicts: []
     - v1 reads: {n: -2}
+---
+about: A recount takes a sum below zero by less than one of its author's units.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {items: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.items, to: {boxes: int}, up: items / 12, down: boxes * 12}]}
+given:
+  - v1 creates: {items: 29}
+  - bo goes offline
+  - ana v1 updates: {items: 17}
+  - bo v2 updates: {boxes: 0}
+vectors:
+  its conflict is in units that show the overdraft:
+    - v1 compares: [{lost: {items: 0}, won: {items: -7}}]
+  its author's keep mends it:
+    - bo comes back
+    - bo keeps the lost side
+    - v1 reads: {items: 0}
+    - open conflicts: []
+  so does a colleague's:
+    - v1 reads: {items: -7}
+    - ana keeps the lost side
+    - v1 reads: {items: 0}
+    - open conflicts: []
 ---
 about: Somebody writes a figure over a sum that a wrong lens shows.
 migrations:
