@@ -16,10 +16,11 @@ import (
 // since only those know all of its children.
 func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key) bool) {
 	var erased, held []lens.Address
+	isHeld := map[lens.Key]bool{}
 	for _, a := range announced {
 		if a.Home = cmp.Or(a.Home, space); a.Table != 0 { // this client holds no files
 			if erased = append(erased, a); a.ID == "" || had(a.Key) {
-				held = append(held, a)
+				held, isHeld[a.Key] = append(held, a), true
 			}
 		}
 	}
@@ -32,12 +33,13 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 		inside.Fields = c.catalog.ErasedItemFields()
 	}
 	c.eraseNotices(erased)
+	c.shown.NotePlaces(func(key lens.Key, _ string) bool { return isHeld[key] })
 	for _, s := range c.spaces {
 		gone := held
 		if s.name == space {
 			gone = erased
 		}
-		news := s.replica.Forget(s.name, gone)
+		news := s.replica.Forget(s.name, gone, s.shown().IsOutranked)
 		if news.Touched = append(news.Touched, s.replica.Redact(&inside)...); len(news.Touched) > 0 {
 			c.saveNews(s, &news)
 			s.showCopy()

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -275,6 +276,18 @@ func TestAnErasedChildDoesNotShowAloneWhereItsParentWas(t *testing.T) {
 	})
 	if r.hear(southCrew); len(r.ana.Space(northCrew).List("photos")) > 0 {
 		t.Error("the photo shows without its job")
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	go admin.New(r.url, "").EraseRecord(ctx, southCrew, inspections, "x", 1, model.Erase{}) // it may wait for her crew
+	r.await(r.ana, southCrew, "title", nil)
+	for range 2 {
+		north := r.ana.Space(northCrew)
+		if job, _ := north.Get(inspections, "x"); job != nil || len(north.List("photos")) > 0 {
+			t.Errorf("once the job is erased too, she has the photos %v of the jobs %v", north.List("photos"), north.List(inspections))
+		}
+		r.ana.Close()
+		r.ana, _ = r.open(r.tablet)
 	}
 }
 

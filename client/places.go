@@ -5,7 +5,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// noteMoved comes before a change, which may move records into a space or out of it. The copies that those hide stay hidden.
+// noteMoved comes before a change, which may move records into a space or out of it, or erase them. The copies that those hide stay hidden.
 func (c *Client) noteMoved(s *Space, change *wire.Change) {
 	if change.Author != "" {
 		return
@@ -14,7 +14,7 @@ func (c *Client) noteMoved(s *Space, change *wire.Change) {
 	_ = change.Each(nil, new(wire.Entry), func(entry *wire.Entry) error { // the replica reports a change that cannot be read
 		for _, e := range entry.Effects {
 			old := s.replica.Record(e.Record.Table, e.Record.ID)
-			if e.Kind == lens.Drop || e.Kind == lens.Put && (old == nil || old.Arrived != e.Whole.Arrived) {
+			if e.Kind == lens.Drop || e.Kind == lens.Erase || e.Kind == lens.Put && (old == nil || old.Arrived != e.Whole.Arrived) {
 				moved[e.Record.Key] = true
 			}
 		}

@@ -174,13 +174,20 @@ func replaces(e *lens.Effect) bool {
 }
 
 // Forget drops the copies of some erased records, and the values of some erased fields. space is the replica's own,
-// and the addresses have their homes spelled out.
-func (r *Replica) Forget(space string, erased []lens.Address) (news News) {
+// and the addresses have their homes spelled out. A copy that a newer one has outranked stays with no values, to hide its children.
+func (r *Replica) Forget(space string, erased []lens.Address, isOutranked func(lens.Key) bool) (news News) {
 	for _, a := range erased {
 		if a.Home == space {
 			a.Home = ""
 		}
-		r.erase(a, &news)
+		old := r.Record(a.Table, a.ID)
+		if !old.Exists() || old.Home != a.Home || !isOutranked(a.Key) {
+			r.erase(a, &news)
+			continue
+		}
+		emptied := &lens.Record{Home: old.Home, Born: old.Born, Arrived: old.Arrived, Frozen: old.Frozen}
+		news.Erased = append(news.Erased, a)
+		r.install(&lens.Step{Key: a.Key, Effect: &lens.Effect{Kind: lens.Put, Record: a, Whole: emptied}}, &news)
 	}
 	return news
 }

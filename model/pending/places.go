@@ -40,15 +40,15 @@ func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 	for key := range d.moved {
 		for _, s := range d.spaces {
 			r := s.stored(key)
-			if !r.Exists() || !isReplaced(key, s.name) || s.isOutranked(key) {
+			if !r.Exists() || !isReplaced(key, s.name) || s.IsOutranked(key) {
 				continue
 			}
 			a, p := lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}, Place{s.name, lens.Cursor{Epoch: s.copy.Cursor.Epoch, Position: r.Arrived}}
 			for _, other := range d.spaces {
-				if other != s && other.isFormer() && (other.name == a.Home || other.isOutranked(key)) {
+				if other != s && other.isFormer() && (other.name == a.Home || other.IsOutranked(key)) {
 					d.changePlace(a, p) // neither an outdated copy nor a create may stand in for it: see [Space.awaits]
 				}
-				if mayBeSentOlder := other.copy.Records != nil && other.copy.Cursor.Position < r.Arrived; mayBeSentOlder || other.isOutranked(key) {
+				if mayBeSentOlder := other.copy.Records != nil && other.copy.Cursor.Position < r.Arrived; mayBeSentOlder || other.IsOutranked(key) {
 					d.notePlace(a, p)
 				}
 			}
@@ -119,8 +119,8 @@ func (s *Space) awaits(a lens.Address) bool { return s.isFormer() && s.hasLeft(a
 // isFormer reports whether the space has a copy from before a restore.
 func (s *Space) isFormer() bool { return s.copy.Cursor.Epoch != 0 && !s.isCurrent() }
 
-// isOutranked reports whether the space has a copy of a record that is not the newest.
-func (s *Space) isOutranked(key lens.Key) bool {
+// IsOutranked reports whether the space has a copy of a record that is not the newest.
+func (s *Space) IsOutranked(key lens.Key) bool {
 	r := s.stored(key)
 	if !s.device.moved[key] || !r.Exists() {
 		return false

@@ -210,7 +210,7 @@ func (d *Device) uncover(key lens.Key) {
 	for _, s := range d.spaces {
 		s.top.Put(key, nil)
 		delete(s.looks, key)
-		if s.isOutranked(key) {
+		if s.IsOutranked(key) {
 			s.top.Put(key, &lens.Record{Superseded: true})
 		}
 	}

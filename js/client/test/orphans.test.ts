@@ -1,8 +1,8 @@
-// A device adds photos to a job that keeps moving, while its feeds lag and its verdicts are late. The server is scripted.
+// A device adds photos to a job that keeps moving and may be erased, while its feeds lag and its verdicts are late. The server is scripted.
 
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { DROP, FREEZE, install, missingRecord, PUT, stepsOf } from "../src/lens/index.js";
+import { DROP, ERASE, FREEZE, install, missingRecord, PUT, stepsOf } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { entryOf } from "../src/wire/change.js";
 import { compareKeys } from "../src/wire/pages.js";
@@ -23,6 +23,9 @@ async function world(schema, server) {
   await db.follow(FOLLOWED[1]);
   await pass(100);
   const family = new Map();
+  /** By space, the erased records that it has yet to announce. */
+  const untold = Object.fromEntries(SPACES.map((space) => [space, []]));
+  const erased = new Set();
   const unsent = Object.fromEntries(SPACES.map((space) => [space, []]));
   const [heads, unheard] = [Object.fromEntries(SPACES.map((space) => [space, 0])), []];
   let [place, position, made, decided] = [SPACE, 0, 0, 0];
@@ -58,7 +61,21 @@ async function world(schema, server) {
         })),
       ),
     );
-  const write = (kind) => apply(logged(schema, 0, [job(schema, kind, "a", "title", "Pump")]));
+  const write = (kind) =>
+    erased.has("a") || apply(logged(schema, 0, [job(schema, kind, "a", "title", "Pump")]));
+  const announce = (space) => {
+    const all = untold[space].splice(0).map(({ table, id, home }, op) => ({
+      kind: ERASE,
+      op,
+      record: { table, id, home: home === space ? "" : home },
+    }));
+    if (all.length > 0) log(space, effects(0, ...all));
+  };
+  const erase = (records) => {
+    for (const { id } of records) if (family.delete(id)) erased.add(id);
+    for (const space of SPACES) untold[space].push(...records);
+    announce(place);
+  };
   const save = async (space, edit) => {
     if (!db.space(space).jobs.get("a") || made - decided + unheard.length === 4) return;
     made++;
@@ -68,13 +85,16 @@ async function world(schema, server) {
   write(CREATE);
   const events = {
     move(to) {
-      if (to === place) return;
+      if (to === place || erased.has("a")) return;
       for (const kind of [FREEZE, DROP]) tell(kind);
       place = to;
       for (const { record } of family.values()) record.arrived = position + 1;
       tell(PUT);
     },
     hide: (space) => write(space === SPACE ? DELETE : RESTORE),
+    erase: () => erase([...family.values()]),
+    erasePhoto: () => erase([...family.values()].slice(1, 2)),
+    announce,
     feed: (space) => unsent[space].length > 0 && line.say(unsent[space].shift()),
     catchUp: (space) => unsent[space].length > 0 && line.say(...unsent[space].splice(0)),
     download(space) {
@@ -102,9 +122,10 @@ async function world(schema, server) {
     decide() {
       const run = line.sent("push")[decided]?.runs[0];
       if (!run) return;
-      decided++;
       const via = run.space === place ? "" : run.space;
       const [{ ops }] = [entryOf(line.echo(run, 0), 0)];
+      if (erased.has("a") || ops.some(({ id }) => erased.has(id))) return;
+      decided++;
       const homeOf = ({ id }) => (family.has(id) ? copy(family.get(id)).home : via);
       const rehomed = ops.map((op) => ({
         ...op,
@@ -138,27 +159,60 @@ const EVENTS = [
   "answer",
 ];
 
-test("no photo shows without its job", async () => {
-  const server = scripted();
-  const schema = inline(
+const schemaOfPhotos = () =>
+  inline(
     "{create: jobs, fields: {title: string, photos: {type: list, of: {url: string}}}}",
     "{extract: jobs.photos, into: photos, parent: job}",
   );
-  const event = fc.tuple(fc.constantFrom(...EVENTS), fc.constantFrom(...SPACES), fc.boolean());
-  const property = fc.asyncProperty(
-    fc.array(event, { maxLength: 90, size: "max" }),
-    async (story) => {
-      const { db, events } = await world(schema, server);
-      try {
-        for (const [name, space, reads] of story) {
-          await events[name](space);
-          for (const { jobs, photos } of reads ? FOLLOWED.map((each) => db.space(each)) : [])
-            expect(jobs.list().length).toBeGreaterThanOrEqual(Math.sign(photos.list().length));
-        }
-      } finally {
-        await db.close();
-      }
-    },
-  );
+
+async function play(schema, server, story) {
+  const { db, events } = await world(schema, server);
+  try {
+    for (const [name, space = SPACE, reads = true] of story) {
+      await events[name](space);
+      for (const { jobs, photos } of reads ? FOLLOWED.map((each) => db.space(each)) : [])
+        expect(jobs.list().length).toBeGreaterThanOrEqual(Math.sign(photos.list().length));
+    }
+  } finally {
+    await db.close();
+  }
+}
+
+test.for([
+  ["moves", EVENTS],
+  ["moves and erasures", [...EVENTS, "erase", "erasePhoto", "announce"]],
+])("no photo shows without its job, under %s", { timeout: 120_000 }, async ([, names]) => {
+  const [server, schema] = [scripted(), schemaOfPhotos()];
+  const event = fc.tuple(fc.constantFrom(...names), fc.constantFrom(...SPACES), fc.boolean());
+  const stories = fc.array(event, { maxLength: 90, size: "max" });
+  const property = fc.asyncProperty(stories, (story) => play(schema, server, story));
   await fc.assert(property, { seed: 1, numRuns: 300 });
-}, 120_000);
+});
+
+const [, SOUTH, WEST] = SPACES;
+const ADD = [["add"], ["decide"], ["answer"], ["catchUp"]];
+
+test("a feed that lags does not show an erased photo once its job has moved and been erased", () =>
+  play(schemaOfPhotos(), scripted(), [
+    ...ADD,
+    ["erasePhoto"],
+    ["move", SOUTH],
+    ["catchUp", SOUTH],
+    ["erase"],
+    ["catchUp", SOUTH],
+  ]));
+
+test("nor a photo whose erased job only a verdict had placed elsewhere", () =>
+  play(schemaOfPhotos(), scripted(), [
+    ...ADD,
+    ["rename"],
+    ["move", SOUTH],
+    ["catchUp"],
+    ["move", WEST],
+    ["decide"],
+    ["answer"],
+    ["feed", SOUTH],
+    ["erase"],
+    ["announce"],
+    ["catchUp"],
+  ]));

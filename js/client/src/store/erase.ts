@@ -174,8 +174,11 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       const body = tx.records.peek(space, record);
       if (!body || (decodeHead(body).home || space) !== record.home) continue;
       // The copy on show waits for its own space to tell, since only that knows all of its children.
-      if (space !== record.space && placeOf(tx, record) === space) continue;
-      tx.records.put(space, record.table, record.id);
+      const isOnShow = placeOf(tx, record) === space;
+      if (isOnShow && space !== record.space) continue;
+      // Until then an older one stays with no values, to hide its children.
+      const emptied = isOnShow ? undefined : encodeRecord({ ...decodeRecord(body), cells: [] });
+      tx.records.put(space, record.table, record.id, emptied);
       spaces.add(space);
     }
     if (spaces.has(space)) tx.records.rewrite(space, fields.size > 0 && withoutFields);
