@@ -1491,6 +1491,14 @@ A file says so if its bug is still open.
 - [A database's value was stored as the field's default](typed-value-from-postgres-becomes-the-default.md)
 - [Go's `Sync` waited for ever on a retired version](go-sync-waits-for-ever-on-a-retired-version.md)
 - [A moved record's history starts at its arrival](moved-records-history-starts-at-its-arrival.md)
+- [An item that was entered again was doubled by the automatic retry](automatic-retry-doubles-an-item.md)
+- [Nodes at their limit fell behind a load that release 0.2 carried](busy-nodes-fall-behind-release-0.2.md)
+- [A device showed a child without its job, once the job had moved and been erased](erasure-uncovers-an-old-copys-child.md)
+- [The conflict over an overdraft showed 0 on both sides, and a keep did not mend the sum](overdraft-conflict-shows-zero-twice.md)
+- [A typed figure took a sum below zero with no conflict, after a clearing that its author had not seen](recount-after-an-unseen-clearing-is-untold.md)
+- [A restored form brought back an entry that a colleague had removed](restored-form-brings-back-a-removed-entry.md)
+- [A search threw on a list of dates, and matched an unwrapped reference](search-throws-on-a-list-of-dates.md)
+- [A second save from one record doubled or dropped what the first had added](second-save-doubles-a-changed-addition.md)
 
 ## Limits
 
