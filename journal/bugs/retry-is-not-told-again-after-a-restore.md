@@ -4,10 +4,13 @@
 
 **How it showed.** Di retried a rejected city, which replaced her own later one, and she listed that conflict. A restore lost the retry, which returned, was held and was applied again. She did not list the conflict a second time.
 
-**Cause.** It is not proved. In a story of the resolver alone, the server opens the conflict again. We infer that she had dismissed it, so that her device hid it, and that the judge forgets at a restore that she was told. The run does not record dismissals.
+**Cause.** She had dismissed it, and a dismissal outlasts a restore on purpose. The check now records dismissals, and in crew 15 of that season she dismisses this conflict at step 43, just before the restore.
+In a reduced story on a real node, the server opens the conflict again, and her device lists it unless she has dismissed it. So the story ends as it would have with no restore. The judge forgets that she was told once it has seen her value back on show.
 
-**Fix.** **It is still open.**
+**Fix.** The product needs none. We first suspected the server, and weighed having devices forget their dismissals at a restore, which would list every old conflict again.
 
-**Test.** None.
+The judge is unchanged, so it could raise this false alarm again, and its trace would then show the dismissal. Seven more runs of the season had no such finding. In the one that we read to its end, the retry was not applied again, since its permit did not return. We do not know why the first run differed.
+
+**Test.** `lab/bugs/held-after-a-restore.test.js` has the story with and without the dismissal. It passed from the start.
 
 **Cost.** None.

@@ -238,6 +238,10 @@ export class Member {
   }
 
   private async dismiss(conflicts: ShownConflict[]): Promise<void> {
-    for (const { key } of conflicts) await this.device.dismissConflict(key);
+    for (const { key, job, topic, lost, won } of conflicts) {
+      await this.device.dismissConflict(key);
+      const text = `${this.user} dismisses that ${lost} lost ${topic ?? "something"} to ${won}`;
+      this.site.history.push({ type: "notice", job, user: this.user, text });
+    }
   }
 }
