@@ -1,32 +1,123 @@
 // A record whose parent a restore has lost must not come to stand below another record with the parent's id.
 import assert from "node:assert/strict";
-import { knownBug, SPACE, World } from "./world.js";
+import { GoUser, SdkUser, startGoHost } from "./twins/users.js";
+import { knownBug, SPACE, story, World } from "./world.js";
 
 const JOBS = "{create: jobs, fields: {title: string}}";
-const NOTES = "{create: notes, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
+const notes = (job) => `{create: notes, fields: {job: ${job}}}`;
+const BY_REFERENCE = [[JOBS, notes("{type: ref, to: jobs, on_delete: cascade}")]];
+/** Each has its versions, and the one at which notes are a collection. */
+const SCHEMAS = {
+  "a reference": [BY_REFERENCE, 1],
+  "a list": [
+    [
+      "{create: jobs, fields: {title: string, notes: {type: list, of: {text: string}}}}",
+      "{extract: jobs.notes, into: notes, parent: job}",
+    ],
+    2,
+  ],
+};
 const OTHER = "h:other";
 
+const create = (collection, values) => ({ op: "create", collection, values });
 const job = (id, title) => ({ op: "create", collection: "jobs", id, set: { title } });
+const moveIn = (w) => w.http("records/jobs/j/move?version=1", { to: SPACE }, { space: OTHER });
+const codes = async (user) => (await user.rejected()).map(({ code }) => code);
+
+/** Another space has a job "j". Returns the world and two users of this space. */
+async function start(t, User = SdkUser, [versions, version] = SCHEMAS["a reference"]) {
+  const w = await World.start(versions);
+  if (User === GoUser) {
+    w.goHost = startGoHost(w);
+    t.after(() => w.goHost.close());
+  }
+  await w.post(1, job("j", "Other"), { space: OTHER, writer: "other" });
+  await w.post(1, job("k", "Kept"));
+  const app = { version, spaces: [SPACE], collections: ["jobs", "notes"] };
+  const users = [await User.start(w, app), await SdkUser.start(w, app)];
+  for (const user of users) if (user instanceof SdkUser) t.after(() => user.close());
+  return [w, ...users];
+}
+
+async function restore(w, ...users) {
+  await w.restore();
+  for (const user of users) await user.relaunch();
+}
+
+/** Bo creates a job "j", Ana adds a note to it, and a restore loses both. */
+async function lose(w, ana, bo, isPending) {
+  w.backup();
+  await bo.save(SPACE, create("jobs", { id: "j", title: "Lost" }));
+  await bo.sync();
+  await ana.sync();
+  await ana.save(SPACE, create("notes", { id: "n", job: "j" }));
+  if (!isPending) await ana.sync();
+  await restore(w, ana, bo);
+}
+
+for (const [client, User] of Object.entries({ "the SDK": SdkUser, "the Go client": GoUser }))
+  for (const isPending of [false, true]) {
+    const note = `a ${isPending ? "pending" : "returning"} note of ${client}`;
+
+    for (const [link, schema] of Object.entries(SCHEMAS))
+      story(`${note} does not join a job that has moved in, by ${link}`, async (t) => {
+        const [w, ana, bo] = await start(t, User, schema);
+        await lose(w, ana, bo, isPending);
+        assert.equal((await moveIn(w)).to, SPACE);
+        await ana.sync();
+        assert.deepEqual(await w.list(schema[1], "notes"), []);
+        assert.deepEqual(await codes(ana), ["record_missing"]);
+      });
+
+    story(`${note} keeps its lost job's id from a job that would move in`, async (t) => {
+      const [w, ana, bo] = await start(t, User);
+      await lose(w, ana, bo, isPending);
+      await ana.sync();
+      assert.equal((await moveIn(w)).code, "id_taken");
+      await bo.sync();
+      assert.equal((await w.get(1, "jobs", "j")).title, "Lost");
+      await w.http("records/jobs/j/move?version=1", { to: "h:third" });
+      const moved = await w.http("records/notes/n?version=1", undefined, { space: "h:third" });
+      assert.equal(moved.job, "j");
+    });
+  }
+
+story("a pending note joins a job that had moved in unseen before the backup", async (t) => {
+  const [w, ana] = await start(t);
+  await moveIn(w);
+  w.backup();
+  await ana.save(SPACE, create("notes", { id: "n", job: "j" }));
+  await restore(w, ana);
+  await ana.sync();
+  assert.equal((await w.get(1, "notes", "n")).job, "j");
+});
+
+for (const isMoveFirst of [true, false])
+  story(
+    `a note that was written ahead of its job's move returns ${isMoveFirst ? "after" : "before"} that is repeated`,
+    async (t) => {
+      const [w, ana] = await start(t);
+      w.backup();
+      await ana.save(SPACE, create("notes", { id: "n", job: "j" }));
+      await ana.sync();
+      await moveIn(w);
+      await ana.sync();
+      await restore(w, ana);
+      if (!isMoveFirst) await ana.sync();
+      assert.equal((await moveIn(w)).to, SPACE);
+      await ana.sync();
+      assert.equal((await w.get(1, "notes", "n")).job, "j");
+    },
+  );
 
 knownBug(
-  "a returning note does not join a job that has moved in under its lost job's id",
-  /the note is below the other job/,
-  async () => {
-    const w = await World.start([[JOBS, NOTES]]);
-    await w.post(1, job("j", "Other"), { space: OTHER, writer: "other" });
-    await w.post(1, job("k", "Kept"));
-    w.backup();
-    await w.post(1, job("j", "Lost"));
-    const ana = await w.device(1);
-    await ana.s.notes.create({ id: "n", job: "j" });
+  "a note that has returned does not join a job that is then created with its lost job's id",
+  /the note is below the new job/,
+  async (t) => {
+    const [w, ana, bo] = await start(t);
+    await lose(w, ana, bo, false);
     await ana.sync();
-    ana.off();
-
-    await w.restore();
-    await w.http("records/jobs/j/move?version=1", { to: SPACE }, { space: OTHER });
-    assert.equal((await w.get(1, "jobs", "j")).title, "Other");
-    await ana.sync();
-    assert.deepEqual(await w.list(1, "notes"), [], "the note is below the other job");
-    assert.equal(ana.db.rejected.length, 1);
+    await w.post(1, job("j", "New"));
+    assert.deepEqual(await w.list(1, "notes"), [], "the note is below the new job");
   },
 );

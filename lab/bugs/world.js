@@ -32,7 +32,7 @@ export function story(name, play) {
 /** Declares a test of an open bug. It fails unless one of its assertions does, with a message that matches `symptom`. */
 export function knownBug(name, symptom, play) {
   story(name, async (t) => {
-    await assert.rejects(play, { code: "ERR_ASSERTION", message: symptom });
+    await assert.rejects(() => play(t), { code: "ERR_ASSERTION", message: symptom });
     t.todo("this bug is still open");
   });
 }

@@ -228,6 +228,7 @@ func (w *work) apply(e *edit) *lens.Error {
 	w.noteCreates()
 	w.noteConflicts(out.Effects)
 	w.bindCreated()
+	w.bindFormerParents()
 	w.written, w.reply.Work = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Work+budget.Ops(max(len(ops)-1, 0))
 	e.verdict = w.verdictAt(e, w.stamp.Position)
 	e.verdict.Stray = out.Stray

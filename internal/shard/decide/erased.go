@@ -113,11 +113,7 @@ func (w *work) hadLeft(op *lens.Op, erased lens.Address) bool {
 
 // givesLivingParent reports whether an op moves its record below one that has not been erased.
 func (w *work) givesLivingParent(op *lens.Op) bool {
-	parents := w.referencesOf(op)
-	if parent, _ := w.parentOf(op); op.Text(parent.Slot) != "" {
-		parents = append(parents, parent)
-	}
-	return !op.Create && slices.ContainsFunc(parents, func(p lens.Parent) bool { return !w.isErased(p.Address) })
+	return !op.Create && slices.ContainsFunc(w.parentsWritten(op), func(p lens.Parent) bool { return !w.isErased(p.Address) })
 }
 
 // leaveErasedParents replaces each erased parent that an op names with the one that its device has since seen the record below.

@@ -28,6 +28,15 @@ func (w *work) referencesOf(op *lens.Op) (parents []lens.Parent) {
 	return parents
 }
 
+// parentsWritten returns the records that an op's writes put its own below. One may come twice.
+func (w *work) parentsWritten(op *lens.Op) []lens.Parent {
+	parents := w.referencesOf(op)
+	if parent, _ := w.parentOf(op); op.Text(parent.Slot) != "" {
+		parents = append(parents, parent)
+	}
+	return parents
+}
+
 // refersToFrozen reports whether an op would put its record below one that is leaving without it. It goes by the id, as the
 // link will, since an author who lacks the parent cannot give its home.
 func (w *work) refersToFrozen(op *lens.Op) bool {

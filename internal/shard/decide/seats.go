@@ -247,7 +247,7 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 	}
 	problem := cmp.Or(erased, taken)
 	for i := 0; i < len(w.edit.Ops) && problem == nil; i++ {
-		problem = w.checkReferences(&w.edit.Ops[i])
+		problem = cmp.Or(w.checkReferences(&w.edit.Ops[i]), w.checkFormerParents(&w.edit.Ops[i]))
 	}
 	return problem
 }
