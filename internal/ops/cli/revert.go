@@ -26,6 +26,8 @@ var leftBecause = map[string]string{
 	model.LeftNoHistory:   "its history no longer reaches back so far",
 	model.LeftErased:      "it referred to a record that has been erased",
 	model.LeftUnwritable:  "no version can write what it held",
+	model.LeftFormula:     "it has its formula's present value, but no longer follows the formula",
+	model.LeftStarted:     "somebody added to it while its formula may have read the damage",
 	model.LeftItemMoved:   "an item has moved to or from another record",
 	model.LeftMoved:       "a move has no author, so it stays in its new space",
 	model.LeftElsewhere:   "it has moved to a space that --spaces leaves out",

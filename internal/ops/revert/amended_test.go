@@ -83,7 +83,7 @@ func TestAnAmendmentListsAFormulasValueThatARevertHasWritten(t *testing.T) {
 		ana v2 create jobs/typed {"hours": 2, "minutes": 125}
 		bot v2 update jobs/follows {"minutes": 0}
 		bot v2 update jobs/typed {"minutes": 0}
-		revert bot`)
+		revert bot follows.minutes:formula`)
 	must.Get(s.as("admin").Amend(t.Context(), minutes("60")))
 	if listed := must.Get(s.as("admin").Unrepaired(t.Context(), 2)); len(listed) != 1 || listed[0].ID != "follows" {
 		t.Errorf("listed %+v", listed)

@@ -21,7 +21,7 @@ func TestARevertedFieldFollowsItsFormulaAgain(t *testing.T) {
 	s := startWith(t, `{create: jobs, fields: {hours: int}}`, `{add: jobs.minutes, type: int, from: hours * 60}`)
 	s.do(`cy v1 create jobs/j {"hours": 7}
 		cron v2 update jobs/j {"minutes": 0}
-		revert cron
+		revert cron j.minutes:formula
 		cy v1 update jobs/j {"hours": 8}`)
 	endsWrongly(t, s, 2, "minutes", 420.0, 480.0)
 }

@@ -229,7 +229,7 @@ var stories = [][2]string{
 		bot v2 create alarms/a
 		bot v2 update contacts/c {"text": "x"}
 		bot v2 create contacts/e {"kind": "emails"}
-		revert bot Cy:in_use
+		revert bot Cy.address:formula Cy:in_use j.label:formula
 		ana v2 sees jobs/j {"label": "Valve"}
 		ana v2 sees customers/Cy {"address": "5 High St"}
 		ana v1 sees extras/a

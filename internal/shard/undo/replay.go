@@ -26,6 +26,8 @@ type replay struct {
 	spoiled []lens.Values
 	// was is what it held before the first selected op. It is nil until there has been one.
 	was lens.Values
+	// isStartInDoubt says that the field is a sum whose first increment may have started from damage, and cannot start again.
+	isStartInDoubt bool
 	// left, unless it is empty, is why some of what the selected ops did stands.
 	left string
 }

@@ -11,15 +11,15 @@ import (
 
 // The first increment of a sum that follows a formula fixes the formula's value of that moment, and so any damage to what it reads.
 
-// withStartedSums adds to some spoiled fields those whose formulas read them, and that have since been written.
+// withStartedSums adds to some spoiled fields those whose formulas read them or damage elsewhere, and that have since been written.
 func (p *Planner) withStartedSums(r *record, spoiled []*lens.Slot) []*lens.Slot {
 	isSpoiled := func(s *lens.Slot) bool {
 		return slices.ContainsFunc(spoiled, func(other *lens.Slot) bool { return slices.Contains(other.Field(), s) })
 	}
 	for _, s := range p.t.Slots(r.Table) {
-		if len(spoiled) == 0 || !s.HasFormula() || isSpoiled(s) || !p.t.IsWritten(s, r.now.Cells) {
+		if !s.HasFormula() || isSpoiled(s) || !p.t.IsWritten(s, r.now.Cells) {
 			continue
-		} else if sources, _ := p.t.Sources(s); slices.ContainsFunc(sources, isSpoiled) {
+		} else if sources, isLocal := p.t.Sources(s); slices.ContainsFunc(sources, isSpoiled) || !isLocal && p.replayField(r, s).isStartInDoubt {
 			spoiled = append(spoiled, s)
 		}
 	}
@@ -27,21 +27,22 @@ func (p *Planner) withStartedSums(r *record, spoiled []*lens.Slot) []*lens.Slot 
 }
 
 // startAgain reports whether the field's first step is an increment of a formula's value. The wanted figure is then
-// what the formula would have given without the work that is undone, and the increment.
+// what the formula would have given without the work that is undone, and the increment. If that cannot be known, the sum is listed.
 func (y *replay) startAgain(r *record, step *resolve.PastStep) bool {
 	writes := y.writesOf(step)
 	at := slices.IndexFunc(y.slots, func(s *lens.Slot) bool { return s.HasFormula() && !y.t.IsWritten(s, r.Start) })
-	if len(writes) != 1 || !writes[0].Increment || step.Op.Program || at < 0 { // a program may have typed the figure
+	if len(writes) != 1 || !writes[0].Increment || at < 0 {
 		return false
 	}
 	sources, isLocal := y.t.Sources(y.slots[at])
-	if !isLocal {
-		return false
-	}
-	earlier := r.before(step)
+	earlier, sum := r.before(step), y.t.Slot(writes[0].Slot)
 	then, isMended := lens.Record{Born: r.now.Born, Cells: slices.Clone(r.Start)}, false
 	for _, step := range earlier.Steps {
 		then.Cells = append(then.Cells, step.Cells...)
+	}
+	if !isLocal {
+		y.isStartInDoubt = y.hadDamageToRead(r, &then, y.slots[at], step.Position)
+		return false
 	}
 	for _, s := range sources {
 		if source := y.replayField(earlier, s); !source.same(source.actual, source.wanted) {
@@ -49,7 +50,10 @@ func (y *replay) startAgain(r *record, step *resolve.PastStep) bool {
 			then.Cells, isMended = append(then.Cells, lens.Cell{Set: lens.Set{Slot: s.ID, Value: raw}}), true
 		}
 	}
-	sum := y.t.Slot(writes[0].Slot)
+	if isMended && step.Op.Program { // it may have typed the figure
+		y.isStartInDoubt = true
+		return false
+	}
 	if start, _ := y.t.Values(r.ID, &then, y.view, []schema.Slot{sum.ID})[0].(float64); isMended {
 		y.wanted = slices.Clone(y.actual)
 		y.wanted.Put(sum, start+amount(&writes[0]))

@@ -38,6 +38,11 @@ func (p *Planner) planFields(r *record, plan *model.Reversal) []model.Edit {
 		} else {
 			all = append(all, writes...)
 		}
+		if y.left == "" && y.isStartInDoubt {
+			y.left = model.LeftStarted
+		} else if y.left == "" && y.hasLeftItsFormula(r) {
+			y.left = model.LeftFormula
+		}
 		if y.left != "" {
 			plan.Left = append(plan.Left, y.describeLeft(slot))
 		}

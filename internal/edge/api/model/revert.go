@@ -79,6 +79,8 @@ const (
 	LeftNoHistory   = "no_history"
 	LeftErased      = "erased"
 	LeftUnwritable  = "unwritable"
+	LeftFormula     = "formula"
+	LeftStarted     = "started"
 	LeftItemMoved   = "item_moved"
 	LeftMoved       = "moved"
 	LeftElsewhere   = "elsewhere"
