@@ -6,8 +6,11 @@
 
 **Cause.** The restored cluster repairs them in the background, and nothing waited for that.
 
-**Fix.** A restore waits as `migrate amend` does, for up to 5 s. If the repair takes longer, the node logs a warning, and the command still succeeds. We did not make it fail, since it cannot be run again, and a large cluster's sweep may take that long with nothing to repair.
+**Fix.** The last request of a restore gets 503 until the repairs have ended, and the command repeats it as it does any other. If it runs out of tries, it reports the restore, and fails with a message about the repairs.
+At first the node waited only 5 s, and then logged a warning while the command succeeded.
 
-**Test.** `TestARestoreWaitsForTheRepairsThatItsBackupLacks` in `internal/ops/repair/repair_test.go`, which failed without the fix.
+The cluster serves during the repairs, as it does after `migrate amend`.
 
-**Cost.** A restore of a catalog with an amendment takes up to 5 s longer.
+**Test.** `TestARestoreWaitsForTheRepairsThatItsBackupLacks` and `TestARestoreFailsIfItsRepairsDoNotEnd` in `internal/ops/repair/repair_test.go`. Each failed without its fix.
+
+**Cost.** A restore of a catalog with an amendment takes as long as the sweep. The command also fails if the sweep is held up with nothing to repair, as by a space in quarantine.

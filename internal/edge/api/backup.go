@@ -204,7 +204,7 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", by.Subject)
 	isAmended := slices.ContainsFunc(in.Catalog, func(e schema.Entry) bool { return e.Kind == schema.Amend })
 	if isAmended && !in.Erasing && !s.awaitRepairs(ctx) {
-		s.Logger.Warn("values that an amended lens had merged may still be unrepaired: watch shapeshift_shards_unrepaired")
+		return model.Unavailable.With(model.StillRepairing)
 	}
 	return nil
 }

@@ -143,6 +143,12 @@ func (c *Client) FinishRestore(ctx context.Context, end model.RestoreEnd) error 
 	return err
 }
 
+// IsStillRepairing reports whether [Client.FinishRestore] has failed only because an amendment's repairs have not ended.
+func IsStillRepairing(err error) bool {
+	problem, ok := errors.AsType[*model.Problem](err)
+	return ok && problem.Detail == model.StillRepairing
+}
+
 // HoldMoves holds moves and forwarded edits back for a few seconds, or lets them go on.
 func (c *Client) HoldMoves(ctx context.Context, hold bool) error {
 	_, err := Post[model.Hold](ctx, c, "/v1/admin/moves/hold", model.Hold{Hold: hold})

@@ -127,6 +127,10 @@ revokes every token but yours, unless you give --keep-tokens.`,
 				return err
 			}
 			err = b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored"))
+			var unrepaired error
+			if admin.IsStillRepairing(err) { // all the rest is done, and must be reported
+				unrepaired, err = err, nil
+			}
 			if errors.Is(err, backup.ErrRestored) { // the operator may have seen to an erasure that was refused
 				if failure := b.Erase(); failure != nil {
 					return errors.Join(err, failure)
@@ -136,11 +140,11 @@ revokes every token but yours, unless you give --keep-tokens.`,
 				err = errors.Join(err, reportErasures(cmd, b, unerased))
 			}
 			if err != nil {
-				return err
+				return errors.Join(err, unrepaired)
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), fateOfTokens(b))
 			fmt.Fprintln(cmd.ErrOrStderr(), fateOfLaterWork(b))
-			return printBackup(&r, cmd.OutOrStdout(), "Restored", b)
+			return errors.Join(printBackup(&r, cmd.OutOrStdout(), "Restored", b), unrepaired)
 		}),
 	}
 	cmd.Flags().StringVar(&at, "at", "", "go back to this `time`, such as 2027-01-08T14:30:00Z, in a backup that --follow has kept (default its latest)")

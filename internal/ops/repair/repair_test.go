@@ -107,18 +107,41 @@ func TestARepairThatIsHeldUpSaysSoAndOutlivesItsLeader(t *testing.T) {
 	}
 }
 
-func TestARestoreWaitsForTheRepairsThatItsBackupLacks(t *testing.T) {
-	t.Parallel()
-	_, operator := raced(t, 0)
-	quiet := func(backup.Progress) {}
+func quiet(backup.Progress) {}
+
+// unrepairedBackup returns a backup that has an amendment, and none of its repairs.
+func unrepairedBackup(t *testing.T, operator *admin.Client) *backup.Backup {
 	take := func() *backup.Backup {
 		dir := t.TempDir()
 		must.Get(backup.Take(t.Context(), operator, dir, quiet))
 		return must.Get(backup.Open(dir))
 	}
 	saved := take()
-	amend(t, operator)
+	must.Get(operator.Amend(t.Context(), split(", ")))
 	saved.Catalog, saved.KeepTokens = take().Catalog, true // as if the amendment had come while the backup was taken
+	return saved
+}
+
+func TestARestoreFailsIfItsRepairsDoNotEnd(t *testing.T) {
+	t.Parallel()
+	nodes, operator := raced(t, 2*time.Second)
+	must.Do(t, nodes[0].Shards.Quarantine(t.Context(), spaces[0], true))
+	saved := unrepairedBackup(t, operator)
+	fresh := nodetest.Start(t, 1, func(c *node.Config) { c.Cluster.Shards, c.API.Wait = 4, 2*time.Second })[0]
+	for { // on a busy machine, an earlier step may run out of time
+		err := saved.Restore(t.Context(), &admin.Client{URLs: []string{fresh.URL}}, quiet)
+		if admin.IsStillRepairing(err) {
+			return
+		} else if !admin.Is(err, model.Unavailable) {
+			t.Fatalf("the restore ends with %v", err)
+		}
+	}
+}
+
+func TestARestoreWaitsForTheRepairsThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	_, operator := raced(t, 0)
+	saved := unrepairedBackup(t, operator)
 	fresh := nodetest.Start(t, 1, func(c *node.Config) { c.Cluster.Shards, c.API.Wait = 4, 2*time.Minute })[0]
 	operator = &admin.Client{URLs: []string{fresh.URL}, Patience: time.Minute}
 	must.Do(t, saved.Restore(t.Context(), operator, quiet))

@@ -71,6 +71,10 @@ type Restore struct {
 	Erasing bool `json:"erasing,omitempty"`
 }
 
+// StillRepairing is the detail of the answer to a [RestoreEnd] that has done all but an amendment's repairs. It may be sent again.
+const StillRepairing = "the backup is restored and the cluster serves, but reads may show values that an amendment has yet to repair: " +
+	"release any space that is in quarantine, and wait until shapeshift_shards_unrepaired is 0 on every node"
+
 // A RestoreEnd finishes a restore.
 type RestoreEnd struct {
 	Backup  string         `json:"backup"`
