@@ -1,6 +1,6 @@
 // Saves that a restore leaves held, and what their users see once those are applied.
 import assert from "node:assert/strict";
-import { story, World } from "./world.js";
+import { knownBug, story, World } from "./world.js";
 
 const job = { collection: "jobs", id: "j" };
 
@@ -37,3 +37,52 @@ for (const isDismissed of [false, true])
       assert.equal(di.db.conflicts.length, isDismissed ? 0 : 1);
     },
   );
+
+const VISITS = [
+  "{create: jobs, fields: {most: int, visits: {type: list, of: {hours: int}}}}",
+  "{extract: jobs.visits, into: visits, parent: job}",
+];
+
+knownBug(
+  "a save returns once the lost HTTP edit that it rested on is repeated",
+  /stays held/,
+  async () => {
+    const w = await World.start(VISITS);
+    w.publishRules(2, { name: "within", collection: "visits", valid: "hours <= parent.most" });
+    await w.post(1, { op: "create", ...job, set: { most: 100, visits: [{ id: "a", hours: 50 }] } });
+    const lower = (writer) =>
+      w.post(2, { op: "update", collection: "visits", id: "a", set: { hours: 5 } }, { writer });
+    w.backup();
+    await lower("lost");
+    const ana = await w.device(1);
+    await ana.s.jobs.update("j", { most: 10 });
+    await ana.sync();
+    await w.restore();
+    await w.until(() => ana.db.rejected.length === 1);
+    await lower("repeated");
+    await ana.sync();
+    const { most } = await w.get(1, "jobs", "j");
+    await ana.db.rejected[0]?.retry();
+    await ana.sync();
+    assert.equal((await w.get(1, "jobs", "j")).most, 10, "a retry does not help");
+    assert.equal(most, 10, "her save stays held");
+  },
+);
+
+knownBug("a list is reordered although one entry is lost for good", /stays held/, async () => {
+  const w = await World.start(VISITS);
+  const order = async () => (await w.get(1, "jobs", "j")).visits.map(({ id }) => id).join(" ");
+  await w.post(1, { op: "create", ...job, set: { visits: [{ id: "a" }, { id: "b" }] } });
+  w.backup();
+  for (const id of ["c", "d"])
+    await w.post(2, { op: "create", collection: "visits", id, set: { job: "j" } });
+  const ana = (await w.device(1)).off();
+  await ana.s.jobs.update("j", ({ visits }) => void visits.reverse());
+  await w.restore();
+  await ana.sync();
+  const unasked = await order();
+  await ana.db.rejected[0]?.retry();
+  await ana.sync();
+  assert.equal(await order(), "b a", "a retry does not help");
+  assert.equal(unasked, "b a", "her order stays held");
+});

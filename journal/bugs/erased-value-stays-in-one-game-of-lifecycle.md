@@ -1,0 +1,13 @@
+# An erased value stayed in one game of the check of a record's life
+
+**Found by** `lab/checks/lifecycle/run.test.ts`, on three cores that other tests were using.
+
+**How it showed.** At the end of the game, six ops of a contractor were still to be found, although their job was erased. Two were on the job, whose home was another space, and four on a note that he had added to it. The test keeps no record of where it found them.
+
+**Cause.** It is unknown. The game ran with [the fix for a lost parent's children](returning-note-joins-a-namesake-that-moved-in.md). By reading we found no link to that, but did not rule one out.
+
+**Fix.** None. Thirty more games with that seed and that fix passed, five at a time on the same cores. `make lifecycle SEED=test FLAGS='--restores 1'` keeps the evidence if it fails.
+
+**Test.** None.
+
+**Cost.** None.
