@@ -4,10 +4,10 @@
 
 **How it showed.** `signOut({remove: true})` resolved, and left the last user's records hidden on the device.
 
-**Cause.** It fell back on the last user only while a token function had yet to answer. An empty token given to `setToken` also made the device forget who that was.
+**Cause.** By reading, it falls back on the last user only while a token function has yet to answer.
 
-**Fix.** Whenever a tab has no user, a sign-out is that of its last one, or else of the device's. The device's row keeps that name in a new optional field, which nothing else reads.
+**Fix.** None yet, and none was tried.
 
-**Test.** [users.test.ts](../../js/client/test/users.test.ts) has three kinds of empty token. All fail without the fix.
+**Test.** None yet.
 
 **Cost.** None.

@@ -61,8 +61,6 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private followed: readonly string[];
   /** The user as of the last call to the listeners. Another's records must leave the screen at once. */
   private shownTo?: string;
-  /** The latest user that this tab has had. */
-  private lastUser: string;
   private readonly pacer = new QueryPacer(
     () => this.queries.notify(),
     () => this.notify(),
@@ -79,7 +77,6 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   ) {
     this.urls = [options.url ?? []].flat().map(String);
     this.fetch = options.fetch;
-    this.lastUser = this.user;
     this.followed = Object.freeze([...new Set(options.spaces)]);
     this.listeners = new Listeners(options.onError);
     this.queries = new Listeners(options.onError);
@@ -319,12 +316,12 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     const { store, user: present } = this;
     // Until a token names somebody, the turn that ends is the last user's.
     const last = device(store.rows);
-    const user = present || this.lastUser || last.user || last.replaced || last.former || "";
+    const user = this.credentials.identifying ? last.user || last.replaced || "" : this.user;
     this.credentials.signOut();
     this.link.restart();
     const saved = this.editor.saved();
     await store.transact((tx) => {
-      updateDevice(tx, { user: "", replaced: "", former: user });
+      updateDevice(tx, { user: "", replaced: "" });
       tx.put(SIGN_OUTS, user, { tab: this.link.peers.tab, nonce: randomNumber() });
       for (const [space] of remove ? tx.all(READERS) : []) removeReader(tx, space, user);
       for (const [hash, sent] of remove ? tx.all(SENT) : [])
@@ -503,14 +500,16 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   }
 
   private update(writes: readonly RowWrite[]): void {
+    const signedOut = writes.some(([bucket, key]) => bucket === SIGN_OUTS && key === this.user);
+    const elsewhere =
+      signedOut && this.store.rows.get(SIGN_OUTS, this.user)!.tab !== this.link.peers.tab;
     const { user } = this;
-    this.lastUser = user || this.lastUser;
     this.views.update(writes, user);
     this.ledger.update(writes, user);
     if (writes.some(([bucket]) => bucket !== QUEUE && bucket !== DEVICE)) this.indexer.update();
     this.link.update();
     this.notify();
-    this.credentials.followSignOut();
+    if (elsewhere && this.user !== "") this.credentials.signOut();
   }
 
   /** While many new records are being indexed, live queries wait rather than do it all at once. */
