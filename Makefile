@@ -56,7 +56,7 @@ sdk: $(SDK)
 
 # The SDK as a registry would serve it, in bin/.
 packages: $(SDK)
-	mkdir -p bin && cd js && npm pack -w client -w react --ignore-scripts --pack-destination ../bin --loglevel warn
+	mkdir -p bin && rm -f bin/shapeshift-sync-*.tgz && cd js && npm pack -w client -w react --ignore-scripts --pack-destination ../bin --loglevel warn
 
 # The server that the tests of the sink and of import start.
 postgres: $(POSTGRES)

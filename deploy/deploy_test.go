@@ -47,6 +47,9 @@ func TestEveryFileNamesTheSameRelease(t *testing.T) {
 		t.Fatal(err)
 	}
 	release := strings.Fields(string(printed))[1]
+	if newest := named(t, "../CHANGELOG.md", `(?m)^\| (\d+\.\d+)`)[0]; !strings.HasPrefix(release, newest+".") {
+		t.Errorf("the binary has the formats of release %s, and calls itself %s", newest, release)
+	}
 	const npm, image = `"version": "(.*)"`, `shapeshift:(\d+\.\d+\.\d+)`
 	for path, pattern := range map[string]string{
 		"../CHANGELOG.md": `(?m)^## (\d\S+)`, "../js/client/package.json": npm, "../js/react/package.json": npm,

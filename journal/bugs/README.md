@@ -1499,6 +1499,7 @@ A file says so if its bug is still open.
 - [A restored form brought back an entry that a colleague had removed](restored-form-brings-back-a-removed-entry.md)
 - [A search threw on a list of dates, and matched an unwrapped reference](search-throws-on-a-list-of-dates.md)
 - [A second save from one record doubled or dropped what the first had added](second-save-doubles-a-changed-addition.md)
+- [Every release called itself 0.1.0](every-release-calls-itself-0.1.0.md)
 
 ## Limits
 
