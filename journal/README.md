@@ -108,6 +108,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Alone at the start](alone-at-the-start.md) | Can nodes on empty or early disks know that their cluster lives on out of reach? |
 | [Latent damage](latent-damage.md) | What happens when a flipped bit is first read long afterwards, and by what? *Partly replaced.* |
 | [What the fixes after release 0.2 cost](cost-of-the-fixes.md) | Did they slow a storm? |
+| [The three failures, alone and together, on one machine](failures-on-one-machine.md) | Do they finish with every edit checked? |
 | [The cost of a larger cluster](cost-of-growth.md) | What grows with the number of nodes, and what would automatic splits need? |
 | [Placement](placement.md) | How are replicas spread and rebuilt, with no operator? |
 | [Leaders](leaders.md) | Which node should lead each shard, when some shards have ten times the traffic of others? |

@@ -1500,6 +1500,9 @@ A file says so if its bug is still open.
 - [A search threw on a list of dates, and matched an unwrapped reference](search-throws-on-a-list-of-dates.md)
 - [A second save from one record doubled or dropped what the first had added](second-save-doubles-a-changed-addition.md)
 - [Every release called itself 0.1.0](every-release-calls-itself-0.1.0.md)
+- [An erased value stayed in one game of the check of a record's life](erased-value-stays-in-one-game-of-lifecycle.md)
+- [An import can skip a new row once a number has become text](new-row-is-skipped-after-a-field-becomes-text.md)
+- [A sign-out removed the previous user's records](sign-out-removes-the-previous-users-records.md)
 
 ## Limits
 
