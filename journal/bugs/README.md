@@ -1503,6 +1503,10 @@ A file says so if its bug is still open.
 - [An erased value stayed in one game of the check of a record's life](erased-value-stays-in-one-game-of-lifecycle.md)
 - [An import can skip a new row once a number has become text](new-row-is-skipped-after-a-field-becomes-text.md)
 - [A sign-out removed the previous user's records](sign-out-removes-the-previous-users-records.md)
+- [A new blank row kept an earlier row from being retried](new-blank-row-keeps-an-earlier-row-from-its-retry.md)
+- [A restored form cleared its user's later note](restored-form-clears-its-users-later-note.md)
+- [A retry deleted a form's new row](retry-of-a-needless-rejection-deletes-a-new-row.md)
+- [Two old apps that picked one lead each added him](two-old-apps-that-pick-one-lead-each-add-him.md)
 
 ## Limits
 
