@@ -14,7 +14,7 @@ import (
 )
 
 // release is the number of this release. CONTRIBUTING.md says what else changes with it.
-const release = "0.3.0"
+const release = "0.4.0"
 
 // build describes this binary. docs/operations.md says what the four numbers mean for an upgrade.
 type build struct {
