@@ -34,6 +34,7 @@ export interface Setting extends ClusterOptions {
   restores: number;
 }
 
+/** Leaves the story in the setting's folder, beside the nodes' data and logs, and the ending too if there are findings. */
 export async function play(setting: Setting): Promise<{ ledger: Ledger; ending: Ending }> {
   const cluster = await Cluster.start(setting);
   const go = new DeviceHost(setting.product.goDevice);
@@ -42,8 +43,11 @@ export async function play(setting: Setting): Promise<{ ledger: Ledger; ending: 
     await game.begin(go);
     const ending = await Promise.race([game.play(), cluster.crashed]);
     judgeEnding(game.ledger, ending);
+    if (game.ledger.findings.length > 0)
+      fs.writeFileSync(`${setting.dir}/ending.json`, JSON.stringify(ending));
     return { ledger: game.ledger, ending };
   } finally {
+    fs.writeFileSync(`${setting.dir}/story.txt`, game.ledger.story.join("\n"));
     await game.everybody(({ device }) => device.close());
     go.close();
     await cluster.close();
@@ -174,11 +178,12 @@ class Game {
     const screens = await this.everybody((each) => each.sync());
     const spaces: Spaces = {};
     for (const space of SPACES) spaces[space] = await office.records(space);
-    const traces = [
-      await office.listed("log", "edits"),
-      await office.listed("conflicts"),
-      JSON.stringify(await this.everybody(({ device }) => device.conflicts())),
-    ];
-    return { spaces, screens, kept: await office.listed("rejections"), traces: traces.join("\n") };
+    const conflicts = await this.everybody(({ device }) => device.conflicts());
+    const traces = {
+      "the server's logs": await office.listed("log", "edits"),
+      "the server's conflicts": await office.listed("conflicts"),
+      "the devices' conflicts": JSON.stringify(conflicts),
+    };
+    return { spaces, screens, kept: await office.listed("rejections"), traces };
   }
 }

@@ -19,8 +19,8 @@ export interface Ending {
   spaces: Spaces;
   /** The server's rejected edits, as text. */
   kept: string;
-  /** Its logs and conflicts, and the devices' conflicts, as text. */
-  traces: string;
+  /** Its logs and conflicts, and the devices' conflicts, as text, by the name of each place. */
+  traces: Record<string, string>;
   screens: Screen[];
 }
 
@@ -63,13 +63,41 @@ export function judgeScreen(ledger: Ledger, screen: Screen): void {
   }
 }
 
+/** Returns the places in which the ending has each tag. */
+function placesOfTags({ spaces, kept, traces, screens }: Ending): Map<string, string[]> {
+  const places: Record<string, unknown> = {
+    "the server's records": spaces,
+    "the server's rejected edits": kept,
+    ...traces,
+  };
+  for (const { user, spaces, rejected } of screens) {
+    places[`${user}'s records`] = spaces;
+    places[`${user}'s rejected edits`] = rejected;
+  }
+  const found = new Map<string, string[]>();
+  for (const [place, content] of Object.entries(places))
+    for (const tag of new Set(tagsIn(JSON.stringify(content))))
+      found.set(tag, [...(found.get(tag) ?? []), place]);
+  return found;
+}
+
+/** No value of an erased record or of its children is anywhere, whoever wrote it and whatever its verdict was. */
+function judgeErasures(ledger: Ledger, ending: Ending): void {
+  for (const [tag, places] of placesOfTags(ending)) {
+    const op = ledger.additions.get(tag)!;
+    if (ledger.isErased(op.address))
+      ledger.find("an erased value stays", `${name(op)}, in ${places.join(" and ")}`);
+  }
+}
+
 /** By the end the rules allow everything, and all that is rejected has been retried, but for some edits that a rule had refused. */
 export function judgeEnding(ledger: Ledger, ending: Ending): void {
   const totals = judgeSums(ledger, "the server", ending.spaces);
   const counts = (op: Addition) => timesCounted(op, totals.get(op.address) ?? 0) > 0;
   const isIn = (jobs: Set<string>, op: Addition) =>
     ledger.family(op.address).some((x) => jobs.has(x));
-  const [kept, anywhere] = [ending.kept, JSON.stringify(ending)].map((x) => new Set(tagsIn(x)));
+  const kept = new Set(tagsIn(ending.kept));
+  judgeErasures(ledger, ending);
 
   for (const screen of ending.screens) {
     for (const [space, records] of Object.entries(screen.spaces))
@@ -91,11 +119,9 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
     const unmarked = codesOf({ ...screen, rejected: screen.rejected.filter((x) => !x.reapplied) });
     const shown = new Map(rowsOf(screen.spaces));
     for (const op of ledger.additions.values()) {
-      if (op.user !== screen.user) continue;
+      if (op.user !== screen.user || ledger.isErased(op.address)) continue;
       const code = codes.get(op.tag);
-      if (ledger.isErased(op.address)) {
-        if (anywhere.has(op.tag)) ledger.find("an erased value stays", name(op));
-      } else if (counts(op)) {
+      if (counts(op)) {
         // A restore can have an edit held again that was later rejected, and other rules can then release it.
         if (codes.has(op.tag) && !op.reapplied && !op.mayBeHeldAgain && !op.retriedWhileHeld)
           ledger.find("a rejected op counts", `${name(op)}, ${code}`);

@@ -15,7 +15,7 @@ const { values: flags } = parseArgs({
   },
 });
 const dir = fs.mkdtempSync(`${tmpdir()}/lifecycle-`);
-const { ledger, ending } = await play({
+const { ledger } = await play({
   product: findProduct(),
   dir,
   seed: flags.seed,
@@ -28,8 +28,6 @@ for (const finding of findings) console.log(finding);
 if (findings.size === 0) {
   fs.rmSync(dir, { recursive: true });
 } else {
-  fs.writeFileSync(`${dir}/ending.json`, JSON.stringify(ending));
-  fs.writeFileSync(`${dir}/story.txt`, ledger.story.join("\n"));
   console.log(`The story, the nodes' logs, the backups and the final state are in ${dir}`);
   process.exitCode = 1;
 }

@@ -11,10 +11,11 @@ import { addressOf, timesCounted } from "./ledger.ts";
 
 test("each op counts once through moves, retries, erasures, kills and a restore", async (t) => {
   const dir = fs.mkdtempSync(`${tmpdir()}/lifecycle-`);
-  t.after(() => fs.rmSync(dir, { recursive: true }));
+  t.diagnostic(`If the game fails, its story, its ending and the nodes' data stay in ${dir}`);
   const setting = { product: findProduct(), dir, seed: "test", nodes: 3, restores: 1 };
   const { ledger, ending } = await play(setting);
   assert.deepEqual(ledger.findings, []);
+  fs.rmSync(dir, { recursive: true });
   for (const what of ["moves", "cut-offs", "parted", "retries", "revocations"])
     assert.ok(ledger.activity[what] > 0, `there were no ${what}`);
 
@@ -44,7 +45,7 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
     "an applied op is not marked as such": listAllAsRefused,
     "an erased value stays": (copy) => {
       ledger.erased.add(addressOf("jobs", jobsOf(copy)[0]));
-      copy.traces = everyTag;
+      copy.traces["a log"] = everyTag;
     },
   };
   for (const [kind, spoil] of Object.entries(ways)) {
