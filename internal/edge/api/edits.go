@@ -112,40 +112,55 @@ func (s *Server) checkVersions(ctx context.Context, space string, in *submission
 	return check()
 }
 
-// forgetLostCursors makes an edit say that its author had seen nothing for sure, if the cluster has since been put back to an older copy
-// of its disks. The same positions now hold other edits, which it must not overwrite quietly. A cursor of another epoch is
-// left alone, since it covers no edit of this one.
+// forgetLostCursors makes an edit say that its author had seen nothing, if the cluster has since been put back to an older copy
+// of its disks. The same positions now hold other edits, which it must neither overwrite quietly nor be compared with. A cursor that
+// is only too old to be checked still says when the values were likely read. One of another epoch covers no edit of this one.
 func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) error {
-	identity, isLost := s.Cluster.Identity(), map[model.Cursor]bool{}
+	identity, given := s.Cluster.Identity(), map[model.Cursor]bool{}
 	firstEpoch := s.Shards.Translator().Catalog().FirstEpoch()
 	for i := range edits {
 		if seen := edits[i].Seen.Cursor; seen.Position > 0 && cmp.Or(seen.Epoch, firstEpoch) == identity.Epoch {
-			isLost[seen] = false
+			given[seen] = true
 		}
 	}
-	for some := range slices.Chunk(slices.Collect(maps.Keys(isLost)), proposalEdits) {
-		question := reads.CursorQuestion{Space: space, Cursors: some, OnlyCopy: identity.Replicas == 1}
-		done, err := c.tab.Account.Turn(c.ctx, budget.Reads(s.Shards.Of(space)), time.Duration(len(some))*budget.Query)
+	doubted, err := s.lostCursors(c, reads.CursorQuestion{Space: space, OnlyCopy: identity.Replicas == 1}, given)
+	if err != nil {
+		return err
+	}
+	lost, err := s.lostCursors(c, reads.CursorQuestion{Space: space}, doubted)
+	if err != nil {
+		return err
+	}
+	for i := range edits {
+		if claimed := edits[i].Seen; lost[claimed.Cursor] {
+			edits[i].Seen = seen{}
+		} else if doubted[claimed.Cursor] {
+			edits[i].Seen = seen{Cursor: model.Cursor{Catalog: claimed.Catalog}, likely: cmp.Or(claimed.likely, claimed.Cursor)}
+		}
+	}
+	return nil
+}
+
+// lostCursors puts a question about some cursors, and returns those that are not places in the space's present history.
+func (s *Server) lostCursors(c *call, question reads.CursorQuestion, cursors map[model.Cursor]bool) (map[model.Cursor]bool, error) {
+	isLost := map[model.Cursor]bool{}
+	for question.Cursors = range slices.Chunk(slices.Collect(maps.Keys(cursors)), proposalEdits) {
+		done, err := c.tab.Account.Turn(c.ctx, budget.Reads(s.Shards.Of(question.Space)), time.Duration(len(question.Cursors))*budget.Query)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
-		lost, err := routing.AskAbout(ctx, s.Shards, space, reads.LostCursors, question)
+		lost, err := routing.AskAbout(ctx, s.Shards, question.Space, reads.LostCursors, question)
 		cancel()
 		done()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, cursor := range lost {
 			isLost[cursor] = true
 		}
 	}
-	for i := range edits {
-		if isLost[edits[i].Seen.Cursor] {
-			edits[i].Seen = seen{likely: cmp.Or(edits[i].Seen.likely, edits[i].Seen.Cursor)}
-		}
-	}
-	return nil
+	return isLost, nil
 }
 
 // startsRun reports whether edit i begins a run, which ends where the version changes or the numbers jump.

@@ -70,9 +70,7 @@ func (e *exporter) checkEntry(q *reads.Question, entry *reads.ReparentedEntry) e
 		}
 	}
 	if total != 1 {
-		const why = "an entry of a list went to another record while one of the two moved, so the export must be made again"
-		e.Logger.Warn(why, "space", q.Space, "list", q.Collection)
-		return model.Unavailable.With(why)
+		return model.Unavailable.With("an entry of %s in %s went to another record while one of the two moved, so the export must be made again", q.Collection, q.Space)
 	}
 	return nil
 }

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -42,9 +40,7 @@ type journey struct {
 // noteMoves brings the ledger up to date with a space, if that has had a move.
 func (e *exporter) noteMoves(space string, page *reads.Answer[model.Records]) error {
 	watched := e.moves.spaces[space]
-	if watched != nil && page.Moment == nil {
-		return e.checkNoMoves(space, watched, page.Head.Position)
-	} else if watched == nil || page.MoveSteps <= watched.moveSteps {
+	if watched == nil || page.MoveSteps <= watched.moveSteps {
 		return nil
 	}
 	q := e.about(space, "")
@@ -59,28 +55,6 @@ func (e *exporter) noteMoves(space string, page *reads.Answer[model.Records]) er
 		q.Address = answer.Body.Next
 	}
 	watched.noted, watched.moveSteps = page.Head.Position, page.MoveSteps
-	return nil
-}
-
-// checkNoMoves is for a replica of release 0.2, which cannot say what has moved. It fails if the log has a move up to a position.
-func (e *exporter) checkNoMoves(space string, watched *watchedSpace, through uint64) error {
-	q := e.about(space, "")
-	for q.Limit = reads.MaxPageItems; watched.noted < through; {
-		q.After = watched.noted
-		answer, err := askSpace(e.Server, e.call, reads.Changes, q)
-		if err != nil {
-			return err
-		}
-		for line := range bytes.Lines(answer.Bytes) {
-			var change model.Change
-			if err := json.Unmarshal(line, &change); err != nil {
-				return err
-			} else if change.MovedFrom+change.MovedTo != "" {
-				return model.Unavailable.With("a record has moved to or from %s, which an export can follow only once every node is upgraded", space)
-			}
-		}
-		watched.noted = answer.Body.Through
-	}
 	return nil
 }
 
@@ -156,9 +130,12 @@ func (e *exporter) sendIfShown(j *journey, row lens.Name) error {
 	q := e.about(j.last, row.Collection)
 	q.ID, q.Moment = row.ID, &reads.Moment{Position: j.AsOf, Through: j.AsOf}
 	answer, err := askSpace(e.Server, e.call, reads.Record, q)
-	if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRecord.Code {
-		return nil
-	} else if err != nil {
+	problem, isProblem := errors.AsType[*model.Problem](err)
+	isHidden := isProblem && problem.Code == model.NoRecord.Code
+	if err == nil || isHidden {
+		err = e.checkLenses(answer.Revision)
+	}
+	if err != nil || isHidden {
 		return err
 	}
 	data, err := appendExported(nil, &q, answer.Bytes, answer.Body)

@@ -29,13 +29,40 @@ func (r pacedRecorder) Write(page []byte) (int, error) {
 }
 
 // export returns an export of every space at version 2.
-func (s *server) export(afterPage func(string)) string { return s.exportOf("", afterPage) }
+func (s *server) export(afterPage func(string)) string {
+	lines := s.exportOf("", afterPage)
+	if why := failureOf(lines); why != "" {
+		s.t.Fatalf("the export broke off: %s", why)
+	}
+	return lines
+}
 
-func (s *server) exportOf(space string, afterPage func(string)) string {
+// exportOf returns the lines of an export. If it breaks off, the last must say why.
+func (s *server) exportOf(space string, afterPage func(string)) (lines string) {
 	out, request := pacedRecorder{httptest.NewRecorder(), afterPage}, httptest.NewRequest(http.MethodGet, s.url+"/v1/admin/export?version=2&space="+space, nil)
 	request.Header.Set("Authorization", "Bearer "+s.token)
+	request.Header.Set("Shapeshift-Problem", "line")
+	defer func() {
+		why := recover()
+		if why != nil && why != http.ErrAbortHandler {
+			panic(why)
+		}
+		lines = out.Body.String()
+		if (why != nil) != (failureOf(lines) != "") {
+			s.t.Errorf("the export ended with %v, and with the problem %q", why, failureOf(lines))
+		}
+	}()
 	s.node.ServeHTTP(out, request)
-	return out.Body.String()
+	return lines
+}
+
+// failureOf returns why an export has broken off, or "".
+func failureOf(lines string) string {
+	_, last, isThere := strings.Cut(lines, `{"problem":`)
+	if !isThere {
+		return ""
+	}
+	return decode[model.Problem]([]byte(strings.TrimSuffix(last, "}\n"))).Detail
 }
 
 // withTwoSites returns two spaces in the order of an export. Each has a job named after it, at the site Mill.
@@ -124,17 +151,10 @@ func TestAnExportFetchesARecordThatHasMovedAndThenChangedItsCollection(t *testin
 }
 
 // exportMovingVisit returns how often an export has a visit that goes to another job, after which a job leaves the space.
-// It returns -1 if the export breaks off.
+// It returns -1 if the export breaks off, and gives that as the reason.
 // By then the export has read the jobs a and m0 to m998, but not y or z.
-func exportMovingVisit(t *testing.T, space, from, to, leaving string) (count int) {
+func exportMovingVisit(t *testing.T, space, from, to, leaving string) int {
 	t.Parallel()
-	defer func() {
-		if why := recover(); why == http.ErrAbortHandler {
-			count = -1
-		} else if why != nil {
-			panic(why)
-		}
-	}()
 	s := startTwoVersions(t, `{create: jobs, fields: {visits: {type: list, of: {who: string}}}}`, `{add: jobs.x, type: int}`)
 	office, others := s.desk("office", "north:a"), op("create", "jobs", to, `{}`)
 	for i := range reads.DefaultPageItems {
@@ -145,12 +165,24 @@ func exportMovingVisit(t *testing.T, space, from, to, leaving string) (count int
 		office.send(1, `{"op": "update", "collection": "jobs.visits", "id": "v", "parent": "`+to+`"}`).verdicts("applied")
 		must.Get(s.client().Move(t.Context(), office.space, "jobs", leaving, 1, "north:b"))
 	})
-	return strings.Count(s.exportOf(space, func(string) { disturb() }), "Ana")
+	out := s.exportOf(space, func(string) { disturb() })
+	if why := failureOf(out); strings.Contains(why, "an entry of jobs.visits in north:") {
+		return -1
+	} else if why != "" {
+		t.Fatalf("the export broke off: %s", why)
+	}
+	return strings.Count(out, "Ana")
 }
 
 func TestAnExportHasAnItemWhoseFormerParentThenMoves(t *testing.T) {
 	if count := exportMovingVisit(t, "", "y", "z", "y"); count != 1 {
 		t.Errorf("it is there %d times", count)
+	}
+}
+
+func TestAnExportSaysThatAnItemHasLeftWithAParentThatWasAlreadySent(t *testing.T) {
+	if count := exportMovingVisit(t, "", "z", "a", "a"); count != -1 {
+		t.Errorf("the export has succeeded, and has it %d times", count)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
@@ -31,8 +30,6 @@ const (
 	// feedSpaces is how many spaces one read is asked about.
 	feedSpaces = 256
 )
-
-var aheadGate = cluster.Gate{Name: "cursors that say when a line's records were read", Protocol: 20}
 
 // errRegroup ends the present workers of a feed, because the shards are no longer those that they were given.
 var errRegroup = errors.New("the shards have changed")
@@ -101,7 +98,7 @@ func (f *bigFeed) run() error {
 	workers := map[uint32]*feedWorker{}
 	for _, r := range ranges {
 		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, behind: map[string]time.Time{}, question: reads.FeedQuestion{
-			Heads: f.heads, Uncounted: !f.copies, SaysAhead: f.Cluster.Require(aheadGate) == nil,
+			Heads: f.heads, Uncounted: !f.copies, SaysAhead: true,
 			Question: reads.Question{
 				Version: f.in.Version, Fingerprint: f.in.Fingerprint, EvenIfRetired: f.call.grant.Admin, Epoch: epoch, End: r.End,
 				Limit: reads.MaxPageItems, Wait: f.Wait, PaidFor: query.PaidFor{Payer: f.call.grant.Payer()},

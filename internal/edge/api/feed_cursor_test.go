@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 )
 
 // feedCursors returns the cursors of a space's lines.
@@ -72,4 +74,60 @@ func TestARemovalIsMadeAlthoughItsCursorCanNoLongerBeChecked(t *testing.T) {
 		s.office.send(1, create("j", `{"tags": ["gas"]}`)).verdicts("applied")
 		s.job(s.space, "j", 1).has(`{"tags": ["gas", "urgent"]}`)
 	})
+}
+
+const checkedJobs = `{create: inspections, fields: {title: string, checks: {type: array, of: {name: string, result: string}}}}`
+
+func checked(result string) string {
+	return create("j", fmt.Sprintf(`{"checks": [{"name": "Gas", "result": %q}]}`, result))
+}
+
+// savesOverALaterChange has the office save, with a cursor of a lost history, what the job holds at that position in this one.
+func savesOverALaterChange(s *server, office *desk, cursor func() string) {
+	office.send(1, checked("passed")).verdicts("applied")
+	lost := cursor()
+	s.desk("ana", office.space).look().send(1, checked("failed")).verdicts("applied")
+	office.seen = lost
+	office.send(1, checked("passed")).verdicts("applied")
+	s.job(office.space, "j", 1).has(`{"checks": [{"result": "passed"}]}`)
+}
+
+func TestACursorOfTheFeedFromBeforeARestoreIsNotReadInTheNewHistory(t *testing.T) {
+	t.Parallel()
+	old, restored := startWithSteps(t, checkedJobs), start(t, func(c *node.Config) { c.Migrations = nil })
+	dir, quiet, space := t.TempDir(), func(backup.Progress) {}, "north:a"
+	old.desk("ben", space).send(1, checked("open"))
+	must.Get(backup.Take(t.Context(), old.client(), dir, quiet))
+	old.desk("cleo", space).send(1, create("other", `{}`))
+	cursors := old.feedCursors(space, `{"version": 1, "once": true}`)
+	b := must.Get(backup.Open(dir))
+	b.KeepTokens = true
+	must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
+	savesOverALaterChange(restored, restored.desk("office", space), func() string { return cursors[len(cursors)-1] })
+}
+
+// Old copies of disks begin no epoch, so only the time in a cursor gives them away.
+func TestACursorWhoseChangeHasBeenReplacedIsNotReadInTheNewHistory(t *testing.T) {
+	t.Parallel()
+	s, space := startWithSteps(t, checkedJobs), "north:a"
+	s.desk("ben", space).send(1, checked("open"))
+	savesOverALaterChange(s, s.desk("office", space), func() string {
+		cursor := must.Get(model.ParseCursor(s.desk("office", space).look().seen))
+		cursor.Time--
+		return cursor.String()
+	})
+}
+
+func TestACursorOfTheFeedFromBeforeAnAmendmentStillSaysWhatWasRead(t *testing.T) {
+	t.Parallel()
+	const step = `{convert: inspections, from: [hours], to: {minutes: int}, up: {minutes: hours * %d}, down: {hours: minutes / %[1]d}}`
+	s, space := startTwoVersions(t, `{create: inspections, fields: {hours: int, tags: {type: list, of: string}}}`, fmt.Sprintf(step, 6)), "north:a"
+	ana, office := s.desk("ana", space), s.desk("office", space)
+	ana.send(1, create("j", `{"hours": 2, "tags": ["gas", "wet"]}`))
+	cursors := s.feedCursors(space, `{"version": 2, "once": true}`)
+	ana.send(1, create("j", `{"tags": ["gas", "wet", "urgent"]}`))
+	must.Get(s.client().Amend(t.Context(), model.File{Name: "m.yaml", Source: fmt.Sprintf("version: 2\nsteps: ["+step+"]", 60)}))
+	office.seen = cursors[len(cursors)-1]
+	office.send(2, create("j", `{"minutes": 12, "tags": ["gas"]}`)).verdicts("applied")
+	s.job(space, "j", 2).has(`{"minutes": 120, "tags": ["gas", "urgent"]}`)
 }

@@ -982,6 +982,10 @@ paths:
           in: header
           description: Asks for a space between lines every 2 s, which shows that the node is alive. The same header then says that it will be sent.
           schema: { type: string, enum: [space] }
+        - name: Shapeshift-Problem
+          in: header
+          description: Asks that an export which breaks off first send a line whose only member is `problem`, which says why.
+          schema: { type: string, enum: [line] }
       responses:
         "200":
           description: One record to a line.

@@ -131,6 +131,7 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 		request.Header.Set("Content-Type", contentType)
 	}
 	request.Header.Set(pulseHeader, "space")
+	request.Header.Set(problemHeader, "line")
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}

@@ -16,6 +16,9 @@ import (
 // pulseHeader asks a node to send spaces between the lines of an export while it works. In the answer, it says that the node will.
 const pulseHeader = "Shapeshift-Pulse"
 
+// problemHeader asks a node to say in a last line why an export breaks off.
+const problemHeader = "Shapeshift-Problem"
+
 // Export ranges over the records of a space, or of all if space is "". An error ends it.
 func (c *Client) Export(ctx context.Context, space string, version uint32) iter.Seq2[model.Exported, error] {
 	path := fmt.Sprintf("/v1/admin/export?version=%d&space=%s&%s", version, url.QueryEscape(space), endQuery)
@@ -32,12 +35,18 @@ func (c *Client) Export(ctx context.Context, space string, version uint32) iter.
 			response.Body = watchedBody{response.Body, func() { cancel(errSilent) }}
 		}
 		for in := newLineReader(response); ; {
-			var line model.Exported
+			var line struct {
+				model.Exported
+				Problem *model.Problem `json:"problem"`
+			}
 			data, err := in.next()
 			if err == nil {
 				err = json.Unmarshal(data, &line)
 			}
-			if err == io.EOF || !yield(line, err) || err != nil {
+			if err == nil && line.Problem != nil {
+				err = line.Problem
+			}
+			if err == io.EOF || !yield(line.Exported, err) || err != nil {
 				return
 			}
 		}

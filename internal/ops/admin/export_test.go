@@ -44,3 +44,17 @@ func TestAnExportOutwaitsASlowNodeButNotAFrozenOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExportGivesTheReasonForWhichItBreaksOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const text = dripping("{}\n" + `{"problem": {"code": "unavailable", "detail": "a lens has changed"}}` + "\n")
+		client := &admin.Client{URLs: []string{"http://127.0.0.1"}, HTTP: &http.Client{Transport: text}}
+		var got []error
+		for _, err := range client.Export(t.Context(), "", 1) {
+			got = append(got, err)
+		}
+		if len(got) != 2 || got[0] != nil || got[1] == nil || !strings.Contains(got[1].Error(), "a lens has changed") {
+			t.Errorf("got %v", got)
+		}
+	})
+}

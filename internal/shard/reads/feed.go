@@ -37,7 +37,7 @@ type FeedQuestion struct {
 	Places           []Place
 	// Uncounted spares [Stirred] counting the records of each space.
 	Uncounted bool `json:",omitempty"`
-	// SaysAhead says that every node can read a cursor with [Mark.Ahead].
+	// SaysAhead is for a replica of release 0.3, which leaves out [Mark.Ahead] without it.
 	SaysAhead bool `json:",omitempty"`
 	// Heads asks [Events] only where each log ends.
 	Heads bool `json:",omitempty"`
@@ -127,7 +127,7 @@ var Feed = query.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader
 			s.write(&model.FeedLine{Space: place.Space, Problem: place.Problem})
 		} else if place.Checked, place.Retry = true, f.retry; f.mark.String() != place.Mark.String() || len(f.changes) > 0 || f.passedOver {
 			place.Mark, place.Sent = f.mark, f.sent
-			if q.SaysAhead && s.Head() > f.mark.Position {
+			if s.Head() > f.mark.Position {
 				f.mark.Ahead = s.Head()
 			}
 			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: f.mark.String(), Changes: f.changes, Problem: f.mark.problem()})
