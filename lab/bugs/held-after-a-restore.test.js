@@ -1,6 +1,6 @@
 // Saves that a restore leaves held, and what their users see once those are applied.
 import assert from "node:assert/strict";
-import { knownBug, story, World } from "./world.js";
+import { story, World } from "./world.js";
 
 const job = { collection: "jobs", id: "j" };
 
@@ -38,14 +38,23 @@ for (const isDismissed of [false, true])
     },
   );
 
+/** Checks that a device lists one edit as held, and retries that. */
+async function retryHeld(device, code) {
+  const [held, ...others] = device.db.rejected;
+  assert.deepEqual([held.code, others], [code, []]);
+  assert.match(held.reason, /^it is held until/);
+  await held.retry();
+  await device.sync();
+  assert.deepEqual(device.db.rejected, []);
+}
+
 const VISITS = [
   "{create: jobs, fields: {most: int, visits: {type: list, of: {hours: int}}}}",
   "{extract: jobs.visits, into: visits, parent: job}",
 ];
 
-knownBug(
-  "a save returns once the lost HTTP edit that it rested on is repeated",
-  /stays held/,
+story(
+  "a save that rested on a lost HTTP edit is held, and a retry applies it once that is repeated",
   async () => {
     const w = await World.start(VISITS);
     w.publishRules(2, { name: "within", collection: "visits", valid: "hours <= parent.most" });
@@ -61,28 +70,27 @@ knownBug(
     await w.until(() => ana.db.rejected.length === 1);
     await lower("repeated");
     await ana.sync();
-    const { most } = await w.get(1, "jobs", "j");
-    await ana.db.rejected[0]?.retry();
-    await ana.sync();
-    assert.equal((await w.get(1, "jobs", "j")).most, 10, "a retry does not help");
-    assert.equal(most, 10, "her save stays held");
+    assert.equal((await w.get(1, "jobs", "j")).most, 100);
+    await retryHeld(ana, "rule_refused");
+    assert.equal((await w.get(1, "jobs", "j")).most, 10);
   },
 );
 
-knownBug("a list is reordered although one entry is lost for good", /stays held/, async () => {
-  const w = await World.start(VISITS);
-  const order = async () => (await w.get(1, "jobs", "j")).visits.map(({ id }) => id).join(" ");
-  await w.post(1, { op: "create", ...job, set: { visits: [{ id: "a" }, { id: "b" }] } });
-  w.backup();
-  for (const id of ["c", "d"])
-    await w.post(2, { op: "create", collection: "visits", id, set: { job: "j" } });
-  const ana = (await w.device(1)).off();
-  await ana.s.jobs.update("j", ({ visits }) => void visits.reverse());
-  await w.restore();
-  await ana.sync();
-  const unasked = await order();
-  await ana.db.rejected[0]?.retry();
-  await ana.sync();
-  assert.equal(await order(), "b a", "a retry does not help");
-  assert.equal(unasked, "b a", "her order stays held");
-});
+story(
+  "a new order of entries that are lost for good is held, and a retry applies the rest",
+  async () => {
+    const w = await World.start(VISITS);
+    const order = async () => (await w.get(1, "jobs", "j")).visits.map(({ id }) => id).join(" ");
+    await w.post(1, { op: "create", ...job, set: { visits: [{ id: "a" }, { id: "b" }] } });
+    w.backup();
+    for (const id of ["c", "d"])
+      await w.post(2, { op: "create", collection: "visits", id, set: { job: "j" } });
+    const ana = (await w.device(1)).off();
+    await ana.s.jobs.update("j", ({ visits }) => void visits.reverse());
+    await w.restore();
+    await ana.sync();
+    assert.equal(await order(), "a b");
+    await retryHeld(ana, "record_missing");
+    assert.equal(await order(), "b a");
+  },
+);

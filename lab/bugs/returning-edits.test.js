@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { GoUser, SdkUser, startGoHost } from "./twins/users.js";
-import { knownBug, SPACE, story, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
 const JOBS = `{create: jobs, fields: {status: string, notes: {type: string, merge: text}, used: {type: int, merge: sum},
     visits: {type: list, of: {note: string}}}}`;
@@ -284,15 +284,22 @@ async function finishAndDrag(addVisit) {
   return [w, bo];
 }
 
-story("a pending save is not held for the drag of an entry that never returns", async () => {
-  const [w, bo] = await finishAndDrag((w) =>
-    w.post(2, { op: "create", collection: "visits", id: "c", set: { job_id: "j" } }),
-  );
-  assert.deepEqual(codes(bo), []);
-  assert.deepEqual([await order(w), (await w.get(1, "jobs", "j")).status], ["a b", "done"]);
-});
+story(
+  "a pending save that drags an entry which never returns is held, and a retry applies it",
+  async () => {
+    const [w, bo] = await finishAndDrag((w) =>
+      w.post(2, { op: "create", collection: "visits", id: "c", set: { job_id: "j" } }),
+    );
+    assert.deepEqual(codes(bo), ["record_missing"]);
+    assert.match(bo.db.rejected[0].reason, /^it is held until/);
+    await bo.db.rejected[0].retry();
+    await bo.sync();
+    assert.deepEqual(codes(bo), []);
+    assert.deepEqual([await order(w), (await w.get(1, "jobs", "j")).status], ["a b", "done"]);
+  },
+);
 
-knownBug("a pending save keeps its drag of a colleague's entry", /drag is skipped/, async () => {
+story("a pending save keeps its drag of a colleague's entry", async () => {
   const [w, bo] = await finishAndDrag((_, ana) => add(ana, "c"));
   await released(w, bo);
   assert.equal(await order(w), "c a b", "his drag is skipped");

@@ -63,7 +63,7 @@ vectors:
     - ana v1 increments: {n: 2}
     - v1 compares: [{lost: {n: null}, won: {n: 2}}]
 ---
-about: An increment starts from what the formula gives when it arrives.
+about: An increment starts from what the formula gives on the edits that its author had seen.
 migrations:
   - {version: 1, steps: [{create: c, fields: {hours: int}}]}
   - {version: 2, steps: [{add: c.minutes, type: int, merge: sum, from: hours * 6}]}
@@ -71,10 +71,18 @@ given:
   - v1 creates: {hours: 2}
   - ana goes offline
 vectors:
-  although its author saw another figure:
+  so a racing change to the input does not count if it arrives first:
     - v1 updates: {hours: 5}
     - ana v2 increments: {minutes: 15}
-    - v2 reads: {minutes: 45}
+    - v2 reads: {minutes: 27, hours: 5}
+  nor if it arrives last:
+    - ana v2 increments: {minutes: 15}
+    - v1 updates: {hours: 5}
+    - v2 reads: {minutes: 27, hours: 5}
+  but one that its author had seen does:
+    - v1 updates: {hours: 5}
+    - v2 increments: {minutes: 15}
+    - v2 reads: {minutes: 45, hours: 5}
   whatever base a program gives:
     - api v2 posts: [{op: update, collection: c, id: r, set: {minutes: 5}, base: {minutes: 0}}]
     - v2 reads: {minutes: 17}
