@@ -33,7 +33,7 @@ type Status struct {
 	Directory ShardStatus  `json:"directory"`
 	// Placement has an entry for each shard.
 	Placement []ShardStatus `json:"placement"`
-	// Settled says that every replica is current and has its vote, none is moving, no shard is being split,
+	// Settled says that every replica is current and has its vote, none is moving or about to, no shard is being split,
 	// and each group has the leader that it should.
 	Settled bool `json:"settled"`
 }
@@ -162,7 +162,21 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 			Replicas: replicas[node.Address], Leaders: leaders[node.Address], Problem: s.problem(node),
 		})
 	}
+	status.Settled = status.Settled && !plansMoves(m, states)
 	return status, ctx.Err()
+}
+
+// plansMoves reports whether the planner would move a replica. The map shows a move only after the planner's next step, and that
+// waits for a heartbeat from the node that is to receive it.
+func plansMoves(m *placement.Map, states map[string]state) bool {
+	view := placement.View{Nodes: map[string]placement.NodeView{}, Groups: map[int]placement.GroupView{}}
+	leaders, applied := make([]leadership, len(m.Groups)), make([]uint64, len(m.Groups))
+	for addr, s := range states {
+		view.Nodes[addr] = (&contact{state: &s}).view()
+		s.addTo(view, leaders, applied)
+	}
+	next := placement.Step(m, view)
+	return next != nil && slices.ContainsFunc(next.Groups, func(g placement.Group) bool { return g.Moving() })
 }
 
 func (n *Node) addresses() (addrs []string) {
