@@ -18,10 +18,10 @@ import (
 // can still be recognised. It has come from another space, so something here has named it. A value that merely expires leaves a
 // note of its files, and so does a later release when it spares one. With no value and no note left, only an erasure can have taken them.
 
-// reviewLoans calls [Service.ReviewLoans] for each shard that the node leads and has not reviewed, once no node runs release 0.2.
+// reviewLoans calls [Service.ReviewLoans] for each shard that the node leads and has not reviewed.
 func (s *Service) reviewLoans(ctx context.Context, isReviewed map[uint32]bool) (failure error) {
 	for shard := range uint32(s.Shards.Count()) {
-		if !isReviewed[shard] && s.Require(erasureGate) == nil && s.Leader.Leads(shard) && s.isOpen(ctx) {
+		if !isReviewed[shard] && s.Leader.Leads(shard) && s.isOpen(ctx) {
 			err := s.ReviewLoans(ctx, shard)
 			isReviewed[shard], failure = err == nil, cmp.Or(failure, err)
 		}

@@ -68,7 +68,7 @@ func (s *Service) decideClaim(ctx context.Context, shard uint32, c claim) (claim
 	// The same bytes may belong to a record that is not erased.
 	var borrowed []string
 	found, err := s.search(shard, c.Space, c.Payer, []string{c.Hash}, 0)
-	if err == nil && !found.named[c.Hash] && answer.Row.IsLent && s.Require(erasureGate) == nil {
+	if err == nil && !found.named[c.Hash] && answer.Row.IsLent {
 		borrowed, err = s.borrowed(ctx, c.Space, []string{c.Hash})
 	}
 	if err != nil || !found.named[c.Hash] && len(borrowed) == 0 {

@@ -59,10 +59,8 @@ func (s *Service) Erase(ctx context.Context, shard uint32, name string) error {
 	if err == nil && len(dooms) > 0 {
 		err = s.carryOut(ctx, shard, name, dooms, before, isHeld, rewrites)
 	}
-	if err = cmp.Or(err, s.emptyTrash(ctx, shard, name, false)); s.Require(erasureGate) == nil {
-		err = cmp.Or(err, s.emptyTrash(ctx, shard, name, true)) // which needs every shard, so it must not hold up the rest
-	}
-	return err
+	err = cmp.Or(err, s.emptyTrash(ctx, shard, name, false))
+	return cmp.Or(err, s.emptyTrash(ctx, shard, name, true)) // which needs every shard, so it must not hold up the rest
 }
 
 // isClean reports whether a space's records have lost their erased values, which would otherwise keep the files that they name, and
@@ -158,7 +156,7 @@ func (s *Service) askBorrowers(ctx context.Context, name string, dooms []rows.Do
 			lent = append(lent, hash)
 		}
 	}
-	if len(lent) > 0 && s.Require(erasureGate) == nil {
+	if len(lent) > 0 {
 		if borrowed, err = s.borrowed(ctx, name, lent); err == nil {
 			lent = nil
 		}
@@ -173,10 +171,7 @@ var repeatMethod = lead.Method[model.FileAgain, struct{}]{Name: "repeat the fate
 
 // Repeat takes one step by which a recovered cluster does to a file what an erasure did before.
 func (s *Service) Repeat(ctx context.Context, again model.FileAgain) error {
-	err := s.Require(erasureGate)
-	if err == nil {
-		_, err = call(ctx, s, again.Space, repeatMethod, again)
-	}
+	_, err := call(ctx, s, again.Space, repeatMethod, again)
 	return err
 }
 

@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
-
-// erasureGate holds back the reads and the calls by which an erasure asks other spaces about a file.
-var erasureGate = cluster.Gate{Name: "the erasure of files across spaces", Protocol: 20}
 
 var errSplit = errors.New("a shard was split during a search for the rows of some files")
 

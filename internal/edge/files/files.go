@@ -35,7 +35,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
@@ -74,7 +73,6 @@ type Config struct {
 	DataDir string
 	Shards  *routing.Client
 	Leader  *lead.Leader
-	Require func(cluster.Gate) error
 	Budget  *budget.Node
 	// EraseWithin is how soon after an erasure the store must be rid of its files.
 	EraseWithin time.Duration
@@ -93,6 +91,7 @@ type Service struct {
 	// Owner is set by [Service.GuardStore].
 	Owner *ownership.Guard
 
+	foundingID    func() uint64
 	remembering   sync.Once
 	remembered    []string
 	sentenced     sync.Map // a space, and another to which it has passed dooms -> nothing
@@ -100,7 +99,7 @@ type Service struct {
 	events, bytes *prometheus.CounterVec
 }
 
-// New returns a service that answers other nodes at once. It needs [Service.RunChores] and [Service.Collect], and every store needs [Reads].
+// New returns a service that answers other nodes at once. It needs [Service.RunChores], [Service.RunFormerSweeps] and [Service.Collect], and every store needs [Reads].
 func New(config Config) *Service {
 	config.FileBytes = cmp.Or(config.FileBytes, filestore.MaxFileBytes)
 	counter := func(name, help, label string, values ...string) *prometheus.CounterVec {

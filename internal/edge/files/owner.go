@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
@@ -17,6 +18,7 @@ const probeMethod = "files.probe"
 
 // GuardStore has the service store and delete files only while its store is this cluster's. Call it before any other method.
 func (s *Service) GuardStore(member *cluster.Node) {
+	s.foundingID = member.FoundingID
 	if s.Store != nil && !s.InDataDirectory {
 		s.Owner = &ownership.Guard{Store: s.Store, Cluster: member, KnowsFiles: s.knowsFiles}
 		s.Owner.Ask = func(ctx context.Context, address string, question []byte) ([]byte, error) {
@@ -62,4 +64,15 @@ func (s *Service) AdoptStore(ctx context.Context) error {
 	ctx, cancel := withStoreTimeout(ctx, 0)
 	defer cancel()
 	return s.failed(s.Owner.Adopt(ctx))
+}
+
+// HasBeenUsed reports whether any cluster has marked a store, or kept its lists there.
+func HasBeenUsed(ctx context.Context, store filestore.Store) (bool, error) {
+	ctx, cancel := withStoreTimeout(ctx, 0)
+	defer cancel()
+	if marks, err := store.List(ctx, ownership.Folder); err != nil || len(marks) > 0 {
+		return err == nil, err
+	}
+	lists, err := store.Folders(ctx, listsRoot)
+	return len(lists) > 0, err
 }

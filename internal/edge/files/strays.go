@@ -2,7 +2,9 @@ package files
 
 import (
 	"context"
+	"path"
 	"slices"
+	"strings"
 
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 )
@@ -12,24 +14,42 @@ import (
 
 // deleteStrays lists the copies before it reads the rows, and a row is made before its bytes are stored. So it spares every copy in use.
 func (s *Service) deleteStrays(ctx context.Context, trash []rows.Trash) error {
-	var folders, hashes []string
+	var folders []string
 	for _, t := range trash {
 		listing, cancel := withStoreTimeout(ctx, 0)
 		found, err := s.Store.Folders(listing, prefixOf(t.Hash))
 		if cancel(); err != nil {
 			return s.failed(err)
-		} else if len(found) > 0 {
-			folders, hashes = append(folders, found...), append(hashes, t.Hash)
 		}
+		folders = append(folders, found...)
 	}
-	if len(folders) == 0 {
-		return nil
-	}
-	used, err := s.everywhere(ctx, hashes)
-	for i := 0; i < len(folders) && err == nil; i++ {
-		if !slices.ContainsFunc(used, func(row spaceRow) bool { return folderOf(&row.File) == folders[i] }) {
-			err = s.deleteFolder(ctx, folders[i])
-		}
+	strays, err := s.unused(ctx, folders)
+	for i := 0; i < len(strays) && err == nil; i++ {
+		err = s.deleteFolder(ctx, strays[i])
 	}
 	return err
+}
+
+// unused returns those of some folders that no space has a row for.
+func (s *Service) unused(ctx context.Context, folders []string) ([]string, error) {
+	if len(folders) == 0 {
+		return nil, nil
+	}
+	var hashes []string
+	for _, folder := range folders {
+		hashes = append(hashes, hashIn(folder))
+	}
+	used, err := s.everywhere(ctx, hashes)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(folders, func(folder string) bool {
+		return slices.ContainsFunc(used, func(row spaceRow) bool { return folderOf(&row.File) == folder })
+	}), nil
+}
+
+// hashIn is the inverse of [prefixOf].
+func hashIn(folder string) string {
+	hash, _, _ := strings.Cut(path.Base(folder), "-")
+	return hash
 }

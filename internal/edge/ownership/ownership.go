@@ -222,9 +222,16 @@ func (g *Guard) put(ctx context.Context, name, note string) error {
 	return g.Store.Put(ctx, Folder+"/"+name, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note))))
 }
 
-func (g *Guard) prefix() string { return fmt.Sprintf("%d-", g.Cluster.FoundingID()) }
+func (g *Guard) prefix() string { return prefixOf(g.Cluster.FoundingID()) }
+
+func prefixOf(foundingID uint64) string { return fmt.Sprintf("%d-", foundingID) }
 
 func (g *Guard) isForeign(mark string) bool { return !strings.HasPrefix(mark, g.prefix()) }
+
+// HasForeign reports whether any of a store's marks is not that of a cluster.
+func HasForeign(marks []string, foundingID uint64) bool {
+	return slices.ContainsFunc(marks, func(mark string) bool { return !strings.HasPrefix(mark, prefixOf(foundingID)) })
+}
 
 // A record is what the directory says. Each item of its list is the mark of a new store, or else the same
 // store's latest mark and a node that has seen it.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
@@ -72,6 +74,7 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 	if config.Files.Store, err = s.files(); err != nil {
 		return *config, err
 	}
+	s.refuseToReplace(config.Cluster.Logger)
 	config.Collectors = []prometheus.Collector{s.expiryGauge()}
 	config.RefusesLoss = !s.allowLoss
 	if s.migrations != "" {
@@ -260,6 +263,19 @@ func (s *settings) checkFound() error {
 	}
 	c.NeverFound = !found
 	return nil
+}
+
+// refuseToReplace takes back a trial's leave to found a cluster, if the file store shows that one has run with these settings before.
+// A store that cannot be read shows nothing.
+func (s *settings) refuseToReplace(logger *slog.Logger) {
+	c, store := &s.node.Cluster, s.node.Files.Store
+	if s.found != foundOnLoopback || c.NeverFound || store == nil || cluster.HasJoined(c.Dir) {
+		return
+	}
+	if isUsed, _ := files.HasBeenUsed(context.Background(), store); isUsed {
+		c.NeverFound = true
+		logger.Info("the file store has been a cluster's, so this node begins no new one unasked")
+	}
 }
 
 // isTrial reports whether nothing suggests that anybody relies on the node. One on loopback may be behind a proxy. So if it checks

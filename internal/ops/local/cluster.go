@@ -127,7 +127,7 @@ func (c *Cluster) newNode(i int) *Node {
 		Dir:    filepath.Join(c.config.Dir, name),
 		binary: c.config.Binary,
 	}
-	n.Args = []string{"serve", "--data", n.Dir, "--pid-file", n.pidFile(), "--listen", at.HTTP, "--files", filepath.Join(c.config.Dir, "files")}
+	n.Args = []string{"serve", "--data", n.Dir, "--pid-file", n.pidFile(), "--listen", at.HTTP, "--found", "--files", filepath.Join(c.config.Dir, "files")}
 	if c.layout.Founders > 1 {
 		n.Args = append(n.Args, "--peer-listen", at.Peer, "--seeds", strings.Join(c.layout.seeds(), ","))
 	}

@@ -263,6 +263,9 @@ func (n *Node) tryToForm(single *placement.Map, listened bool) error {
 	case single != nil:
 		n.logger.Error("this disk is from before the node became a cluster, so it will be refilled from the others")
 		records = replica.Forget(n.storage.log.Stored())
+	case founded && m.Inherited == 0:
+		n.logger.Warn("founded a new, empty cluster. If this is not a first start, the data is missing: "+
+			"stop the nodes, and check the mount or restore a backup", "data", n.config.Dir)
 	}
 	if err := n.storeMap(m, records...); err != nil {
 		return err
