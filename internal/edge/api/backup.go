@@ -178,9 +178,9 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 		return model.Refused.With("this cluster has the same epoch as the one that was backed up, so devices could not tell them apart: " +
 			"start its nodes on new data directories, and restore again")
 	}
-	orders := model.TakeOver(model.WithOrders(in.Orders, in.LastSetAside), epoch, restored.Epochs, in.Began)
+	orders := model.TakeOver(model.WithOrders(in.Orders, in.LastSetAside), epoch, restored.Epochs)
 	if in.SetAside {
-		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli()), Since: in.Began, Heads: in.Heads}
+		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli())}
 	}
 	if in.RevokeAll {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, by)

@@ -24,6 +24,11 @@ func (s *site) run(succeeds bool, says string, args ...string) {
 	}
 }
 
+// output runs a command that must succeed, and returns its standard output.
+func (s *site) output(args ...string) []byte {
+	return must.Get(exec.CommandContext(s.ctx, localtest.Binary(s.t), append(args, "--url", s.URLs[0])...).Output())
+}
+
 func TestTheCommands(t *testing.T) {
 	old, storages, ana, _ := withRecord(t)
 	dir := filepath.Join(t.TempDir(), "monday")

@@ -9,15 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -171,58 +168,8 @@ func (b *Backup) send(ctx context.Context, client *admin.Client, imported []int,
 
 func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool) error {
 	end := model.RestoreEnd{
-		Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, LastSetAside: b.LastSetAside, RevokeAll: b.RevokesAll(), Erasing: erasing,
-	}
-	if b.SetAside || len(b.Orders) > 0 { // a node of release 0.2 refuses these
-		end.Orders, end.Began = b.Orders, uint64(max(b.Began.UnixMilli(), 0))
-	}
-	if b.SetAside {
-		var err error
-		if end.Heads, err = b.heads(); err != nil {
-			return err
-		}
+		Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, RevokeAll: b.RevokesAll(), Erasing: erasing,
+		SetAside: b.SetAside, LastSetAside: b.LastSetAside, Orders: b.Orders,
 	}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
-}
-
-// maxListedRecords is how many moved records one order lists. The edits to any others are judged by their spaces' heads.
-const maxListedRecords = 10_000
-
-// heads returns where each space's log ends in the backup, or nothing if the cluster's orders have no room for that.
-// It lists the moved records too, if that leaves half of the room to later orders.
-func (b *Backup) heads() (string, error) {
-	heads, spaceOf := map[string]uint64{}, map[string]string{}
-	for part := range b.Parts {
-		file, err := os.Open(PartPath(b.parts, part))
-		if err != nil {
-			return "", err
-		}
-		_, err = inspect(file, func(item command.Item) {
-			if h, isHeader, _ := store.HeaderIn(item); isHeader { // inspect reports one that is damaged
-				heads[strings.Clone(item.Space)] = max(heads[item.Space], h.Head)
-			}
-			for _, a := range seat.ArrivalsIn(item) {
-				if len(spaceOf) < maxListedRecords {
-					spaceOf[seat.Name(a)] = strings.Clone(item.Space)
-				}
-			}
-		})
-		if err := errors.Join(err, file.Close()); err != nil {
-			return "", err
-		}
-	}
-	text, room := model.JoinHeads(heads), model.MaxHeadsBytes
-	for _, order := range b.Orders {
-		room -= len(order.Heads)
-	}
-	if len(text) > room {
-		return "", nil
-	}
-	for record, space := range spaceOf {
-		heads[record] = heads[space]
-	}
-	if whole := model.JoinHeads(heads); len(whole) <= room/2 {
-		return whole, nil
-	}
-	return text, nil
 }

@@ -177,7 +177,7 @@ func fateOfLaterWork(b *backup.Backup) string {
 	if b.SetAside {
 		edits = "Devices' later edits are handed back to their apps."
 	} else if len(model.WithOrders(b.Orders, b.LastSetAside)) > 0 {
-		edits += " Those that an earlier restore set aside stay aside."
+		edits += " Those from before a restore with --set-aside stay aside, even if the backup of that restore had them."
 	}
 	return fmt.Sprintf("Everything that was acknowledged before %s is back. %s\n"+
 		"Other work since then may be lost, and must be repeated: HTTP edits, imports, reverts, moves, uploads of files,\n"+

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -112,26 +111,6 @@ func After(v *space.View, last lens.Key) iter.Seq2[lens.Key, Seats] {
 	}
 }
 
-// ArrivalsIn returns the addresses, with their homes, whose seats an item of a backup shows to have moved into its space.
-func ArrivalsIn(item command.Item) (found []lens.Address) {
-	row, ok := seatRows.Of(item)
-	if !ok {
-		return nil
-	}
-	var all Seats
-	r := wire.NewReader(row + item.Value)
-	key := wire.ReadKey(&r)
-	if all.read(&r); r.End() != nil {
-		return nil
-	}
-	for _, s := range all {
-		if s.IsHere() && s.Stay != 0 {
-			found = append(found, Rebase(lens.Address{Key: key, Home: s.Home}, item.Space, ""))
-		}
-	}
-	return found
-}
-
 // Spaces ranges over the spaces of a shard that have any seats, in no useful order.
 func Spaces(r *space.Reader) iter.Seq[string] { return r.SpacesWith(seatRows) }
 
@@ -190,9 +169,6 @@ func IsSound(v *space.View, a lens.Address) bool {
 	return version != nil && version.TableBySlot(a.Table) != nil && a.ID != "" && len(a.ID) <= lens.MaxIDBytes &&
 		utf8.ValidString(a.ID) && (a.Home == "" || wire.CheckSpace(a.Home) == nil)
 }
-
-// Name returns a text for an address with its home, which is no space's name.
-func Name(a lens.Address) string { return wire.Freeze(wire.AppendAddress(&a, []byte{0})) }
 
 // Rebase returns an address that is relative to one space as it is relative to another. With "" for either, it names its home.
 func Rebase(a lens.Address, from, to string) lens.Address {

@@ -24,15 +24,12 @@ type BackupInfo struct {
 }
 
 // A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
+// It covers every earlier epoch whole. The members "since" and "heads", with which release 0.3 spared some edits, are ignored.
 type SetAside struct {
 	Epoch uint64 `json:"epoch"`
 	Time  uint64 `json:"time"`
-	// Since is when its backup began, if that is known.
-	Since uint64 `json:"since,omitempty"`
-	// Origin is set if this is a later restore that has taken over the order of that epoch. Since is then 0 unless its own backup is older.
+	// Origin is set if this is a later restore that has taken over the order of that epoch.
 	Origin uint64 `json:"origin,omitempty"`
-	// Heads, unless it is empty, says where each space's log ended in its backup: see [HeadIn]. An order with an Origin has none of its own.
-	Heads string `json:"heads,omitempty"`
 }
 
 // Lists are what no recovery may undo. Orders are all the restores that have set edits aside, of which release 0.2 kept only the last.
@@ -84,10 +81,6 @@ type RestoreEnd struct {
 	SetAside     bool       `json:"setAside,omitempty"`
 	LastSetAside SetAside   `json:"lastSetAside,omitzero"`
 	Orders       []SetAside `json:"orders,omitempty"`
-	// Began is when the backup did, in Unix milliseconds.
-	Began uint64 `json:"began,omitempty"`
-	// Heads is for [SetAside.Heads].
-	Heads string `json:"heads,omitempty"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
 	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.

@@ -16,17 +16,15 @@ func WithOrders(orders []SetAside, more ...SetAside) []SetAside {
 	return orders
 }
 
-// TakeOver returns some orders as they hold for a restore in an epoch, of a backup that has a lineage and began at some time.
-func TakeOver(orders []SetAside, epoch uint64, lineage []uint64, began uint64) []SetAside {
+// TakeOver returns some orders as they hold for a restore in an epoch, of a backup that has a lineage.
+func TakeOver(orders []SetAside, epoch uint64, lineage []uint64) []SetAside {
 	all := orders
 	for _, order := range orders {
 		isInForce := slices.ContainsFunc(orders, func(o SetAside) bool {
 			return cmp.Or(o.Origin, o.Epoch) == order.Epoch && (o.Epoch == epoch || slices.Contains(lineage, o.Epoch))
 		})
 		if order.Origin == 0 && !isInForce {
-			if order.Origin, order.Epoch, order.Heads = order.Epoch, epoch, ""; began >= order.Since {
-				order.Since = 0
-			}
+			order.Origin, order.Epoch = order.Epoch, epoch
 			all = WithOrders(all, order)
 		}
 	}
@@ -79,8 +77,6 @@ func Lacking(known, wanted []Erasure) []Erasure {
 // Due returns what a cluster that has some erasures needs in order to repeat others: those that it lacks, and with them every file that was kept.
 func Due(done, wanted []Erasure) []Erasure {
 	due := Lacking(slices.DeleteFunc(slices.Clone(done), func(e Erasure) bool { return e.Kept }), wanted)
-	// A node of release 0.2 passes on the line of a file without its hash.
-	due = slices.DeleteFunc(due, func(e Erasure) bool { return e.ID == "" && e.Field == "" && e.File == "" })
 	if !slices.ContainsFunc(due, func(e Erasure) bool { return !e.Kept }) {
 		return nil
 	}
