@@ -59,6 +59,8 @@ type claim struct {
 	ofWhole bool
 	// onRejected says, of a share in a text, that its writer may have typed on top of a rejected change.
 	onRejected bool
+	// hasLost says, of words, that their author has been told of a rival replacement. Release 0.3 forgets it, and so tells her again.
+	hasLost bool
 }
 
 // A removal is an op that took a word or a member out of a slot.

@@ -76,6 +76,7 @@ const (
 	slidFlag
 	onRejectedFlag
 	ofWholeFlag
+	hasLostFlag
 	kindMask = originalFlag - 1
 )
 
@@ -91,6 +92,9 @@ func (e *Encoder) Book(b Book) {
 		}
 		if c.ofWhole {
 			flags |= ofWholeFlag
+		}
+		if c.hasLost {
+			flags |= hasLostFlag
 		}
 		if c.slid {
 			flags |= slidFlag
@@ -133,7 +137,7 @@ func (d *Decoder) Book() (b Book) {
 	b.claims = readEach(d, func() claim {
 		by, flags := d.Actor(), d.Uint()
 		c := claim{by: by, kind: kind(flags & kindMask), original: flags&originalFlag != 0, slid: flags&slidFlag != 0, slot: d.Uint32(), from: int32(d.Uint32())}
-		c.onRejected, c.ofWhole = flags&onRejectedFlag != 0, flags&ofWholeFlag != 0
+		c.onRejected, c.ofWhole, c.hasLost = flags&onRejectedFlag != 0, flags&ofWholeFlag != 0, flags&hasLostFlag != 0
 		c.to, c.value = c.from+int32(d.Uint32()), value.Raw(d.Text())
 		return c
 	})

@@ -86,6 +86,8 @@ type resolution struct {
 	// losses lack their winners' values until the result is known.
 	losses   []Loss
 	lexicons []*lexicon
+	// contested has the contests of each text that have been looked for.
+	contested map[int][]contest
 }
 
 // Resolve applies one write to a field that has this book and this state. It changes neither.
@@ -115,6 +117,7 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	}
 	result.IsOvertaken = len(later) > 0
 	r.after = snapshot{Graph: g, state: result.Next}
+	r.markRivals()
 	r.updateBook()
 	r.carryClaims(later)
 	if result.Book = r.book; w.Logged == nil && w.InTurn == nil && !g.slots[w.Slot].Quiet {

@@ -381,6 +381,17 @@ vectors:
     - ana keeps the lost side
     - v1 reads: {notes: Old Valve 4 is safe}
     - open conflicts: []
+  a third replacement has a conflict only with the second:
+    - cy goes offline
+    - ana v1 writes: {notes: Valve is safe}
+    - bo v1 writes: {notes: Valve is unsafe}
+    - cy v1 writes: {notes: Valve is bent}
+    - v1 compares: [{lost: {notes: Valve is safe unsafe}, won: {notes: Valve is safe unsafe bent}}]
+    - ana keeps the lost side
+    - bo comes back
+    - bo keeps the lost side
+    - v1 reads: {notes: Valve is safe}
+    - open conflicts: []
   two equal replacements agree:
     - ana v1 writes: {notes: Valve is safe}
     - bo v1 writes: {notes: Valve is safe now}
