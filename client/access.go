@@ -5,15 +5,12 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"maps"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An edit that was rejected only because the token could not write to its space is sent again once the user has a token that can.
@@ -46,7 +43,8 @@ func (c *Client) requeueForToken() error {
 	return err
 }
 
-// retryAllowed retries the edits that lacked access. A retry goes to the back of the queue, so one that would there undo a later edit is left to the app.
+// retryAllowed retries the edits that lacked access. Some are left to the app: one that its user may have entered again,
+// one that was made on top of such an edit, and one that would undo a later edit from the back of the queue.
 func (c *Client) retryAllowed() error {
 	isAllowed := func(e *Edit) bool {
 		v := e.edit.Verdict
@@ -56,20 +54,30 @@ func (c *Client) retryAllowed() error {
 	hasRetried := false
 	err := c.update(func() error {
 		allowed := c.editsWhere(isAllowed)
-		replaced, restsOn := chainsOfFigures(c.translator, allowed)
-		maps.Copy(replaced, enteredAgain(c.translator, allowed, c.queue))
+		if len(allowed) == 0 {
+			return nil
+		}
+		// A rejection can be heard on a connection that has access already, so later edits may have been applied.
+		others := c.editsWhere(func(e *Edit) bool { return c.own(e) && (e.edit.Verdict == nil || e.isApplied()) })
+		enteredAgain := mayBeEnteredAgain(c.translator, allowed, others)
+		var left []*Edit
 		for _, e := range allowed {
-			undoes := func(later *Edit) bool {
-				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && mayUndo(c.translator, e, later)
+			isBase := func(earlier *Edit) bool {
+				return e.notes.LastForbidden < earlier.id && restsOn(c.translator, e, earlier)
 			}
-			lacksBase := slices.ContainsFunc(restsOn[e], func(earlier *Edit) bool { return earlier.notes.Overtaken })
-			if e.notes.Overtaken = replaced[e] || lacksBase || slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
+			isUndone := func(later *Edit) bool {
+				isNew := len(later.edit.Ops) > 0 && later.edit.Ops[0].Again == nil
+				return isNew && later.id > e.id && mayUndo(c.translator, e, later)
+			}
+			if enteredAgain[e] || slices.ContainsFunc(left, isBase) || slices.ContainsFunc(others, isUndone) {
+				e.notes.Overtaken, left = true, append(left, e)
 				c.saveEdit(e)
-			} else if _, err := c.retry(e); err != nil {
-				return err
-			} else {
-				hasRetried, c.requeues = true, c.requeues+1
+				continue
 			}
+			if _, err := c.retry(e); err != nil {
+				return err
+			}
+			hasRetried, c.requeues = true, c.requeues+1
 		}
 		return nil
 	})
@@ -79,57 +87,37 @@ func (c *Client) retryAllowed() error {
 	return err
 }
 
-// chainsOfFigures returns the edits to a sum that had left the screen when their user typed its figure again. To send both would count twice.
-// A figure that was typed over others counts only its difference, and so rests on their edits.
-func chainsOfFigures(t *lens.Translator, edits []*Edit) (replaced map[*Edit]bool, restsOn map[*Edit][]*Edit) {
-	type sum struct {
-		space string
-		key   lens.Key
-		slot  schema.Slot
-	}
-	replaced, shown, figures := map[*Edit]bool{}, map[sum][]*Edit{}, map[sum]value.Raw{}
-	restsOn, typed := map[*Edit][]*Edit{}, map[sum]int{} // where the last typed figure is in shown
-	for _, e := range edits {
-		for _, op := range e.edit.Ops {
-			for _, w := range op.Writes {
-				at, slot := sum{e.Space, op.Key, w.Slot}, t.Slot(w.Slot)
-				if w.Base == "" || slot == nil || t.MergeRule(slot, e.Version) != schema.MergeSum {
-					continue
-				} else if !w.Increment && w.Base.Apply(w.Value) != figures[at] {
-					for _, earlier := range shown[at] {
-						replaced[earlier] = true
-					}
-					shown[at], typed[at] = nil, 0
-				} else if !w.Increment {
-					restsOn[e], typed[at] = append(restsOn[e], shown[at][typed[at]:]...), len(shown[at])
-				}
-				shown[at], figures[at] = append(shown[at], e), w.Value
-			}
-		}
-	}
-	return replaced, restsOn
-}
-
-// enteredAgain returns the rejected edits with an item that their user added again once it had left the screen.
-func enteredAgain(t *lens.Translator, rejected, queue []*Edit) map[*Edit]bool {
-	if len(rejected) == 0 {
-		return nil
-	}
+// mayBeEnteredAgain returns those of some rejected edits after whose loss from the screen their user added to the same place.
+// No values are compared, since the second entry may be in other words.
+func mayBeEnteredAgain(t *lens.Translator, rejected, others []*Edit) map[*Edit]bool {
 	found, addedAfter := map[*Edit]bool{}, map[[2]string]uint64{}
-	for _, e := range slices.Concat(rejected, queue) {
-		for _, item := range t.Additions(e.Version, e.edit.Ops) {
-			if key := [2]string{e.Space, item}; e.edit.Ops[0].Again == nil {
-				addedAfter[key] = max(addedAfter[key], e.notes.LastForbidden)
-			}
+	for _, e := range slices.Concat(rejected, others) {
+		for _, place := range t.PlacesAddedTo(e.Version, e.edit.Ops) {
+			key := [2]string{e.Space, place}
+			addedAfter[key] = max(addedAfter[key], e.notes.LastForbidden)
 		}
 	}
 	for _, e := range rejected {
-		isRepeated := func(item string) bool { return addedAfter[[2]string{e.Space, item}] >= e.id }
-		if slices.ContainsFunc(t.Additions(e.Version, e.edit.Ops), isRepeated) {
-			found[e] = true
-		}
+		isRepeated := func(place string) bool { return addedAfter[[2]string{e.Space, place}] >= e.id }
+		found[e] = slices.ContainsFunc(t.PlacesAddedTo(e.Version, e.edit.Ops), isRepeated)
 	}
 	return found
+}
+
+// restsOn reports whether an edit changes what an earlier one had written, or needs a record that it created.
+func restsOn(t *lens.Translator, edit, earlier *Edit) bool {
+	isCreated := func(key lens.Key) bool {
+		return edit.Space == earlier.Space && slices.ContainsFunc(earlier.edit.Ops, func(op lens.Op) bool { return op.Create && op.Key == key })
+	}
+	needsRecord := func(op lens.Op) bool {
+		for link, id := range op.Links(t.LinksOf(edit.Version, op.Table)) {
+			if isCreated(lens.Key{Table: link.Table, ID: id}) {
+				return true
+			}
+		}
+		return isCreated(op.Key)
+	}
+	return slices.ContainsFunc(edit.edit.Ops, needsRecord) || mayUndo(t, earlier, edit)
 }
 
 func (c *Client) noteForbidden(e *Edit) {

@@ -57,13 +57,8 @@ func TestAFigureIsNotSentAgainWithoutTheEditThatItCorrects(t *testing.T) {
 	c := offline(t, NewMemory(), bundleOf(t, 1, "{create: inspections, fields: {used: {type: int, merge: sum}, spare: {type: int, merge: sum}}}"), here)
 	echo(t, c, create(t, c.Space(here), fields{"used": 0, "spare": 0}))
 	update := func(set fields) *Edit { return must.Get(c.Space(here).Update("inspections", "i1", set)) }
-	forbid := func(edits ...*Edit) {
-		for _, e := range edits {
-			must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
-		}
-	}
-	forbid(update(fields{"used": 5, "spare": 20}), update(fields{"spare": 21}))
-	forbid(update(fields{"used": 5}))
+	forbid(t, c, update(fields{"used": 5, "spare": 20}), update(fields{"spare": 21}))
+	forbid(t, c, update(fields{"used": 5}))
 	c.writable = []string{"*"}
 	must.Do(t, c.retryAllowed())
 	counts(t, c, "1 pending, 2 rejected, 0 aside, 0 conflicts")
@@ -112,12 +107,11 @@ func TestOnlyAnEditToTheSameFieldKeepsAForbiddenOneFromBeingRetried(t *testing.T
 		must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
 	}
 	c = offline(t, storage, bundleOf(t, 2, versions...), here)
-	must.Get(c.Space(here).Increment("inspections", "i1", "used", 3))
 	must.Get(c.Space(here).Update("inspections", "i1", fields{"state": "done"}))
 	c.writable = []string{"*"}
 	c.retryAllowed()
-	counts(t, c, "4 pending, 1 rejected, 0 aside, 0 conflicts")
-	shows(t, c.Space(here), "used", 5.0)
+	counts(t, c, "3 pending, 1 rejected, 0 aside, 0 conflicts")
+	shows(t, c.Space(here), "used", 2.0)
 	shows(t, c.Space(here), "state", "done")
 }
 
@@ -130,20 +124,90 @@ func TestAnItemThatWasEnteredAgainIsSentAgainOnce(t *testing.T) {
 			enter := func(items ...any) *Edit {
 				return must.Get(c.Space(here).Update("inspections", "i1", fields{field: items}))
 			}
-			forbid := func(edits ...*Edit) {
-				for _, e := range edits {
-					must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
-				}
-			}
 			if isTwin {
-				forbid(enter(item), enter(item, item))
+				forbid(t, c, enter(item), enter(item, item))
 			} else {
-				forbid(enter(item))
-				forbid(enter(item))
+				forbid(t, c, enter(item))
+				forbid(t, c, enter(item))
 			}
 			c.writable = []string{"*"}
 			must.Do(t, c.retryAllowed())
 			counts(t, c, want+", 0 aside, 0 conflicts")
 		}
+	}
+}
+
+func TestWhatMayHaveBeenEnteredAgainIsNotRetriedUnasked(t *testing.T) {
+	type entry func(s *Space, text string) (*Edit, error)
+	set := func(field string, wrap func(string) any) entry {
+		return func(s *Space, text string) (*Edit, error) {
+			return s.Update("inspections", "i1", fields{field: wrap(text)})
+		}
+	}
+	objects := func(text string) any { return []any{fields{"text": text}} }
+	texts := func(text string) any { return []any{text} }
+	entries := map[string]entry{
+		"a record":  func(s *Space, text string) (*Edit, error) { return s.Create("inspections", text, nil) },
+		"an entry":  func(s *Space, text string) (*Edit, error) { return s.Edit(stepOf("i1", text)) },
+		"an item":   set("due", objects),
+		"a line":    set("log", texts),
+		"a member":  set("tags", texts),
+		"some text": set("notes", func(text string) any { return text }),
+		"a figure": func(s *Space, text string) (*Edit, error) {
+			return s.Increment("inspections", "i1", "used", float64(len(text)))
+		},
+	}
+	for first, enterFirst := range entries {
+		for second, enterSecond := range entries {
+			t.Run(first+" and then "+second, func(t *testing.T) {
+				c := offline(t, NewMemory(), bundleOf(t, 1, `{create: inspections, fields: {due: {type: array, of: {text: string}},
+					steps: {type: list, of: {text: string}}, log: {type: array, of: string, merge: list}, tags: {type: array, of: string, merge: set},
+					notes: {type: string, merge: text}, used: {type: int, merge: sum}}}`), here)
+				echo(t, c, create(t, c.Space(here), fields{"used": 0, "due": []any{fields{"text": "To be replaced"}}}))
+				forbid(t, c, must.Get(enterFirst(c.Space(here), "Valve-4")))
+				later := must.Get(enterSecond(c.Space(here), "valve4"))
+				forbid(t, c, later)
+				must.Get(c.Retry(later)) // it is still the later entry
+				c.writable = []string{"*"}
+				must.Do(t, c.retryAllowed())
+				if first == second {
+					counts(t, c, "1 pending, 1 rejected, 0 aside, 0 conflicts")
+				} else {
+					counts(t, c, "2 pending, 0 rejected, 0 aside, 0 conflicts")
+				}
+			})
+		}
+	}
+}
+
+func TestWhatWasAddedToARecordThatStaysListedStaysWithIt(t *testing.T) {
+	c := offline(t, NewMemory(), bundleOf(t, 1, "{create: inspections, fields: {title: string, steps: {type: list, of: {text: string}}}}"), here)
+	s := c.Space(here)
+	forbid(t, c,
+		must.Get(s.Create("inspections", "first", nil)),
+		must.Get(s.Update("inspections", "first", fields{"title": "Valve"})),
+		must.Get(s.Edit(stepOf("first", "Seal"))))
+	must.Get(s.Create("inspections", "second", nil))
+	c.writable = []string{"*"}
+	must.Do(t, c.retryAllowed())
+	counts(t, c, "1 pending, 3 rejected, 0 aside, 0 conflicts")
+}
+
+func TestASecondEntryThatHasBeenAppliedHoldsBackTheFirst(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), here)
+	forbid(t, c, must.Get(c.Space(here).Create("inspections", "first", fields{"title": "Valve"})))
+	echo(t, c, create(t, c.Space(here), fields{"title": "Valve"}))
+	c.writable = []string{"*"}
+	must.Do(t, c.retryAllowed())
+	counts(t, c, "0 pending, 1 rejected, 0 aside, 0 conflicts")
+}
+
+func stepOf(inspection, text string) lens.NamedOp {
+	return lens.NamedOp{Op: "create", Collection: "inspections.steps", ID: text, Parent: inspection, Set: fields{"text": text}}
+}
+
+func forbid(t *testing.T, c *Client, edits ...*Edit) {
+	for _, e := range edits {
+		must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
 	}
 }

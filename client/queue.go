@@ -78,7 +78,7 @@ func (c *Client) retry(e *Edit) (last *Edit, _ error) {
 	var parts []*Edit
 	for i, ops := range c.space(e.Space).shown().Retry(&e.edit) {
 		parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
-		parts[i].edit.Ops = ops
+		parts[i].edit.Ops, parts[i].notes.LastForbidden = ops, e.notes.LastForbidden
 	}
 	if err := c.enqueue(parts, e); err != nil {
 		return nil, err

@@ -161,11 +161,10 @@ story("forbidden edits are retried unless they would undo a pending one", async 
   await ana.sync();
   ana.off().options.token = w.token("ana", "--write", SPACE);
   await ana.launch(await w.schema(2));
-  await ana.s.jobs.increment("j", "used", 3);
   await ana.s.jobs.update("j", { state: "done" });
   await w.settle();
   const { title, used, status } = await w.get(1, "jobs", "j");
-  assert.deepEqual([title, used, status, codes(ana)], ["Friday", 5, "done", ["forbidden"]]);
+  assert.deepEqual([title, used, status, codes(ana)], ["Friday", 2, "done", ["forbidden"]]);
 });
 
 story("a forbidden figure is not retried without the edit that it corrects", async () => {

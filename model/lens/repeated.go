@@ -3,7 +3,6 @@ package lens
 import (
 	"fmt"
 
-	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -49,34 +48,23 @@ func (t *Translator) doubles(s *Slot, version uint32) bool {
 	return s.hasItems || t.MergeRule(s, version) == schema.MergeList
 }
 
-// Additions returns a text for each item and entry that some valid ops add. It has the place and the values, and no id.
-func (t *Translator) Additions(version uint32, ops []Op) (added []string) {
+// PlacesAddedTo names the places where some valid ops would count twice if they were entered twice: each collection or list in
+// which they create a record, and each field that they write and that merges.
+func (t *Translator) PlacesAddedTo(version uint32, ops []Op) (places []string) {
 	for _, op := range ops {
-		sh, entry := t.shape(version, op.Table), []any{}
+		if op.Create {
+			parent := ""
+			if sh := t.shape(version, op.Table); sh != nil && sh.Link != nil {
+				parent = op.Text(sh.Link.Slot)
+			}
+			places = append(places, fmt.Sprintln("below", op.Table, parent))
+			continue
+		}
 		for _, w := range op.Writes {
-			s := t.Slot(w.Slot)
-			if s == nil || sh == nil {
-				continue
-			} else if op.Create && sh.List != nil && !s.IsOrder() {
-				entry = append(entry, w.Slot, encoded(items.Strip(s.Def.Type, w.Value.Decode())))
-			} else if w.Base != "" && t.doubles(s, version) {
-				surplus := map[value.Raw]int{}
-				for step, raw := range map[int]value.Raw{1: w.Value, -1: w.Base.Apply(w.Value)} {
-					array, _ := items.Strip(s.Def.Type, raw.Decode()).([]any)
-					for _, item := range array {
-						surplus[encoded(item)] += step
-					}
-				}
-				for item, count := range surplus {
-					if count > 0 {
-						added = append(added, fmt.Sprintln(w.Slot, op.ID, item))
-					}
-				}
+			if s := t.Slot(w.Slot); s != nil && (s.hasItems || t.MergeRule(s, version) != "") {
+				places = append(places, fmt.Sprintln("in", s.Field()[0].ID, op.ID))
 			}
 		}
-		if len(entry) > 0 {
-			added = append(added, fmt.Sprintln(entry...))
-		}
 	}
-	return added
+	return places
 }

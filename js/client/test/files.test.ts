@@ -416,6 +416,25 @@ test("an edit that repeats a colleague's reference does not wait for her file", 
   await bo.db.files.uploaded();
 });
 
+test("nor does a form's save, if she has taken it off the record meanwhile", async () => {
+  const [spaces, hers] = [[newSpace()], `sha256:${"1".repeat(64)}:10:image/jpeg`];
+  const ana = await device("ana", 1, { spaces });
+  await ana.jobs.create({ id: "a", extra: [hers] });
+  await ana.db.synced();
+  const bo = await device("bo", 1, { spaces });
+  await bo.db.synced();
+  const shown = bo.jobs.get("a");
+  await ana.jobs.update("a", { extra: [] });
+  await ana.db.synced();
+  await bo.db.synced();
+  const taken = photo(1000);
+  const his = await bo.db.files.add(taken);
+  await bo.jobs.update(shown, { ...shown, extra: [hers, his] });
+  await bo.db.files.uploaded();
+  expect(await bo.db.files.uploads()).toEqual([]);
+  await expectSame(ana.db.files.get(his), taken);
+});
+
 test("a photo reaches a second space though the first is not followed", async () => {
   const [[here, unfollowed], taken] = [[newSpace(), newSpace()], photo(1000)];
   const { db, jobs } = await device("ana", 1, { spaces: [here] });
