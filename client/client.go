@@ -44,7 +44,7 @@ type Config struct {
 	Bundle schema.Bundle
 	// Storage is used by one client at a time. The client does not close it.
 	Storage Storage
-	// Spaces are followed, as are all that were followed before and not left.
+	// Spaces are followed, as are all that were followed before and not left. If they are too many, some have no feed, and Sync fails.
 	Spaces []string
 	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
 	// user's tokens must have the same subject. A user sees a space only once the server has sent it to them.
@@ -154,7 +154,7 @@ func Open(config Config) (*Client, error) {
 	c.alignFeeds()
 	_ = c.update(c.inherit) // each connection tries again
 	for _, name := range config.Spaces {
-		if err := c.Follow(name); err != nil {
+		if err := c.follow(name, true); err != nil {
 			return nil, err
 		}
 	}
@@ -203,7 +203,13 @@ func (c *Client) Close() error {
 // Sync waits until every edit made so far has its verdict, and the device holds everything that
 // was acknowledged in its spaces by then. It does not connect a client that is offline.
 // It fails while the storage cannot be rid of erased values, or cannot queue the edits that a new token allows.
-func (c *Client) Sync(ctx context.Context) error { return c.syncAnd(ctx, c.finishErasing) }
+// It also fails, once all else is done, if [Config.Spaces] has more spaces than a device can follow.
+func (c *Client) Sync(ctx context.Context) error {
+	err := c.syncAnd(ctx, c.finishErasing)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(err, c.overLimit())
+}
 
 // syncAnd is Sync with another last step.
 func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
@@ -299,8 +305,12 @@ func (c *Client) place(edits []*Edit, passed bool) error {
 // Changed returns a channel that is closed when anything that the client shows may have changed.
 func (c *Client) Changed() <-chan struct{} { return locked(c, &c.changed) }
 
-// Status returns the state of the connection.
-func (c *Client) Status() session.Status { return locked(c, &c.status) }
+// Status returns the state of the connection. If that has no error, its Err says whether too many spaces are followed.
+func (c *Client) Status() session.Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return session.Status{State: c.status.State, Err: cmp.Or(c.status.Err, c.overLimit())}
+}
 
 // Progress returns how far the device has got with sending its queue, and with receiving what it had missed.
 // It moves with every acknowledgement, which [Client.Changed] does not report, so ask again as often as you like.

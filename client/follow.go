@@ -12,13 +12,17 @@ var errTooManySpaces = fmt.Errorf("a device follows at most %d spaces", wire.Max
 // Follow keeps a copy of a space on the device, in this launch and later ones.
 //
 // One launch may follow at most [wire.MaxFollows] spaces. Those of earlier launches give way to them: see [Space.Denied].
-func (c *Client) Follow(name string) error {
+func (c *Client) Follow(name string) error { return c.follow(name, false) }
+
+// follow can be told to accept a space that is over the limit. That has no feed until there is room, and [Client.Sync] says so.
+func (c *Client) follow(name string, mayExceed bool) error {
 	if err := wire.CheckSpace(name); err != nil {
 		return err
 	}
 	return c.changeFeeds(func() error {
 		s := c.space(name)
-		if !s.isAsked && len(c.followed(true)) >= wire.MaxFollows {
+		hasRoom := s.isAsked && !s.isCrowdedOut || len(c.followed(true)) < wire.MaxFollows
+		if !hasRoom && !mayExceed {
 			return errTooManySpaces
 		}
 		if s.isAsked = true; !s.followed { // so that a device with no room can be opened
@@ -75,6 +79,19 @@ func (s *Space) Denied() string {
 		return errTooManySpaces.Error()
 	}
 	return s.denied
+}
+
+// overLimit returns an error if a space that this launch follows has no feed, because it follows too many. The caller holds c.mu.
+func (c *Client) overLimit() error {
+	if len(c.spaces) <= wire.MaxFollows {
+		return nil
+	}
+	for _, name := range c.followed(true) {
+		if c.spaces[name].isCrowdedOut {
+			return fmt.Errorf("%s does not sync, since %w", name, errTooManySpaces)
+		}
+	}
+	return nil
 }
 
 // changeFeeds handles an event, and then has the session follow what the storage says, whether the event was saved or not.

@@ -75,6 +75,28 @@ func TestTheSpacesOfEarlierLaunchesGiveWayWhenThereAreTooMany(t *testing.T) {
 	}
 }
 
+func TestALaunchWithTooManySpacesSendsItsEditsAndSaysWhichSpaceIsStale(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:today"}
+	config := w.config(1, client.NewMemory())
+	for day := range wire.MaxFollows {
+		config.Spaces = append(config.Spaces, fmt.Sprint("north:day-", day))
+	}
+	c, s := w.open(config)
+	must.Get(s.Create(inspections, "a", fields{"title": "Valve"}))
+	c.Connect()
+	const want = "north:today does not sync, since a device follows at most 256 spaces"
+	if err := c.Sync(w.ctx); fmt.Sprint(err) != want || fmt.Sprint(c.Status().Err) != want || len(c.Pending()) > 0 {
+		t.Errorf("Sync returned %v, with the status %v and %d edits pending", err, c.Status(), len(c.Pending()))
+	}
+	if c.Follow(w.space) == nil {
+		t.Error("Follow succeeded for the space that has no feed")
+	}
+	must.Do(t, c.Leave("north:day-0"))
+	must.Do(t, c.Sync(w.ctx))
+	w.shows(s, "a", "title", "Valve")
+}
+
 // An uncompactable storage counts the attempts.
 type uncompactable struct {
 	*client.Memory

@@ -8,6 +8,7 @@ import { isOwn, undecided } from "../store/queue.js";
 import type { Rows } from "../store/rows.js";
 import { awaitingAccess } from "../sync/access.js";
 import type { Report } from "../sync/peers.js";
+import { TOO_MANY_SPACES } from "../sync/session.js";
 import type { Details, Status, StorageProblem } from "./types.js";
 
 export interface Situation {
@@ -42,6 +43,8 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
     const reason = `an edit waits for the version ${front[1].version} that wrote it to be published`;
     return { status: "held", reason };
   }
+  const reason = front ? undefined : overLimit(situation);
+  if (reason) return { status: "held", reason };
   if (catalog.withdrawn.has(version)) return { status: "withdrawn" };
   const isDownloading = () =>
     situation.spaces.some(
@@ -51,6 +54,12 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
   if (!isWhole || front || saving || isDownloading()) return { status: "syncing" };
   const [refused] = awaitingAccess(rows, user);
   return refused ? { status: "held", reason: refused[1].reason } : { status: "synced" };
+}
+
+/** Says which of the tab's spaces has no feed because the device follows too many, if any has none. */
+export function overLimit({ report, spaces }: Situation): string | undefined {
+  const space = spaces.find((each) => report.denied?.[each] === TOO_MANY_SPACES);
+  return space && `${space} does not sync, since ${TOO_MANY_SPACES}`;
 }
 
 /** Reports whether queries show all that the cursors stand for. */

@@ -29,6 +29,8 @@ export interface SyncOnceHost {
   pending(): number;
   /** Reports whether some of the user's edits wait for a token that may write them. */
   awaitsAccess(): boolean;
+  /** Reports whether a space has no feed because too many are followed. */
+  lacksFeed(): boolean;
 }
 
 export class SyncOnce {
@@ -81,6 +83,7 @@ export class SyncOnce {
       if (keeper && !mustStop()) await inTime(keeper.files.uploaded(), host.until(mustStop));
       let isSwept = false;
       await inTime(Promise.resolve(host.swept()).then(() => (isSwept = true)));
+      received &&= !host.lacksFeed();
       const edits = host.pending();
       const state = host.status();
       const uploads = keeper ? (await keeper.files.uploads()).length : 0;

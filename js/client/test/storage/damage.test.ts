@@ -441,12 +441,6 @@ describe("edits that the server has applied, and whose verdicts have found no ro
     return { ...(await launch(1, { ...options, connect: false })), last };
   }
 
-  // This is a known issue.
-  test.fails("show at the next launch, although their download has not fitted", async () => {
-    const { inspections, last } = await relaunchedBeforeTheirDownload();
-    expect(inspections.get("a").notes).toBe(last);
-  });
-
   test("are known to be lacking at the next launch, even if nothing could be written", async () => {
     const { storage, options, last } = await sent(1000);
     const first = await launch(1, options);
@@ -467,7 +461,11 @@ describe("edits that the server has applied, and whose verdicts have found no ro
 
   test("stay on show if their download never fits, and the next launch says what it lacks", async () => {
     const { db, inspections, last } = await relaunchedBeforeTheirDownload();
-    expect(db.details.storage?.message).toMatch("may be missing or old");
+    expect(inspections.get("a").notes).not.toBe(last);
+    expect(db.details.storage).toEqual({
+      kind: "damaged",
+      message: expect.stringContaining(`records of ${db.spaces[0]} may be missing or old`),
+    });
     db.connect();
     await db.synced();
     expect([inspections.get("a").notes, db.details.storage]).toEqual([last, undefined]);
