@@ -24,9 +24,6 @@ const (
 // maxStrangers is how often something else may answer in a node's place, although the device syncs in between, before a move fails.
 const maxStrangers = 5
 
-// noKeys is how a node of release 0.2 refuses a move that has a key.
-const noKeys = `there is no parameter "key"`
-
 // errStranger may be from a captive portal, which ends, or from a proxy that will never pass the request on.
 var errStranger = errors.New("something other than a node answered")
 
@@ -53,18 +50,15 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 	}
 	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: network.TLS}
 	defer transport.CloseIdleConnections()
-	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d", url.PathEscape(s.name), url.PathEscape(collection),
-		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number)
-	key, client := "&key="+rand.Text(), &http.Client{Transport: transport, Timeout: moveTimeout}
+	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d&key=%s", url.PathEscape(s.name), url.PathEscape(collection),
+		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number, rand.Text())
+	client := &http.Client{Transport: transport, Timeout: moveTimeout}
 	for try, strangers := 0, 0; ; try++ {
 		node := strings.TrimSuffix(network.URLs[try%len(network.URLs)], "/")
 		if rest, ok := strings.CutPrefix(node, "ws"); ok {
 			node = "http" + rest
 		}
-		refusal, err := c.askToMove(ctx, client, node+path+key, to, body)
-		if refusal != nil && strings.HasPrefix(refusal.Detail, noKeys) {
-			refusal, err = c.askToMove(ctx, client, node+path, to, body)
-		}
+		refusal, err := c.askToMove(ctx, client, node+path, to, body)
 		if refusal != nil {
 			return refusal
 		} else if err == nil {

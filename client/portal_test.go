@@ -48,18 +48,3 @@ func TestAMoveTakesNoPortalsPageForTheNodesAnswer(t *testing.T) {
 	must.Do(t, s.Move(w.ctx, inspections, "a", "south:crew"))
 	w.shows(s, "a", "title", nil)
 }
-
-func TestAMoveDoesWithoutItsKeyAtANodeOfRelease02(t *testing.T) {
-	t.Parallel()
-	w, s := behindPortal(t, func(w http.ResponseWriter, r *http.Request) bool {
-		if !r.URL.Query().Has("key") {
-			return false
-		}
-		w.Header().Set("Content-Type", "application/problem+json")
-		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprint(w, `{"code": "bad_request", "detail": "there is no parameter \"key\"; see /v1/openapi.yaml"}`)
-		return true
-	})
-	must.Do(t, s.Move(w.ctx, inspections, "a", "south:crew"))
-	w.shows(s, "a", "title", nil)
-}

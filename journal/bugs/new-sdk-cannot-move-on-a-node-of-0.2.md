@@ -11,3 +11,5 @@
 **Test.** `js/client/test/portals.test.ts` and `client/portal_test.go`.
 
 **Cost.** A move at a node of 0.2 takes two requests. A repeat there can still undo a later move back, as in that release.
+
+**Since 0.4** the second request, its tests and the gate on keys are gone, since no node of 0.2 runs beside that release.

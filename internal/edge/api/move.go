@@ -5,16 +5,12 @@ import (
 	"errors"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
-
-// A leader of release 0.2 would ignore a key.
-var moveKeyGate = cluster.Gate{Name: "keys of moves", Protocol: 20}
 
 // move moves a record to another space. The caller needs the right to write to both.
 func (s *Server) move(c *call) error {
@@ -37,9 +33,6 @@ func (s *Server) move(c *call) error {
 			s.audit(signedIn, c, problem)
 			return problem
 		}
-	}
-	if c.query.Get("key") != "" && s.Cluster.Require(moveKeyGate) != nil { // these are the words of release 0.2, which clients know
-		return model.BadRequest.With(`there is no parameter "key" until every node has been upgraded`)
 	}
 	found, err := askSpace(s, c, reads.Movable, q)
 	if err != nil {

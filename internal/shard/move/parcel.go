@@ -120,7 +120,7 @@ func (p *Parcel) Encode() []byte {
 	return wire.AppendString(wire.AppendUint(b, usesTag), wire.Freeze(wire.AppendList(nil, p.uses, (*entityUse).append)))
 }
 
-// The tags of a parcel's later fields, which release 0.2 ignores.
+// The tags of a parcel's later fields.
 const entitiesTag, usesTag = 1, 2
 
 // DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.

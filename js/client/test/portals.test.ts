@@ -31,22 +31,6 @@ test("a move fails if a proxy carries edits and never its request", async () => 
   await expect(move("b", answers)).rejects.toThrow("something other than a node answered 200");
 });
 
-test("a move does without its key at a node of release 0.2", async () => {
-  const problem = {
-    code: "bad_request",
-    detail: 'there is no parameter "key"; see /v1/openapi.yaml',
-  };
-  const refusal = { status: 400, headers: { "Content-Type": "application/problem+json" } };
-  const { inspections } = await launch(5, {
-    url: cluster.url,
-    fetch: async (url, request) =>
-      url.includes("&key=") ? Response.json(problem, refusal) : fetch(url, request),
-  });
-  await inspections.create({ id: "c", title: "Pump" });
-  await inspections.move("c", "south:c");
-  expect(await cluster.records("south:c", 5)).toMatchObject([{ id: "c" }]);
-});
-
 test("a move does not wait for room to overwrite erased values", async () => {
   const sweep = () => Promise.reject(new Error("the disk is full"));
   const storage = { open: async () => Object.assign(await memory().open(), { sweep }) };

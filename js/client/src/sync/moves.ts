@@ -9,8 +9,6 @@ const RETRY_MS = 1000;
 const PATIENCE_MS = 15_000;
 /** How often something else may answer in a node's place, although the device syncs in between, before the move fails. */
 const MAX_STRANGERS = 5;
-/** How a node of release 0.2 refuses a move that has a key. */
-const NO_KEYS = 'there is no parameter "key"';
 
 export interface Mover {
   urls: readonly string[];
@@ -34,9 +32,6 @@ export async function askToMove(
     const request = { method: "POST", headers, body: JSON.stringify(body), signal: late.signal };
     const answer = await fetch(url + key, request)
       .then(read)
-      .then((first) =>
-        `${first.json?.detail}`.startsWith(NO_KEYS) ? fetch(url, request).then(read) : first,
-      )
       .catch(() => {});
     clearTimeout(timer);
     if (answer && answer.status < 500 && answer.status !== 429) {
