@@ -1,8 +1,8 @@
-// Promised: an edit on top of a held one waits for it, wherever its job has gone.
+// Promised: an edit on top of a held one waits for it, and their job waits for both before it moves.
 import assert from "node:assert/strict";
 import { story, World } from "./world.js";
 
-story("a save on top of a held new entry is applied after its job has moved", async () => {
+story("a save on top of a held new entry is applied before its job moves", async () => {
   const w = await World.start(
     [
       "{create: jobs, fields: {title: string, status: string, note: string, items: {type: list, of: {name: string}}}}",
@@ -24,7 +24,8 @@ story("a save on top of a held new entry is applied after its job has moved", as
   await ana.s.jobs.update("j", { note: "no valve needed", items: [] });
   ana.on();
   await w.until(() => ana.db.rejected.length > 0);
-  await w.http("records/jobs/j/move?version=1", { to: "south:b" });
+  const move = () => w.http("records/jobs/j/move?version=1", { to: "south:b" });
+  assert.equal((await move()).code, "rule_undecided");
   await ana.unblock();
   await ana.sync();
   assert.deepEqual(
@@ -34,7 +35,7 @@ story("a save on top of a held new entry is applied after its job has moved", as
 
   w.publishRules(1);
   const read = () => w.http("records/jobs/j?version=1", undefined, { space: "south:b" });
-  await w.until(async () => (await read()).note);
-  const { status, items } = await read();
-  assert.deepEqual([status, items], ["open", []]);
+  await w.until(async () => (await move()).to);
+  const { status, note, items } = await read();
+  assert.deepEqual([status, note, items], ["open", "no valve needed", []]);
 });

@@ -25,25 +25,3 @@ knownBug("a job stays on show while its new space cannot be read", /neither spac
   await ana.catchUp();
   assert.ok(ana.s.jobs.get("j") ?? ana.db.space(to).jobs.get("j"), "it shows in neither space");
 });
-
-knownBug(
-  "held edits are released in order although their job moved between them",
-  /refused/,
-  async () => {
-    const [w, to] = [await World.start([JOBS]), "g:a"]; // of two spaces in one shard, this is released first
-    const rule = (allow) =>
-      w.publishRules(1, { name: "steps", collection: "jobs", on: "update", allow });
-    await w.post(1, job("create", { title: "draft" }));
-    rule("int(before.title) > 0");
-    await w.post(1, job("update", { title: "submitted" }));
-    await w.http("records/jobs/j/move?version=1", { to });
-    await w.post(1, job("update", { title: "approved" }));
-    rule('after.title != "approved" || before.title == "submitted"');
-    const approval = async () =>
-      (await w.http("rejections", undefined, { space: to })).rejections[0];
-    await w.until(() =>
-      approval().then(({ code, reapplied }) => reapplied || code !== "rule_undecided"),
-    );
-    assert.ok((await approval()).reapplied, "the approval is refused");
-  },
-);

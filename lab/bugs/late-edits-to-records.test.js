@@ -327,9 +327,9 @@ story("67: a held word that merges rightly after a move is no conflict", async (
   const ana = (await w.device(1, [SPACE], w.token("ana", "--write", SPACE))).off();
   await ana.s.jobs.update("j", { size: 0, notes: "valve in main" });
   await ana.s.jobs.update("j", { notes: "valve in spare" });
+  await move(w, SPACE, OTHER);
   await ana.sync();
   assert.deepEqual(codes(ana), ["rule_undecided"]);
-  await move(w, SPACE, OTHER);
   w.publishRules(1);
   await w.until(async () => (await moved(w)).size === 0);
   assert.deepEqual([(await moved(w)).notes, await conflictsThere(w)], ["valve in spare", []]);

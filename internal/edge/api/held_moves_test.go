@@ -25,6 +25,7 @@ func saveAfterMoves(t *testing.T, heldAfter int, through string) answer {
 		if i == heldAfter {
 			office.look().send(7, op("update", "jobs", "j", `{"hours": 3, "risk": 0}`)).verdicts("rule_undecided")
 		}
+		admin.freezeIn(6, "jobs", "j", route[i], to) // as release 0.3 did, although an edit is held
 		admin.do("POST", "/v1/spaces/"+route[i]+"/records/jobs/j/move?version=6", fmt.Sprintf(`{"to": %q}`, to)).has(`{}`)
 	}
 	if through != route[0] {

@@ -31,10 +31,12 @@ func (s *server) tour(id string, spaces ...string) {
 }
 
 // freeze begins a move, and leaves it for the leader to find.
-func (s *server) freeze(id, from, to string) {
-	key := lens.Key{Table: s.node.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}
+func (s *server) freeze(id, from, to string) { s.freezeIn(1, "inspections", id, from, to) }
+
+func (s *server) freezeIn(version uint32, collection, id, from, to string) {
+	key := lens.Key{Table: s.node.Shards.Translator().Catalog().Version(version).Table(collection).Slot, ID: id}
 	must.Do(s.t, s.node.Leader.Do(s.t.Context(), s.node.Shards.Of(from), from, func(tx *lead.Tx) error {
-		move.Freeze(tx, move.Move{To: to, Follows: true}, move.Below(tx.View, lens.Address{Key: key}))
+		move.Freeze(tx, move.Move{To: to, Follows: true}, move.Below(tx.View, lens.Address{Key: key, Home: tx.Record(key.Table, key.ID).Home}))
 		return nil
 	}))
 }

@@ -38,8 +38,9 @@ const (
 // entryEffects is the most effects in an entry of the log that freezes, thaws or drops records.
 const entryEffects = 1024
 
-// A device installs each entry by itself, so records arrive in one, or it could show a parent without its children. Only when they
-// would take more than arrivalBytes does a further entry begin, since a frame must fit beside whatever else waits for its subject.
+// A device installs each entry by itself, so records arrive in one, or it could show a parent without its children. That entry may take
+// arrivalBytes, since a frame must fit beside whatever else waits for its subject. [Freeze] refuses more, so only a repair, or a move
+// that release 0.3 began, arrives in several.
 const arrivalBytes = wire.MaxServerMessageBytes / 2
 
 // A Move describes the seats that are leaving a space.
@@ -105,7 +106,7 @@ type Reply struct {
 // Freeze begins a move of some seats that are here, unless they are too much for one. No move may be unfinished.
 func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 	parcel, addresses := newParcel(tx.View, m), withUnbornNamesakes(tx.View, addresses)
-	if len(addresses) > MaxRecords || !parcel.fill(tx.View, addresses, MaxBytes) {
+	if len(addresses) > MaxRecords || !parcel.fill(tx.View, addresses, MaxBytes) || !parcel.fitsOneEntry() {
 		return nil, TooLarge
 	}
 	announce(tx, m.Subject, readLink(tx.View, m.To).Begun, effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Freeze}))
@@ -249,6 +250,14 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 		notice.Repair(tx, key)
 	}
 	return first
+}
+
+func (p *Parcel) fitsOneEntry() bool {
+	size := 0
+	for i := range p.Travellers {
+		size += p.Travellers[i].putBytes()
+	}
+	return size <= arrivalBytes
 }
 
 // putBytes returns at least as many bytes as a traveller's record takes in the log.

@@ -114,7 +114,7 @@ func (s *scene) rejectedEdits(end uint64, records map[lens.Key]*lens.Record) (pa
 		if s.use(0); kept.Position > end || s.stopped != nil {
 			break
 		}
-		if !slices.ContainsFunc(s.targetsOf(kept), func(key lens.Key) bool { return records[key] != nil }) {
+		if !slices.ContainsFunc(program.TargetsOf(s.t, kept), func(key lens.Key) bool { return records[key] != nil }) {
 			continue
 		}
 		if room.spent() {
@@ -124,38 +124,4 @@ func (s *scene) rejectedEdits(end uint64, records map[lens.Key]*lens.Record) (pa
 		room.take(len(kept.Reason))
 	}
 	return page, end
-}
-
-// targetsOf returns the records that a kept edit names, as parents too.
-func (s *scene) targetsOf(kept *decide.Kept) (targets []lens.Key) {
-	version := s.t.Catalog().Version(kept.Version)
-	if ops, ok := opsOf(kept); ok {
-		for i := range ops {
-			op := &ops[i]
-			if targets = append(targets, op.Key); op.Move != nil {
-				targets = append(targets, op.Move.To.Key)
-			}
-			if table := version.TableBySlot(op.Table); table != nil && table.Link != nil {
-				targets = append(targets, lens.Key{Table: table.Link.Table, ID: op.Text(table.Link.Slot)})
-			}
-		}
-		return targets
-	}
-	draft, _ := program.Decode(kept.Text) // a device's edit has none
-	decoder := json.NewDecoder(strings.NewReader(draft.Ops))
-	if token, _ := decoder.Token(); token != json.Delim('[') {
-		return nil
-	}
-	for n := 0; n < lens.MaxOps && decoder.More(); n++ {
-		var op struct{ Collection, ID, Parent string }
-		if decoder.Decode(&op) != nil {
-			break
-		}
-		if table := version.Table(op.Collection); table != nil {
-			if targets = append(targets, lens.Key{Table: table.Slot, ID: op.ID}); table.Link != nil {
-				targets = append(targets, lens.Key{Table: table.Link.Table, ID: op.Parent})
-			}
-		}
-	}
-	return targets
 }

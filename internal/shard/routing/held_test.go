@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
@@ -23,6 +24,15 @@ func (n *node) release() {
 		for must.Get(n.ReleaseHeld(n.Context(), shard)) == 0 {
 		}
 	}
+}
+
+// moveHeldJob moves a job although a rule holds an edit to it, as release 0.3 did.
+func (n *node) moveHeldJob(id, from, to string) {
+	n.do(from, func(tx *lead.Tx) {
+		job := lens.Address{Key: n.key(id), Home: tx.Record(n.key(id).Table, id).Home}
+		move.Freeze(tx, move.Move{To: to, Follows: true}, move.Below(tx.View, job))
+	})
+	n.moveJob(id, from, to)
 }
 
 func TestHeldEditsAreReleasedInOrderOnceTheRuleIsMended(t *testing.T) {
@@ -78,11 +88,38 @@ func TestAHeldEditFollowsItsRecord(t *testing.T) {
 	n.moveJob("k", a, b)
 	edits := []*pending.Edit{ana.edit(update("j", `"risk": 0, "count": 1`)), ana.edit(update("k", `"risk": 0, "count": 2`))}
 	n.expect(ana.push(edits...), "rule_undecided rule_undecided@b")
-	n.moveJob("j", a, c)
+	n.moveHeldJob("j", a, c)
 	n.rules(mended)
 	n.release()
 	n.expect(ana.push(edits...), "ok@c ok@b")
 	n.expect([]string{n.field(c, "j", "count"), n.field(b, "k", "count"), n.kept(a)[0].ReappliedIn}, []string{"1", "2", c})
+}
+
+func TestAHeldEditIsReleasedAlthoughAnEarlierOneWaitsForAQuarantinedSpace(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	n.expect(ana.push(ana.edit(update("j", `"risk": 0`)), ana.edit(update("k", `"risk": 0`))), "rule_undecided rule_undecided")
+	n.moveHeldJob("j", a, b)
+	must.Do(t, n.Quarantine(n.Context(), b, true))
+	n.rules(``)
+	_, err := n.ReleaseHeld(n.Context(), n.Of(a))
+	n.expect([]any{err != nil, n.field(a, "k", "risk")}, []any{true, "0"})
+	must.Do(t, n.Quarantine(n.Context(), b, false))
+	n.release()
+	n.expect(n.field(b, "j", "risk"), "0")
+}
+
+func TestASaveOnTopOfAHeldNewEntryIsAppliedAfterItsJobHasMoved(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	held := ana.edit(update("j", `"risk": 0`), newPhoto("p", "j"))
+	onTop := ana.edit(update("j", `"title": "No photo"`), named("delete", "jobs.photos", "p", ``))
+	n.expect(ana.push(held), "rule_undecided")
+	n.moveHeldJob("j", a, b)
+	n.expect(ana.push(onTop), "rule_undecided")
+	n.rules(``)
+	n.release()
+	n.expect([]string{n.field(b, "j", "risk"), n.field(b, "j", "title"), n.field(b, "j", "photos")}, []string{"0", "No photo", "[]"})
 }
 
 func TestAKeptEditCountsOnceIfItsRecordHasReturnedToTheEditsOwnSpace(t *testing.T) {
@@ -96,7 +133,7 @@ func TestAKeptEditCountsOnceIfItsRecordHasReturnedToTheEditsOwnSpace(t *testing.
 			n.moveJob("j", a, b)
 			edit := ana.edit(update("j", `"risk": 0, "count": 1`))
 			n.expect(ana.push(edit), "rule_undecided@b")
-			n.moveJob("j", b, a)
+			n.moveHeldJob("j", b, a)
 			n.rules(``)
 			apply(n)
 			n.expect([]string{ana.push(edit), n.field(a, "j", "count")}, []string{"ok@a", "1"})

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -166,13 +168,41 @@ func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveA
 	wanted := move.Move{To: order.To, Subject: order.Subject, Metered: order.Metered, Follows: !order.CutOff}
 	if order.IsFetch {
 		addresses = unborn(tx.View, addresses[0], addresses[1:], &wanted)
-	} else if addresses, err = m.family(shard, tx, order, addresses[0].Key, answer); len(addresses) > 0 {
+	} else {
+		addresses, err = m.family(shard, tx, order, addresses[0].Key, answer)
+	}
+	if len(addresses) == 0 {
+		return nil, err
+	}
+	if !order.IsFetch {
+		answer.Refusal = refusalForHeld(tx.View, addresses)
+		if answer.Refusal != nil {
+			return nil, nil
+		}
 		order.request().Note(tx, addresses[0])
 	}
-	if len(addresses) > 0 {
-		parcel, answer.Obstacle = move.Freeze(tx, wanted, addresses)
+	parcel, answer.Obstacle = move.Freeze(tx, wanted, addresses)
+	return parcel, nil
+}
+
+// refusalForHeld refuses to move records while a rule holds an edit to any of them. That would stay behind, and each space releases
+// its own, so it could be released after a later one that the new space holds.
+func refusalForHeld(v *space.View, family []lens.Address) *lens.Error {
+	isMoving := make(map[lens.Key]bool, len(family))
+	for _, a := range family {
+		isMoving[a.Key] = true
 	}
-	return parcel, err
+	for position := range decide.Held(v, 0) {
+		kept := decide.KeptAt(v, position)
+		if kept == nil || kept.Code != lens.RuleUndecided {
+			continue
+		}
+		if slices.ContainsFunc(program.TargetsOf(v.Translator(), kept), func(key lens.Key) bool { return isMoving[key] }) {
+			return &lens.Error{Code: lens.RuleUndecided, Reason: fmt.Sprintf("the record cannot move while a rule holds an edit to it or to its children: "+
+				"mend the rule, or have an admin apply the edit at position %d of %s (%s)", position, v.Name(), kept.Reason)}
+		}
+	}
+	return nil
 }
 
 // unborn returns those of a parent's children whose seats are here with no record. They leave on the terms on which the parent did.

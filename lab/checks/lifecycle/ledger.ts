@@ -89,6 +89,12 @@ export class Ledger {
     );
   }
 
+  /** Says whether a rule may ever have held an edit to a job or to its children. */
+  mayHaveHeldOn(job: string): boolean {
+    const ops = this.mayBeHeldSince(0).flatMap(({ edit }) => edit);
+    return this.isRisky(job) || ops.some(({ address }) => this.family(address).includes(job));
+  }
+
   isRisky(address: string): boolean {
     return this.on(address).some(({ tag }) => tag.endsWith(RISKY));
   }

@@ -149,6 +149,8 @@ export class Office {
     // A move that was repeated after a fault may have been made before its job was erased.
     if (status === 200 || ledger.isErased(addressOf("jobs", job))) ledger.moved.add(job.id);
     else if (status === 404 && isOutdated) ledger.note("overtaken moves", path);
+    else if (body.code === "rule_undecided" && ledger.mayHaveHeldOn(addressOf("jobs", job)))
+      ledger.note("moves refused for a held edit", path);
     else if (body.code !== "id_taken") ledger.find("a move was refused", `${path}: ${body.detail}`);
     if (status === 200) {
       this.lastMoves.set(addressOf("jobs", job), { to, at: performance.now() });

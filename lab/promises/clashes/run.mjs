@@ -207,6 +207,15 @@ function caller(a, lane) {
   return d;
 }
 
+/** Says whether the kept edit that the refusal of a move names is one to the job. */
+async function hasHeld(space, job, { detail }) {
+  const position = Number(detail.match(/position (\d+)/)?.[1]);
+  if (!position) return false;
+  const [kept] = (await c.must(`/v1/spaces/${space}/rejections?after=${position - 1}&limit=1`))
+    .rejections;
+  return kept?.position === position && JSON.stringify(kept.ops).includes(job);
+}
+
 // Plays one episode. Its steps depend only on the seed and its number, so it can be played again by itself.
 async function play(lane, number) {
   const r = rng(`${seed}/episode/${number}`),
@@ -334,6 +343,8 @@ async function play(lane, number) {
           { to },
           { ms: 60000 },
         );
+      if (res.body?.code === "rule_undecided" && (await hasHeld(episode.space, job, res.body)))
+        return note("step", { what: "the job stays, since an edit to it is held" });
       if (res.status !== 200)
         return wrong("D48", "a move was refused", `${id} ${JSON.stringify(res.body)}`);
       episode.space = to;

@@ -85,7 +85,7 @@ for (const [fate, list, meanwhile] of [
     assert.ok(await hasFile(s.admin, B, ref));
   });
 
-story("P16: a held edit and its photo follow a record that moves meanwhile", {}, async (s) => {
+story("P16: a held edit and its photo go with a record that must wait to move", {}, async (s) => {
   await s.admin.edit(A, 1, create("x"));
   await publishRules(s.cluster, { on: "update", allow: "100 / after.gauge > 0" });
   const ana = await s.device("ana", 1, [A]);
@@ -93,9 +93,10 @@ story("P16: a held edit and its photo follow a record that moves meanwhile", {},
   const edit = await ana.space(A).tickets.update("x", { gauge: 0, photo: ref });
   assert.equal((await edit.verdict).code, "rule_undecided");
   await uploaded(ana);
-  await s.move(A, "x", B);
+  await assert.rejects(s.move(A, "x", B), /rule_undecided|a rule holds an edit/);
   await publishRules(s.cluster);
-  for (let i = 0; i < 30 && !(await s.read(B, "x")).photo; i++) await sleep(500);
+  for (let i = 0; i < 30 && !(await s.read(A, "x")).photo; i++) await sleep(500);
+  await s.move(A, "x", B);
   assert.equal((await s.read(B, "x")).photo, ref);
   assert.ok(await hasFile(s.admin, B, ref));
 });
