@@ -136,7 +136,13 @@ func (s *Server) amend(c *call) error {
 		return err
 	}
 	amend := func(catalog *schema.Catalog) (schema.Entry, bool, error) { return migration.Amend(catalog, file) }
-	return s.evolveOne(c, file.Version, "amended", s.vetted(in.AllowLoss, &file, amend))
+	amend = s.vetted(in.AllowLoss, &file, amend)
+	if !in.Force {
+		if err := s.refuseStranding(c.ctx, file.Version, amend); err != nil {
+			return err
+		}
+	}
+	return s.evolveOne(c, file.Version, "amended", amend)
 }
 
 func (s *Server) rollback(c *call) error {
@@ -163,7 +169,13 @@ func (s *Server) rollback(c *call) error {
 	rollBack := func(catalog *schema.Catalog) (schema.Entry, bool, error) {
 		return migration.Rollback(catalog, in.Version, amended)
 	}
-	return s.evolveOne(c, in.Version, done, s.vetted(in.AllowLoss, amended, rollBack))
+	rollBack = s.vetted(in.AllowLoss, amended, rollBack)
+	if amended != nil && !in.Force {
+		if err := s.refuseStranding(c.ctx, in.Version, rollBack); err != nil {
+			return err
+		}
+	}
+	return s.evolveOne(c, in.Version, done, rollBack)
 }
 
 func (s *Server) retire(c *call) error {

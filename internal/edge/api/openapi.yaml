@@ -469,6 +469,9 @@ paths:
               properties:
                 file: { $ref: "#/components/schemas/File" }
                 allowLoss: *allowLoss
+                force: &force
+                  description: Amend although what people wrote to some entities may not be repaired. Without it, that is refused with 422.
+                  type: boolean
       responses: *evolved
 
   /v1/admin/catalog/rollback:
@@ -486,6 +489,7 @@ paths:
                 version: &version { $ref: "#/components/schemas/Version" }
                 amend: { $ref: "#/components/schemas/File" }
                 allowLoss: *allowLoss
+                force: *force
       responses: *evolved
 
   /v1/admin/catalog/retire:
@@ -1368,7 +1372,7 @@ components:
 
   schemas:
     Version: { type: integer, minimum: 1 }
-    Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
+    Cursor: { type: string, description: "A place in a space's log, and the lenses through which it was read.", example: 17.e1jtvqemy8fr.tmyc8g2kw.r05 }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
     Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, parted, conflict_closed, record_in_use, restored, lost] }

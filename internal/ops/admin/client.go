@@ -43,6 +43,8 @@ type Client struct {
 	Patience time.Duration
 	// AllowLoss publishes, or amends with, a lens that the check takes for a mistake.
 	AllowLoss bool
+	// Force amends although some entities may not be repaired.
+	Force bool
 	// HTTP replaces http.DefaultClient.
 	HTTP *http.Client
 

@@ -53,12 +53,12 @@ func (c *Client) Publish(ctx context.Context, files ...model.File) (model.Evolve
 
 // Amend replaces the lens functions of the file's version.
 func (c *Client) Amend(ctx context.Context, file model.File) (model.Evolved, error) {
-	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/amend", model.Amend{File: file, AllowLoss: c.AllowLoss})
+	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/amend", model.Amend{File: file, AllowLoss: c.AllowLoss, Force: c.Force})
 }
 
 // Rollback withdraws a version and its descendants. amend may be nil.
 func (c *Client) Rollback(ctx context.Context, version uint32, amend *model.File) (model.Evolved, error) {
-	request := model.Rollback{Version: version, Amend: amend, AllowLoss: c.AllowLoss}
+	request := model.Rollback{Version: version, Amend: amend, AllowLoss: c.AllowLoss, Force: c.Force}
 	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/rollback", request)
 }
 

@@ -27,7 +27,7 @@ import (
 )
 
 // Reads are the reads of this package, which every store must have.
-var Reads = []query.Runner{Real, Impact, Unrepaired, Review}
+var Reads = []query.Runner{Real, Impact, Unrepaired, Stranded, Review}
 
 // A Proposal is a catalog, and entries that might be added to it. It travels to the replicas.
 type Proposal struct {

@@ -39,18 +39,30 @@ func (page *Listed) add(v *space.View, key lens.Key) {
 // history. No clock can rule that out, since a busy space drops its histories early. It also lists those in which a revert may have
 // worked out a write with such a lens, and the entities that an amendment has parted from their records, which another page may repeat.
 // [Review] says which lenses are wrong.
-var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *space.Reader, q Inquiry) (page Listed, _ error) {
-	in, catalog, deadline := incidentOf(r.Translator(), q.Version), r.Translator().Catalog(), time.Now().Add(maxSweep)
-	var tables []schema.Slot
+var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *space.Reader, q Inquiry) (Listed, error) {
+	in := incidentOf(r.Translator(), q.Version)
+	return in.unrepaired(r, in.spoiledTables(), q.After), nil
+}}
+
+func (in *incident) spoiledTables() (tables []schema.Slot) {
 	for _, slot := range in.spoiled {
-		tables = append(tables, catalog.Slot(slot).Table)
+		tables = append(tables, in.t.Catalog().Slot(slot).Table)
 	}
+	return tables
+}
+
+// unrepaired lists the page after a place. It has the stranded entities, and those records of some tables that cannot be merged again.
+func (in *incident) unrepaired(r *space.Reader, tables []schema.Slot, from Place) (page Listed) {
+	if len(tables)+len(in.misdirected) == 0 {
+		return page
+	}
+	deadline := time.Now().Add(maxSweep)
 	for name := range r.Spaces("") {
 		var after lens.Key
-		if name < q.After.Space || len(tables) == 0 {
+		if name < from.Space {
 			continue
-		} else if name == q.After.Space {
-			after = lens.Key{Table: q.After.Table, ID: q.After.ID}
+		} else if name == from.Space {
+			after = lens.Key{Table: from.Table, ID: from.ID}
 		}
 		v := r.Space(name)
 		for key := range v.Keys(after) {
@@ -61,13 +73,13 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 				page.add(v, entity)
 			}
 			if len(page.Records) >= maxUnrepaired || time.Now().After(deadline) {
-				page.Next = &Place{Shard: q.After.Shard, Space: name, Table: key.Table, ID: strings.Clone(key.ID)}
-				return page, nil
+				page.Next = &Place{Shard: from.Shard, Space: name, Table: key.Table, ID: strings.Clone(key.ID)}
+				return page
 			}
 		}
 	}
-	return page, nil
-}}
+	return page
+}
 
 // hasDecided reports whether a wrong lens may have had a part in a record's expired ops, in a revert of it,
 // or in a figure that an increment has fixed. A deleted record counts, since it may be restored.

@@ -124,7 +124,9 @@ func newMigrateAmendCommand(r *remote) *cobra.Command {
 		Short: "Replace a published version's lens functions, which repairs every view",
 		Args:  cobra.ExactArgs(1),
 	}
+	force := bindForce(cmd)
 	return evolveCommand(r, cmd, func(client *admin.Client, args []string) (outcome, error) {
+		client.Force = *force
 		file, err := loadAmendment(args[0])
 		if err != nil {
 			return outcome{}, err
@@ -137,6 +139,10 @@ func newMigrateAmendCommand(r *remote) *cobra.Command {
 	})
 }
 
+func bindForce(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("force", false, "amend although what people wrote to some entities cannot be repaired, and list those")
+}
+
 func newMigrateRollbackCommand(r *remote) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rollback VERSION",
@@ -144,7 +150,9 @@ func newMigrateRollbackCommand(r *remote) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	amend := cmd.Flags().String("amend", "", "also replace its lens functions with those in this `file`")
+	force := bindForce(cmd)
 	return evolveCommand(r, cmd, func(client *admin.Client, args []string) (outcome, error) {
+		client.Force = *force
 		version, err := parseVersion(args[0])
 		var file *model.File
 		if err == nil && *amend != "" {

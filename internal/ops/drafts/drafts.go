@@ -109,7 +109,7 @@ func (k *Keeper) save() error {
 }
 
 func clientOf(cluster *local.Cluster) *admin.Client {
-	return &admin.Client{URLs: cluster.URLs(), HTTP: local.HTTP, AllowLoss: true} // a draft's mistakes are only warned of
+	return &admin.Client{URLs: cluster.URLs(), HTTP: local.HTTP, AllowLoss: true, Force: true} // a draft's mistakes are only warned of
 }
 
 func catalogOf(ctx context.Context, client *admin.Client) (c *schema.Catalog, epoch uint64, err error) {

@@ -43,6 +43,8 @@ type Publish struct {
 type Amend struct {
 	File      File `json:"file"`
 	AllowLoss bool `json:"allowLoss,omitempty"`
+	// Force, here and below, amends although some entities may not be repaired.
+	Force bool `json:"force,omitempty"`
 }
 
 // Rollback is a request to withdraw a version and its descendants, and perhaps to amend it.
@@ -50,6 +52,7 @@ type Rollback struct {
 	Version   uint32 `json:"version"`
 	Amend     *File  `json:"amend,omitempty"`
 	AllowLoss bool   `json:"allowLoss,omitempty"`
+	Force     bool   `json:"force,omitempty"`
 }
 
 // Retire is a request to refuse apps at a version.
