@@ -45,7 +45,7 @@ func (l *lowering) putBack(author lens.Author, named []lens.NamedOp, ops []lens.
 		return later
 	}
 	if author.Space, author.Seed, author.OnlyNew = later(l.Records), author.Seed+1, false; author.Past != nil {
-		author.Past = &lens.Past{Space: later(author.Past.Space), IsExact: author.Past.IsExact}
+		author.Past = &lens.Past{Space: later(author.Past.Space), IsExact: author.Past.IsExact, Lenses: author.Past.Lenses}
 	}
 	again, _, _ := l.t.Lower(&author, slices.DeleteFunc(slices.Clone(named), func(n lens.NamedOp) bool { return n.Base != nil || len(n.Set) == 0 }))
 	for _, op := range again {

@@ -55,7 +55,8 @@ func (s *scene) eachChange(room *pageRoom, late func() bool, dependencies *lens.
 // change installs an entry, and returns what the reader sees of it.
 func (p *pasts) change(at entry, dependencies *lens.Dependencies) *model.Change {
 	change := &model.Change{
-		Cursor: model.Cursor{Position: at.position(), Epoch: p.Epoch, Time: at.change.Time}, Origin: at.origin(), Ops: []model.Translated{},
+		Cursor: model.Cursor{Position: at.position(), Epoch: p.Epoch, Time: at.change.Time, Catalog: p.t.Catalog().Revision()},
+		Origin: at.origin(), Ops: []model.Translated{},
 	}
 	stale := p.newStaleness(dependencies)
 	for logged := range at.Steps() {

@@ -111,7 +111,7 @@ func (p *eventPage) moveTo(position uint64) model.Cursor {
 func (p *eventPage) gap(from model.Cursor, position uint64, kind model.Kind, why string) model.Cursor {
 	to := *p.cursor(position)
 	p.room.take(p.writeChange(model.FeedEvent[any]{
-		Type: model.EventGap, ID: p.eventID(model.EventGap, from.String()+" "+to.String()), Timestamp: time.Now().UTC(), Space: p.Space, Cursor: to.String(),
+		Type: model.EventGap, ID: p.eventID(model.EventGap, from.String()+" "+to.Place().String()), Timestamp: time.Now().UTC(), Space: p.Space, Cursor: to.String(),
 		Data: kind.With("%s: read the records of %s again; its feed was at position %d, and goes on after %d", why, p.Space, from.Position, position),
 	}))
 	return to
