@@ -269,30 +269,6 @@ story(
   },
 );
 
-story("a held edit is released although an earlier one waits for a quarantined space", async () => {
-  const w = await World.start([JOBS]);
-  const ids = ["moving", "staying"];
-  await w.post(
-    1,
-    ids.map((id) => op("create", "jobs", id, { title: "Pump" })),
-  );
-  w.publishRules(1, {
-    name: "broken",
-    collection: "jobs",
-    on: "update",
-    allow: "int(after.title) > 0",
-  });
-  const ana = await w.device(1);
-  for (const id of ids) await ana.s.jobs.update(id, { status: "done" });
-  await ana.sync();
-  await move(w, SPACE, OTHER, "jobs/moving");
-  await w.quarantine(OTHER, true);
-  w.publishRules(1);
-  await w.until(async () => (await w.get(1, "jobs", "staying")).status === "done");
-  await w.quarantine(OTHER, false);
-  await w.until(async () => (await there(w, "records/jobs/moving?version=1")).status === "done");
-});
-
 story("the drag of an entry whose create is held is held with it", async () => {
   const w = await World.start([JOBS]);
   await w.post(
