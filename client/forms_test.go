@@ -277,3 +277,16 @@ func TestAFormFromAnEarlierLaunchCannotProveWhatItHadSeen(t *testing.T) {
 		c.ends(fields{"notes": "Mine"}, "overwrite [notes]")
 	})
 }
+
+func TestAConflictIsDescribedWithItsRecordsPresentValues(t *testing.T) {
+	crews(t)("a colleague changes another part", 1, 2, func(c *crew) {
+		must.Get(c.hers.Update(jobs, "j", fields{"address": "Elm, Hull"}))
+		must.Get(c.his.Update(jobs, "j", fields{"city": "Leeds"}))
+		c.sync(c.ana, c.bo)
+		c.ends(fields{"city": "Leeds"}, "overwrite [address]")
+		c.boWrites(jobs, "j", fields{"street": "Oak"})
+		if conflict := c.ana.Conflicts()[0]; conflict.Lost.Set["address"] != "Oak, Hull" || conflict.Won.Set["address"] != "Oak, Leeds" {
+			c.Errorf("the sides are %v and %v", conflict.Lost.Set, conflict.Won.Set)
+		}
+	})
+}

@@ -1,10 +1,11 @@
 // The conflicts that the app sees, and what it can do about them. The leader has found them, and the log says when they close.
 
-import { entry, freeze, unlessSame } from "../base/data.js";
+import { entry, equal, freeze, unlessSame } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import { holderOf, redo } from "../edit/strays.js";
 import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from "../lens/index.js";
+import { setsOf, type StoredRecord } from "../lens/index.js";
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
 import { idsOf, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
@@ -27,8 +28,18 @@ import type { SpaceView } from "../view/space-view.js";
 import type { Views } from "../view/views.js";
 import type { Conflict, Edit } from "./types.js";
 
+/** The conflicts of one record, as they were described while it had certain values. */
+interface Described {
+  space: string;
+  table: number;
+  id: string;
+  record: StoredRecord;
+  items: WeakMap<StoredConflict, Conflict | undefined>;
+}
+
 export class Conflicts {
-  private items = new WeakMap<StoredConflict, Conflict | undefined>();
+  /** By space, table and id, the records of the list's conflicts. */
+  private described = new Map<string, Described>();
   private list: readonly Conflict[] = Object.freeze([]);
   private stale = true;
   /** Some pending settlement hid a conflict when the list was made. */
@@ -55,10 +66,20 @@ export class Conflicts {
     const withRecords = new Set(
       open.some((row) => row.notice) ? open.filter((row) => !row.notice).map(lastingName) : [],
     );
+    const earlier = this.described;
+    this.described = new Map();
+    const itemsBeside = ({ space, table, id }: StoredConflict) => {
+      const name = `${space} ${table} ${id}`;
+      const anew = () => {
+        const record = this.recordOf({ space, table, id });
+        return { space, table, id, record, items: new WeakMap() };
+      };
+      return entry(this.described, name, () => earlier.get(name) ?? anew()).items;
+    };
     const list = open
       .filter((row) => !row.notice || !withRecords.has(lastingName(row)))
       .sort((a, b) => positionOf(a) - positionOf(b))
-      .flatMap((row) => entry(this.items, row, () => this.present(row)) ?? []);
+      .flatMap((row) => entry(itemsBeside(row), row, () => this.present(row)) ?? []);
     this.stale = false;
     return (this.list = unlessSame(list, this.list));
   }
@@ -67,13 +88,34 @@ export class Conflicts {
   update(writes: readonly RowWrite[], user: string): boolean {
     const wrote = (...buckets: string[]) => writes.some(([bucket]) => buckets.includes(bucket));
     const all = user !== this.user || wrote(CATALOG, BUNDLES, READERS);
-    if (all) [this.items, this.user] = [new WeakMap(), user];
+    if (all) [this.described, this.user] = [new Map(), user];
+    const isOutdated = this.dropOutdated();
     const settles = ([bucket, key]: RowWrite) =>
       bucket === QUEUE &&
       (this.hasSettlements || !!this.store.rows.get(QUEUE, key)?.ops[0]?.settle);
-    const changed = all || wrote(CONFLICTS, HIDDEN_CONFLICTS, ARRIVALS) || writes.some(settles);
+    const changed =
+      all || isOutdated || wrote(CONFLICTS, HIDDEN_CONFLICTS, ARRIVALS) || writes.some(settles);
     this.stale ||= changed;
     return changed;
+  }
+
+  /** A side is described with the rest of its record's values. This reports whether any of those have changed. */
+  private dropOutdated(): boolean {
+    const { size } = this.described;
+    const valuesOf = ({ cells }: StoredRecord) => cells.map(setsOf).map(pairsOf);
+    for (const [name, each] of this.described) {
+      const record = this.recordOf(each);
+      const isSame = record === each.record || equal(valuesOf(record), valuesOf(each.record));
+      if (isSame) each.record = record;
+      else this.described.delete(name);
+    }
+    return this.described.size < size;
+  }
+
+  private recordOf({ space, table, id }: Pick<Described, "space" | "table" | "id">): StoredRecord {
+    const view = this.views.space(space);
+    view.refresh();
+    return view.record(table, id);
   }
 
   private isBeingSettled(row: StoredConflict): boolean {
@@ -183,6 +225,8 @@ export class Conflicts {
     });
   }
 }
+
+const pairsOf = (sets: readonly SlotValue[]) => sets.map(({ slot, value }) => [slot, value]);
 
 const isOfDelete = ({ kind, item }: Pick<ConflictId, "kind" | "item">) => kind === HIDDEN && !item;
 
