@@ -120,6 +120,12 @@ func (s *Space) Increment(collection, id, field string, by float64) (*Edit, erro
 	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Increment: map[string]float64{field: by}})
 }
 
+// Recount gives a field that has `merge: sum` a figure that was counted, where [Space.Update] would add the figure's difference from
+// the one on show. To replace a change that the device has not seen is a conflict.
+func (s *Space) Recount(collection, id, field string, figure float64) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Recount: map[string]float64{field: figure}})
+}
+
 // Delete hides a record and its children.
 func (s *Space) Delete(collection, id string) (*Edit, error) {
 	return s.Edit(lens.NamedOp{Op: lens.Delete.String(), Collection: collection, ID: id})

@@ -29,9 +29,11 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 	}
 	for i := range writes {
 		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill && !writes[i].Retyped}, &writes[i]
-		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
+		switch s, differs := t.Slot(w.Slot), t.ShowsAsDifference(w, stamp.Version); {
+		case differs && t.standsAsTyped(s, w, r.Cells):
+		case differs || t.ShowsByItem(w):
 			c.Set, c.Wide = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
-		} else if s != nil {
+		case s != nil:
 			c.Value = t.besideOthers(s, op, w, &stamp, r.Cells)
 		}
 		r.Cells = append(r.Cells, c)
@@ -99,7 +101,29 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 	return w.Increment || rule != "" && rule != schema.MergeText
 }
 
-// NoteStarts gives a new op's writes their [Write.Start]. Its author saw its record as it is in one source, and it is now as in another.
+// standsAsTyped reports whether a figure may have been typed over one that only a wrong lens showed, and is one that the server then
+// lets stand. That is the true figure, or one whose difference would take the sum below zero.
+func (t *Translator) standsAsTyped(s *Slot, w *Write, cells []Cell) bool {
+	amends := func(e schema.Entry) bool {
+		isAmendment := e.Kind != schema.Publish && e.Version != nil
+		return isAmendment && e.Revision > w.Revision && slices.ContainsFunc(s.field, func(form *Slot) bool { return form.ID.Version() == e.Version.Number })
+	}
+	if !isTypedFigure(w) || !slices.ContainsFunc(t.catalog.Entries(), amends) {
+		return false
+	}
+	present, isFigure := t.FoldField(s, cells)[s.Index].Value.(float64)
+	base, _ := w.Base.Apply(w.Value).Decode().(float64)
+	typed := w.Value.Decode().(float64)
+	overdraws := min(present, typed) >= 0 && present+typed-base < 0
+	return isFigure && (present == typed || overdraws)
+}
+
+func isTypedFigure(w *Write) bool {
+	_, isFigure := w.Value.Decode().(float64)
+	return isFigure && !w.Increment
+}
+
+// NoteStarts gives a new op's writes their [Write.Start] and [Write.Revision]. Its author saw its record as it is in one source, and it is now as in another.
 func (t *Translator) NoteStarts(version uint32, op *Op, saw, now Source) {
 	for i := range op.Writes {
 		w, s := &op.Writes[i], t.Slot(op.Writes[i].Slot)
@@ -108,7 +132,13 @@ func (t *Translator) NoteStarts(version uint32, op *Op, saw, now Source) {
 				w.Start = shown
 			}
 		}
-		if !t.ShowsAsDifference(w, version) || !s.IsStarted() {
+		if !t.ShowsAsDifference(w, version) {
+			continue
+		}
+		if r := now.Record(op.Table, op.ID); r != nil && isTypedFigure(w) && encoded(t.FoldField(s, r.Cells)[s.Index].Value) == w.Base.Apply(w.Value) {
+			w.Revision = t.catalog.Revision()
+		}
+		if !s.IsStarted() {
 			continue
 		}
 		if r := now.Record(op.Table, op.ID).withOwnCells(); t.IsWritten(s, r.Cells) || t.IsWritten(s, saw.Record(op.Table, op.ID).withOwnCells().Cells) {

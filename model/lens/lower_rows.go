@@ -237,6 +237,8 @@ func (sh *shape) checkItemOp(kind OpKind, n *NamedOp, parent string) error {
 		return fmt.Errorf("it needs %s, and an id that does not start with %s", sh.Source.Parent, derivedMark)
 	case len(n.Increment) > 0:
 		return errors.New("the fields of an item cannot be incremented, since none has `merge: sum`")
+	case len(n.Recount) > 0:
+		return errors.New("the fields of an item cannot be recounted, since none has `merge: sum`")
 	case hasID && id != any(n.ID):
 		return errors.New("id cannot be changed")
 	case hasParent && text(given) == "":

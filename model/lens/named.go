@@ -22,6 +22,8 @@ type NamedOp struct {
 	Base map[string]any `json:"base,omitempty"`
 	// Increment has, by path, what to add to fields with `merge: sum`, whatever their figures are.
 	Increment map[string]float64 `json:"increment,omitempty"`
+	// Recount has, by path, the figures that were counted for such fields. Each replaces its sum. A program gives no base instead.
+	Recount map[string]float64 `json:"-"`
 	// Exact says that each item in Set which was on show has its hidden id, so any other is new.
 	Exact bool `json:"-"`
 

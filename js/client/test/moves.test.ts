@@ -285,7 +285,7 @@ test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
     const { jobs } = ana.db.space(end);
     ana.db.connect();
     await new Promise((moved) => jobs.watchOne("x", (job) => job?.title === "Moved" && moved(job)));
-    expect(jobs.get("x").m).toBe(-79);
+    expect(jobs.get("x").m).toBe(11);
     await quarantine(blocked, false, own);
     ana.db.reconnect();
     await ana.db.synced();

@@ -13,6 +13,7 @@ import {
   makeCell,
   makeDiff,
   MAX_OPS,
+  MAX_SLOTS,
   meets,
   NO_RECORDS,
   prune,
@@ -27,7 +28,7 @@ import type {
   StoredRecord,
   Translator,
 } from "../lens/index.js";
-import type { Type, Value } from "../lens/index.js";
+import type { Entry, Type, Value, Version } from "../lens/index.js";
 import { at, idOf, idsOf, insert, isCut, isList, lay, listOf } from "../lens/items/index.js";
 import { typeAt, withMember, type Item } from "../lens/items/index.js";
 import { besideOthers, onOtherTabs } from "./lay-merged.js";
@@ -58,6 +59,7 @@ export function layOp(
   record: StoredRecord,
   part: PendingOp,
   author = "",
+  catalog: readonly Entry[] = [],
 ): void {
   const { op, stamp } = part;
   const { cells } = record;
@@ -71,6 +73,10 @@ export function layOp(
   for (const write of writes) {
     const node = reader.nodes.get(write.slot);
     const differs = node && isDifference(reader, write, stamp.version);
+    if (differs && standsAsTyped(reader, catalog, write, cells)) {
+      cells.push(makeCell(stamp, write.slot, write.value));
+      continue;
+    }
     const finer = differs && addedInFinerForm(reader, node, write, stamp, cells);
     if (finer) {
       cells.push(finer);
@@ -96,6 +102,28 @@ export function layOp(
     cells.push(...sideCells(reader, cells, op.shows, !!op.settle!.conflict.item, stamp));
   if (op.move) layMove(reader, cells, part);
   prune(reader.nodes, cells);
+}
+
+/**
+ * Reports whether a figure may have been typed over one that only a wrong lens showed, and is one that the server then lets stand.
+ * That is the true figure, or one whose difference would take the sum below zero.
+ */
+function standsAsTyped(
+  reader: Translator,
+  catalog: readonly Entry[],
+  write: SlotWrite,
+  cells: Cell[],
+): boolean {
+  const { slot, value, increment, revision = 0 } = write;
+  if (typeof value !== "number" || increment) return false;
+  const isOfSum = ({ number }: Version) =>
+    [...reader.nodes.get(slot)!.marks].some((form) => Math.floor(form / MAX_SLOTS) === number);
+  const amends = ({ kind, version }: Entry) => kind !== "publish" && version && isOfSum(version);
+  if (!catalog.slice(revision).some(amends)) return false;
+  const present = reader.slotValue(slot, cells);
+  if (typeof present !== "number") return false;
+  const overdraws = Math.min(present, value) >= 0 && present + value - Number(baseOf(write)) < 0;
+  return present === value || overdraws;
 }
 
 /** Reports whether a create, whose author had no copy, meets a live record on another side of a partition. */
