@@ -1,6 +1,9 @@
 // A story must end with the same values whether or not its edits come late or come again. If it does not, somebody must be told.
 // This needs no model of a merge: it plays each story twice on a real node. SEED and STORIES choose others, and more of them.
 import assert from "node:assert/strict";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { DISTURBANCES, each } from "./twins/disturbances.js";
 import { breachesOf } from "./twins/law.js";
 import { Play, SUBJECTS } from "./twins/play.js";
@@ -15,7 +18,7 @@ const SHRINK_MS = Number(process.env.SHRINK_MS ?? 60_000);
 const BATCH = 20;
 let seeds = Number(process.env.SEED ?? 1) * 1e6;
 
-/** Plays each story without the disturbance and with it, and returns its breaches of the law. */
+/** Plays each story without the disturbance and with it, and returns its two ends. */
 async function playTwice(w, disturb, batch) {
   const ends = [];
   for (const isOn of [false, true]) {
@@ -23,7 +26,14 @@ async function playTwice(w, disturb, batch) {
     await disturb(w, all, isOn);
     ends.push(await each(all, (play) => play.take(play.story.after).then(() => play.end())));
   }
-  return batch.map((_, i) => breachesOf([ends[0][i], ends[1][i]]).join("; "));
+  return batch.map((_, i) => [ends[0][i], ends[1][i]]);
+}
+
+/** A story may not break the law again, since its ids and positions are random. So this keeps all that it did, and returns the file's name. */
+function keepEvidence(evidence) {
+  const file = join(fs.mkdtempSync(join(tmpdir(), "shapeshift-twins-")), "evidence.json");
+  fs.writeFileSync(file, JSON.stringify(evidence, null, 2));
+  return file;
 }
 
 for (const [kind, versions] of Object.entries(SCHEMAS))
@@ -43,13 +53,18 @@ for (const [kind, versions] of Object.entries(SCHEMAS))
         t.after(() => w.goHost.close());
         const numRuns = Math.min(BATCH, STORIES - first);
         const batch = fc.sample(stories, { seed, numRuns, unbiased: true });
-        const breaches = await playTwice(w, disturb, batch);
-        for (const [i, breach] of breaches.entries())
-          if (breach) t.diagnostic(`${breach} in ${show(batch[i])}`);
+        const ends = await playTwice(w, disturb, batch);
+        const breaches = ends.map((pair) => breachesOf(pair).join("; "));
+        for (const [i, breach] of breaches.entries()) {
+          if (!breach) continue;
+          const [plain, disturbed] = ends[i];
+          const file = keepEvidence({ breach, kind, seed, story: batch[i], plain, disturbed });
+          t.diagnostic(`${breach} in ${show(batch[i])}. Both ends and their logs are in ${file}`);
+        }
         const broken = breaches.findIndex(Boolean);
         if (broken < 0) return;
         const holds = fc.asyncProperty(storiesOf(), async (one) =>
-          assert.deepEqual(await playTwice(w, disturb, [one]), [""]),
+          assert.deepEqual(breachesOf((await playTwice(w, disturb, [one]))[0]), []),
         );
         if (SHRINK_MS > 0)
           await fc.assert(holds, {

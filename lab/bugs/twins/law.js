@@ -11,6 +11,7 @@ import { JOBS } from "./stories.js";
  * @property {import("./play.js").Play["deeds"]} deeds
  * @property {Pick<End, "records" | "conflicts">[]} around
  * @property {string} kind Of its schema.
+ * @property {any[]} logs Of the story's spaces. They are evidence, which the law does not read.
  */
 
 /** Returns the fields of a job as text, with those pairs of its items whose order counts. The order of a set means nothing. */

@@ -137,6 +137,9 @@ export class Play {
       deeds: this.deeds,
       around: this.around,
       kind: this.world.kind,
+      logs: await Promise.all(
+        this.spaces.map((space) => this.world.http("log?bases=true", undefined, { space })),
+      ),
     };
   }
 }
