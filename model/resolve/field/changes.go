@@ -22,8 +22,9 @@ type change struct {
 	shifts bool
 	// closesGap says that the change is of a wrapped array, and already lacks the first item that somebody has cleared.
 	closesGap bool
-	// reopensGap says that it puts a new first item before one that has only moved up.
+	// reopensGap says that it puts a new first item before one that has only moved up. rest is then the slot of the items behind it.
 	reopensGap bool
+	rest       int
 }
 
 // changes returns what an author changed by writing value over base, in the smallest terms that the lenses give exactly.

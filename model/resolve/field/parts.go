@@ -80,11 +80,14 @@ func (r *resolution) refill(slot int, base, v any) (_ change, ok bool) {
 	}
 	for _, h := range r.slots[slot].route {
 		if all, _ := r.now[h.to[0]].Value.([]any); h.wraps() && len(h.from) > 1 && h.from[0] == slot && r.slots[h.to[0]].rule == "" {
-			return change{slot: h.to[0], base: all, value: append([]any{v}, all...), reopensGap: true}, len(all) > 0
+			return change{slot: h.to[0], base: all, value: append([]any{v}, all...), reopensGap: true, rest: h.from[1]}, len(all) > 0
 		}
 	}
 	return change{}, false
 }
+
+// fillsGap reports whether the write's one change is a [resolution.refill].
+func (r *resolution) fillsGap() bool { return len(r.made) == 1 && r.made[0].reopensGap }
 
 // shifts reports whether a piece has gone from one part to another between two states. Two parts of a text may well be equal,
 // as two figures are, so there the number of pieces must have changed too.
