@@ -75,16 +75,18 @@ func TestAFormDestroysNoHiddenValueThatMayBeNewerInSilence(t *testing.T) {
 	for name, each := range map[string]struct {
 		his              lens.NamedOp
 		destroys, spares fields
+		// removes says that the save takes away the item that holds the value. That is a conflict however new its form is.
+		removes bool
 	}{
-		"an item's photo": {photoOfSeal, fields{"due": checks()}, fields{"due": checks("Seal", "Vent")}},
-		"a finer status":  {lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"status": "escalated"}}, fields{"status": "done"}, fields{"notes": "Gate"}},
+		"an item's photo": {photoOfSeal, fields{"due": checks()}, fields{"due": checks("Seal", "Vent")}, true},
+		"a finer status":  {lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"status": "escalated"}}, fields{"status": "done"}, fields{"notes": "Gate"}, false},
 		"an entry's photo": {
 			lens.NamedOp{Op: "update", Collection: "jobs.steps", ID: "s", Set: fields{"photo": "a.jpg"}},
-			fields{"steps": checks()}, fields{"steps": []any{fields{"id": "s", "text": "Fill"}}},
+			fields{"steps": checks()}, fields{"steps": []any{fields{"id": "s", "text": "Fill"}}}, true,
 		},
 		"an entry's list": {
 			lens.NamedOp{Op: "create", Collection: "jobs.steps.photos", ID: "p", Parent: "s", Set: fields{"url": "a.jpg"}},
-			fields{"steps": checks()}, fields{"due": checks()},
+			fields{"steps": checks()}, fields{"due": checks()}, true,
 		},
 	} {
 		// Each returns a form that was opened before Bo's change.
@@ -144,14 +146,14 @@ func TestAFormDestroysNoHiddenValueThatMayBeNewerInSilence(t *testing.T) {
 			c.job()
 			c.boMakes(each.his)
 			c.save(c.job(), each.destroys)
-			c.boIsTold(false)
+			c.boIsTold(each.removes)
 		})
 		run(name+"/a copy with a later value", func(c *crew) {
 			c.job()
 			c.boMakes(each.his)
 			c.boWrites(jobs, "j", fields{"notes": "New"})
 			c.save(copyOf(c.job()), each.destroys)
-			c.boIsTold(false)
+			c.boIsTold(each.removes)
 		})
 	}
 	run("an item that it leaves alone", func(c *crew) {
@@ -194,6 +196,7 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 		"cut and pasted":           {{"due": checks()}, {"done": checks("Seal")}},
 		"cut and pasted in a list": {{"due": checks()}, {"steps": checks("Drain", "Seal")}},
 		"an entry put back":        {{"steps": checks()}, {"steps": checks("Drain")}},
+		"beside another addition":  {{"due": checks(), "done": checks("Vent")}, {"due": checks("Pump")}},
 		"dragged and reworded":     {{"due": checks(), "done": checks("Seal, checked")}},
 		"renamed and reworded":     {{"valves": fields{"inlet": fields{"text": "Seal, shut"}}}},
 	} {
@@ -230,12 +233,6 @@ func TestAnItemThatMayHaveLostItsHiddenValuesIsAConflict(t *testing.T) {
 		if c.sync(c.ana); len(c.job()["due"].([]any)) != 2 {
 			c.Errorf("the job has %v", c.job()["due"])
 		}
-	})
-	run("removed beside another addition", func(c *crew) {
-		c.boMakes(photoOfSeal)
-		must.Get(c.hers.Update(jobs, "j", fields{"due": checks(), "done": checks("Vent")}))
-		must.Get(c.hers.Update(jobs, "j", fields{"due": checks("Pump")}))
-		c.boIsTold(false)
 	})
 }
 

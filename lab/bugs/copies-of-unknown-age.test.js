@@ -42,15 +42,3 @@ knownBug("a fresh whole copy removes an entry that a colleague added", /needless
   await ana.s.jobs.update("j", { ...read(), parts: [] });
   assert.notEqual(await outcome(), "told", "the conflict is needless");
 });
-
-knownBug(
-  "an item that is cut and then pasted in another job has its photo",
-  /in silence/,
-  async () => {
-    const { ana, boWrites, outcome } = await crew();
-    await boWrites({ due });
-    await ana.s.jobs.update("j", { due: [] });
-    await ana.s.jobs.create({ due: [{ text: "Seal" }] });
-    assert.notEqual(await outcome(), "gone", "the photo has gone in silence");
-  },
-);

@@ -5,16 +5,25 @@ import { show, story, World } from "./world.js";
 const json = (value) => JSON.parse(show(value));
 
 /** Each has Bo's change, which Ana's version cannot show, a save of hers that destroys it, and one that does not. */
-const HIDDEN = {
-  "an item's photo": [
-    (job) => (job.due[0].photo = "a.jpg"),
-    ({ due }) => ({ due: due.slice(1) }),
-    ({ due }) => ({ due: [{ ...due[0], m: 3 }] }),
-  ],
+const OVERWRITTEN = {
   "an item's finer figure": [
     (job) => (job.due[0].cm = 210),
     ({ due }) => ({ due: [{ ...due[0], m: 3 }, due[1]] }),
     ({ due }) => ({ due: [due[0], { ...due[1], m: 3 }] }),
+  ],
+  "a finer status": [
+    (job) => (job.status = "escalated"),
+    () => ({ status: "done" }),
+    () => ({ notes: "Gate" }),
+  ],
+};
+
+/** In these, the save destroys the value by removing what holds it. That is a conflict however new its form is. */
+const REMOVED = {
+  "an item's photo": [
+    (job) => (job.due[0].photo = "a.jpg"),
+    ({ due }) => ({ due: due.slice(1) }),
+    ({ due }) => ({ due: [{ ...due[0], m: 3 }] }),
   ],
   "a nested item's photo": [
     (job) => (job.due[0].bolts[0].photo = "a.jpg"),
@@ -25,11 +34,6 @@ const HIDDEN = {
     (job) => (job.valves.inlet.photo = "a.jpg"),
     () => ({ valves: {} }),
     () => ({ valves: { inlet: { text: "Shut" } } }),
-  ],
-  "a finer status": [
-    (job) => (job.status = "escalated"),
-    () => ({ status: "done" }),
-    () => ({ notes: "Gate" }),
   ],
   "an entry's photo": [
     (job) => (job.steps[0].photo = "a.jpg"),
@@ -108,31 +112,35 @@ const JOB = {
   steps: [{ text: "Drain" }, { text: "Flush" }],
 };
 
-for (const [name, [change, destroys, spares]] of Object.entries(HIDDEN))
-  story(`a save is a conflict only if it destroys ${name} that may be newer`, async () => {
-    const { w, ana, bo } = await crew();
-    for (const [form, open] of Object.entries(FORMS))
-      for (const [effect, save] of Object.entries({ destroys, spares })) {
-        const id = `${form} that ${effect} it`;
-        const read = () => ana.s.jobs.get(id);
-        const write = async (edit) => {
-          await bo.s.jobs.update(id, (job) => void edit(job));
+for (const [name, [change, destroys, spares]] of Object.entries({ ...OVERWRITTEN, ...REMOVED }))
+  story(
+    `a save is a conflict only if it removes ${name}, or replaces one that may be newer`,
+    async () => {
+      const { w, ana, bo } = await crew();
+      for (const [form, open] of Object.entries(FORMS))
+        for (const [effect, save] of Object.entries({ destroys, spares })) {
+          const id = `${form} that ${effect} it`;
+          const read = () => ana.s.jobs.get(id);
+          const write = async (edit) => {
+            await bo.s.jobs.update(id, (job) => void edit(job));
+            await w.settle();
+            read(); // a list is drawn behind the form
+            return true;
+          };
+          await bo.s.jobs.create({ id, ...JOB });
+          await write(() => {});
+          const note = (text) => write((job) => (job.notes = text));
+          const [shown, mayBeOlder] = await open({ w, ana, read, note, hide: () => write(change) });
+          read();
+          await ana.s.jobs.update(shown, save(shown));
           await w.settle();
-          read(); // a list is drawn behind the form
-          return true;
-        };
-        await bo.s.jobs.create({ id, ...JOB });
-        await write(() => {});
-        const note = (text) => write((job) => (job.notes = text));
-        const [shown, mayBeOlder] = await open({ w, ana, read, note, hide: () => write(change) });
-        read();
-        await ana.s.jobs.update(shown, save(shown));
-        await w.settle();
-        const told = [ana, bo].map(({ db }) => db.conflicts.length > 0);
-        assert.deepEqual(told, Array(2).fill(mayBeOlder && save === destroys), id);
-        for (const { db } of [ana, bo]) for (const each of db.conflicts) await each.dismiss();
-      }
-  });
+          const isDue = save === destroys && (mayBeOlder || name in REMOVED);
+          const told = [ana, bo].map(({ db }) => db.conflicts.length > 0);
+          assert.deepEqual(told, Array(2).fill(isDue), id);
+          for (const { db } of [ana, bo]) for (const each of db.conflicts) await each.dismiss();
+        }
+    },
+  );
 
 story("a copy with no date has no conflict over an item that it leaves alone", async () => {
   const { w, ana, bo } = await crew();

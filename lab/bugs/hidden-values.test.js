@@ -116,7 +116,7 @@ const HOLDERS = {
 for (const [name, jobWith] of Object.entries(HOLDERS))
   for (const item of [shot, { text: "Seal" }, { ...shot, text: "Vent" }])
     story(
-      `to add Seal to ${name} is a conflict only if it had a photo: ${show(item)}`,
+      `to empty ${name} and add Seal is one conflict only if a photo goes: ${show(item)}`,
       async () => {
         const { w, ana, bo } = await crew(jobWith([item]));
         await ana.s.jobs.update("j", jobWith([]));
@@ -124,11 +124,11 @@ for (const [name, jobWith] of Object.entries(HOLDERS))
         await ana.launch();
         await ana.s.jobs.update("j", jobWith([{ text: "Seal" }]));
         await w.settle();
-        assert.equal(bo.db.conflicts.length, item === shot ? 1 : 0);
+        assert.equal(bo.db.conflicts.length, item.photo ? 1 : 0);
         assert.equal(ana.db.conflicts.length, bo.db.conflicts.length);
         await bo.db.conflicts[0]?.keep("lost");
         await w.settle();
-        assert.equal(show(bo.s.jobs.get("j")).includes("seal.jpg"), item === shot);
+        assert.equal(show(bo.s.jobs.get("j")).includes("seal.jpg"), !!item.photo);
       },
     );
 
@@ -193,16 +193,22 @@ for (const [name, [from, to]] of Object.entries(PASTES))
       }
   });
 
-story("the same check is added to another job later with no conflict", async () => {
+story("a check that is cut, and pasted in another job later, can be brought back", async () => {
   const { w, ana, bo } = await crew({ steps: [shot] });
   await ana.s.jobs.update("j", { steps: [] });
   await ana.s.jobs.update("k", { done: [{ text: "Vent" }] });
   await ana.s.jobs.update("k", { steps: [{ text: "Seal" }] });
   await w.settle();
-  await bo.s.jobs.update("k", { steps: [shot] });
+  assert.deepEqual(
+    bo.db.conflicts.map(({ id }) => id),
+    ["j"],
+  );
+  await bo.db.conflicts[0].keep("lost");
   await w.settle();
-  await ana.s.jobs.update("k", { steps: [] });
-  await w.settle();
+  assert.deepEqual(
+    ["j", "k"].map((id) => bo.s.jobs.get(id).steps),
+    [[shot], [{ text: "Seal" }]],
+  );
   assert.deepEqual(bo.db.conflicts, []);
 });
 
@@ -214,13 +220,46 @@ story("an addition does not repeat a removal that is rejected", async () => {
   assert.deepEqual([bo.s.jobs.get("j").steps.length, bo.db.conflicts], [2, []]);
 });
 
-story("a removal beside an unrelated addition is no conflict", async () => {
-  const tank = { ...shot, text: "Drain tank" };
-  const { w, ana, bo } = await crew({ steps: [tank], valves: { inlet: tank } });
-  const other = { text: "Paint tank" };
-  await ana.s.jobs.update("j", { steps: [], done: [other], valves: { bypass: other } });
-  await w.settle();
-  assert.deepEqual(bo.db.conflicts, []);
+for (const photo of ["tank.jpg", null])
+  story(`a removal beside an unrelated addition is a conflict if ${photo} goes`, async () => {
+    const tank = { text: "Drain tank", photo };
+    const { w, ana, bo } = await crew({ steps: [tank], valves: { inlet: tank } });
+    const other = { text: "Paint tank" };
+    await ana.s.jobs.update("j", { steps: [], done: [other], valves: { bypass: other } });
+    await w.settle();
+    assert.equal(bo.db.conflicts.length, photo ? 2 : 0);
+    for (const conflict of bo.db.conflicts) await conflict.keep("lost");
+    await w.settle();
+    const { steps, valves } = bo.s.jobs.get("j");
+    assert.deepEqual(
+      [steps, valves, bo.db.conflicts],
+      [photo ? [tank] : [], { ...(photo && { inlet: tank }), bypass: other }, []],
+    );
+  });
+
+story("a field that only a retired version shows makes no conflict of a removal", async () => {
+  const holders = ["array", "list", "map"].map(
+    (type) => `${type}: {type: ${type}, of: {text: string, code: string}}`,
+  );
+  const w = await World.start([
+    `{create: jobs, fields: {${holders}}}`,
+    ["array", "list", "map"].map((name) => `{remove: jobs.${name}.code}`),
+  ]);
+  const item = { text: "Seal", code: "S1" };
+  for (const id of ["j", "k"]) {
+    const set = { array: [item], list: [item], map: { inlet: item } };
+    await w.post(1, { op: "create", collection: "jobs", id, set });
+  }
+  const ana = await w.device(2);
+  const conflictsOfEmptying = async (id) => {
+    const before = ana.db.conflicts.length;
+    await ana.s.jobs.update(id, { array: [], list: [], map: {} });
+    await ana.sync();
+    return ana.db.conflicts.length - before;
+  };
+  assert.equal(await conflictsOfEmptying("j"), 3);
+  w.cli("migrate", "retire", 1);
+  assert.equal(await conflictsOfEmptying("k"), 0);
 });
 
 story("a row that is created anew with fewer values has none of its old ones", async () => {

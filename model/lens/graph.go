@@ -57,6 +57,8 @@ type Slot struct {
 	// hasItems is set if the slot's type has an array of objects, at any depth.
 	hasItems bool
 	keys     func() items.Keys
+	// retiredAt is the revision from which the slot is no longer in use: see [Slot.IsInUse].
+	retiredAt uint64
 
 	// Both values are kept encoded, so that no two views share memory.
 	fallback value.Raw // the default, or null

@@ -55,6 +55,7 @@ func New(c *schema.Catalog) (*Translator, error) {
 		t.versions[v.Number].shapes = t.compileShapes(v)
 		t.versions[v.Number].composites = compileComposites(v, t.versions[v.Number].shapes)
 	}
+	t.findUses()
 	return t, nil
 }
 

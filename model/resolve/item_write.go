@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -27,8 +28,11 @@ func (s *step) scene(f *compiledField, own *fieldClaims, starts []lens.Cell) *ar
 		own.items = own.items.Start(nil, 0)
 	}
 	return &array.Scene{
-		Book: own.items, Now: s.t.FoldFieldWith(f.slots[0], s.cellsAfter(starts), s.shared), By: s.by, Lineage: s.lineage,
+		Book: own.items, Now: s.t.FoldFieldWith(f.slots[0], s.cellsAfter(starts), s.shared), By: s.by, Lineage: s.lineage, Revision: s.revision,
 		Crowded: f.count(s.claims.cells) >= maxArrayCells, Rejection: sync.OnceValue(func() field.Rejection { return s.rejectionOf(f.id(0)) }),
+		LastWriter: func() *field.Actor {
+			return s.actorOf(own, cmp.Or(s.lastWriter(f.slots[0], s.by.Version, s.claims.cells), &s.by.Stamp))
+		},
 	}
 }
 

@@ -107,7 +107,7 @@ func (s *story) line(phrase string, arg *yaml.Node) error {
 	if text, err := json.Marshal(v); err != nil || json.Unmarshal(text, &v) != nil {
 		return errors.New("its value is not one that JSON can hold")
 	}
-	if s.example && slices.Contains([]string{"publish", "amend", "roll back"}, phrase) {
+	if s.example && slices.Contains([]string{"publish", "amend", "roll back", "retire"}, phrase) {
 		return errors.New("an example cannot change the catalog")
 	}
 	author, predicate, _ := strings.Cut(phrase, " ")
@@ -129,6 +129,9 @@ func (s *story) line(phrase string, arg *yaml.Node) error {
 	case "roll back":
 		number, _ := v.(float64)
 		return s.migrate(migration.Rollback(s.catalog, uint32(number), nil))
+	case "retire":
+		number, _ := v.(float64)
+		return s.migrate(migration.Retire(s.catalog, uint32(number)))
 	case "rejected":
 		if len(s.steps) == 0 || !s.steps[len(s.steps)-1].Do.IsEdit() {
 			return errors.New("it does not follow an edit")

@@ -59,9 +59,18 @@ func TestARemovalHasSeenWhatItsBaseShowsAndNoMore(t *testing.T) {
 			s.conflictsIn(s.space).has(noConflicts)
 		})
 		node.scene(name+" whose base has the writers own work", func(s scene) {
-			s.ana.send(2, create("j", read), op("update", "inspections.visits", "v", `{"risk": "Low"}`))
+			s.ana.send(2, create("j", read))
 			s.office.look().send(1, based("create", "inspections", "j", noted, read), removal(noted))
 			s.conflictsIn(s.space).has(noConflicts)
+		})
+		node.scene(name+" whose hidden field is older than its cursor", func(s scene) {
+			s.ana.send(2, create("j", read), op("update", "inspections.visits", "v", `{"risk": "Low"}`))
+			s.office.look().send(1, based("create", "inspections", "j", noted, read), removal(noted))
+			if name == "an item" { // it may be pasted elsewhere, without its risk
+				s.hasLost(2, "ana")
+			} else {
+				s.conflictsIn(s.space).has(noConflicts)
+			}
 		})
 		for work, set := range map[string]string{"note": `{"note": "Gas"}`, "hidden field": `{"risk": "Gas"}`, "hidden list": `{"photos": ["a.jpg"]}`} {
 			node.scene(name+" with a colleagues "+work, func(s scene) {

@@ -12,6 +12,8 @@ type removal struct {
 	winner lens.OpKey // against which it kept a side, if it did
 	// isChosen is false for a keep, and for a plain list that replaced another.
 	isChosen bool
+	// unshown are the ops whose values its author could not see.
+	unshown []lens.OpKey
 }
 
 // tellsBystander reports whether a keep that removes some work may tell its author, and whether it must, even if the keeper had seen it.
@@ -26,7 +28,7 @@ func (e *edit) tellsBystander(work owner) (may, must bool) {
 	})
 	may, must = len(removals) == 0, !isAddedAgain
 	for _, r := range removals {
-		may = may || !r.isChosen || r.isCopy || !r.isSure(work.change)
+		may = may || slices.Contains(r.unshown, work.key) || !r.isChosen || r.isCopy || !r.isSure(work.change)
 		must = must && r.author != work.author && r.winner != work.key && !(r.isChosen && e.couldSee(r.actor, work))
 	}
 	return may || must, must

@@ -1,15 +1,13 @@
 package array
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // guess notes that an item was matched by a guess. That matters if the item has values which its author cannot see, or work
-// which its author had not seen. If the guess is that it was removed, the conflict can bring it back.
+// which its author had not seen.
 func (r *resolution) guess(st *site, p path, isRemoval bool) {
 	n := r.node(r.form, p)
 	if r.at(st.before[r.form], p) == nil {
@@ -23,75 +21,12 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 			}
 		}
 	}
-	r.doubtHidden(st, p, isRemoval)
+	if !isRemoval { // a removal of hidden values is a conflict, guessed or not
+		for _, owner := range r.ownersOfUnshown(st, p) {
+			r.doubt(owner, p)
+		}
+	}
 	n.add(claim{by: r.by, kind: guessed})
-}
-
-// doubtHidden tells the author of an item's hidden values, if it has any.
-func (r *resolution) doubtHidden(st *site, p path, isRemoval bool) {
-	n, names := r.node(r.form, p), r.hiddenFields(st, p)
-	if len(names) == 0 {
-		return
-	}
-	owner := r.by
-	for _, c := range n.claims {
-		if c.kind == wrote && slices.Contains(names, c.field) {
-			owner = c.by
-		}
-	}
-	for _, inner := range r.within(p) { // the values may be in a nested item
-		for _, c := range inner.claims {
-			if inner != n && c.kind == wrote && !owner.IsColleague(r.by) && r.pathsOf(inner) != nil && !r.shows(st, p.top(), r.pathsOf(inner), &c, true) {
-				owner = c.by
-			}
-		}
-	}
-	if r.doubt(owner, p); isRemoval {
-		r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
-	}
-}
-
-// maxFormerSelves is how many removed items one write can doubt.
-const maxFormerSelves = 64
-
-// doubtFormerSelves takes a guess at an item that the base lacks to say that a new item may be meant as that one.
-// That matters if the array has it as a removed item, with hidden values. It changes nothing.
-func (r *resolution) doubtFormerSelves(value any) {
-	absent := maps.Clone(r.guessed)
-	dropIDs(absent, r.base)
-	if dropIDs(absent, value); len(absent) == 0 {
-		return
-	}
-	var found []path
-	for _, id := range slices.Sorted(maps.Keys(absent)) {
-		found = append(found, path{{key: id}})
-	}
-	for _, top := range keysOf(r.before[r.form]) {
-		e := r.book.get(r.keyOf(top))
-		if e == nil || len(e.nodes) < 2 {
-			continue
-		}
-		for _, name := range slices.Sorted(maps.Keys(e.nodes)) {
-			if paths := r.pathsOf(e.nodes[name]); paths != nil && len(paths[r.form]) > 1 {
-				found = append(found, paths[r.form])
-			}
-		}
-	}
-	found = slices.DeleteFunc(found, func(p path) bool { return !absent[p.last().key] || !r.hasGhost(p) })
-	for _, p := range found[:min(len(found), maxFormerSelves)] {
-		r.doubtHidden(&site{before: r.load(r.node(r.form, p).ghost), ghost: p}, p, true)
-	}
-}
-
-// dropIDs takes the hidden ids in a value out of a set.
-func dropIDs(set map[string]bool, v any) {
-	delete(set, items.ID(v))
-	for _, item := range list(v) {
-		dropIDs(set, item)
-	}
-	for _, member := range object(v) {
-		dropIDs(set, member)
-	}
 }
 
 // checkPresumed doubts a change that rests on a guess which the record lacks. Ana replaces Seal with Vent in a copy, her device takes
@@ -115,26 +50,6 @@ func (r *resolution) lacksGuess(state forms, p path, shown any) bool {
 	hasGuessed := slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == guessed && !c.by.IsColleague(r.by) })
 	// A claim may be that of an older guess. She then saw a value that the item never had.
 	return !hasGuessed || !n.hasHeld(*holderType(r.typeOf(r.form), p).Of, item, shown)
-}
-
-// hiddenFields returns the names, in any form, of an item's values that the author's form does not determine.
-func (r *resolution) hiddenFields(st *site, p path) (names []string) {
-	if !r.remembers {
-		return nil
-	}
-	bare := r.alone(r.form, r.spine(st.before[r.form], p))
-	for form, at := range r.paths(r.form, p) {
-		item := r.at(st.before[form], at)
-		if item == nil {
-			continue
-		}
-		for _, name := range items.Differing(*holderType(r.typeOf(form), at).Of, item, r.at(bare[form], at)) {
-			if v := object(item)[name]; v != nil && v != "" && (name != "id" || len(at) > 1 || !r.typeOf(form).Keyed) {
-				names = append(names, name)
-			}
-		}
-	}
-	return names
 }
 
 // crossGuesses notes the guesses at an item that the author of a change to it had not seen.

@@ -11,8 +11,9 @@ import (
 )
 
 // guess judges a guess. It must be told if the item has a value that its author cannot see, or work that she had not seen.
+// The hidden values of an item that it takes for removed are judged with the removal.
 func (e *edit) guess(id string, isRemoval bool) {
-	x, hides := e.truths[id], false
+	x, hides := e.truths[id], !isRemoval && len(e.unshownIn(id)) > 0
 	isVoid := isRemoval && e.awaitsReturn(id) && e.after.items[id] != nil // the item stays, and checkValues finds all its work
 	for _, o := range slices.Concat(e.workOn(id), x.owners["removed"]) {
 		if e.allow(e.by, o); !isVoid && !e.isUndone(o) && !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first && !e.isReaffirmed(o) {
@@ -20,11 +21,10 @@ func (e *edit) guess(id string, isRemoval bool) {
 		}
 	}
 	for other, x := range e.truths {
-		if grade, _ := x.facts["grade"].(string); other == id || x.isLive && strings.HasPrefix(other, id+"/") {
+		if other == id || x.isLive && strings.HasPrefix(other, id+"/") {
 			for _, o := range x.owners["placed"] {
 				e.allow(e.by, o)
 			}
-			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
 		}
 	}
 	for _, other := range e.neighboursOf(id) {

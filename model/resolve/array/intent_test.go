@@ -350,6 +350,10 @@ func (e *edit) remove(id string, x *truth, shown any) {
 	if (e.after.items[id] != nil && (!e.entered[id] || hasLost) || isHidden && hasLost && x.isLive) && !e.awaitsReturn(id) { // it has given way, which checkLists judges
 		return
 	}
+	var unshown []lens.OpKey
+	if x.isLive && !e.undoes {
+		unshown = e.takeUnshown(id)
+	}
 	for _, o := range e.workOn(id) {
 		may, must := e.tellsBystander(o)
 		if may {
@@ -361,7 +365,7 @@ func (e *edit) remove(id string, x *truth, shown any) {
 			e.must(due{law: "a removal hides work in silence", lost: o.author, won: e.by.key, item: id, isLens: true}, o.key)
 		}
 	}
-	x.removals = append(x.removals, removal{e.by, e.winner, e.winner.IsZero()})
+	x.removals = append(x.removals, removal{e.by, e.winner, e.winner.IsZero(), unshown})
 	others := slices.DeleteFunc(slices.Clone(x.owners["removed"]), func(o owner) bool { return o.author == e.by.author && o.first <= e.by.first })
 	if !slices.ContainsFunc(others, func(o owner) bool { return o.author == e.by.author }) {
 		maps.DeleteFunc(x.takenOut, func(name string, _ any) bool { return strings.HasPrefix(name, e.by.author) })

@@ -69,7 +69,9 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 		if !r.ends(&c, paths, st.before, trial) {
 			continue
 		}
-		if isAllowed = false; !r.isMeant(&c) || r.strayed != nil && c.by.IsColleague(r.by) { // a stray was never on a colleague's screen
+		isAllowed = false
+		isStray := r.strayed != nil && c.by.IsColleague(r.by) // it was never on a colleague's screen
+		if !r.isMeant(&c) || isStray || r.hasMembersUnshownTo(&c, w, trial) {
 			present := object(r.at(st.before[w.form], w.path))[w.name]
 			r.lose(r.by, c.by, w.form, w.path, map[string]any{w.name: w.value}, map[string]any{w.name: present})
 		}
@@ -139,7 +141,7 @@ func (r *resolution) hasGhost(p path) bool {
 func (r *resolution) hideWork(p path, isReturn bool) {
 	n := r.node(r.form, p)
 	for _, c := range n.claims {
-		if isLater := r.isLater(&c); c.kind == removed && (isLater && !r.isMeant(&c) || !isLater && !isReturn) {
+		if isLater := r.isLater(&c); c.kind == removed && (isLater && (!r.isMeant(&c) || r.wasUnshownTo(&c, p)) || !isLater && !isReturn) {
 			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: r.by, won: c.by, form: r.form, path: p, lostItem: r.at(r.load(n.ghost)[r.form], p)})
 		}
 	}

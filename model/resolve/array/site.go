@@ -75,6 +75,7 @@ func (r *resolution) commit(st *site, value any) forms {
 			after = r.put(after, form, patch.value)
 		}
 	}
+	r.reportUnshownMembers(st, after)
 	for _, id := range st.touched {
 		r.endClaims(st, id, after)
 	}

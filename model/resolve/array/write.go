@@ -15,8 +15,12 @@ type Scene struct {
 	Now     lens.Values
 	By      *field.Actor
 	Lineage field.Lineage
+	// Revision is that of the catalog by which the op is decided.
+	Revision uint64
 	// Crowded asks for a cell that lets a reader drop the earlier ones.
 	Crowded bool
+	// LastWriter returns the last op with a cell in the field, of another version than the op's if there is one.
+	LastWriter func() *field.Actor
 	// Rejection is as in a [field.Write].
 	Rejection func() field.Rejection
 }
@@ -154,9 +158,6 @@ func (r *resolution) note(notes lens.ItemNotes) {
 func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 	t, live := r.typeOf(r.form), &site{before: r.before}
 	r.base, value = r.identify(t, base, value)
-	if len(r.guessed) > 0 {
-		r.doubtFormerSelves(value)
-	}
 	after = r.commit(live, r.holder(live, t, nil, "", r.base, value, r.before[r.form]))
 	r.report(after)
 	after, landed := r.landStrays(after)

@@ -660,17 +660,21 @@ vectors:
   there is none if the guess decides nothing:
     - v1 updates: {parts: [{kind: elbow, size: 4, note: worn}, {kind: tee, size: 3, note: spare}]}
     - conflicts: []
-  there is no doubt about an item that keeps most of its values, or about one that only goes or comes:
+  there is no doubt about an item that keeps most of its values, or about one that only comes:
     - v1 updates: {parts: [{kind: bend}, {kind: elbow, size: 4, note: bent}]}
     - conflicts: []
-    - v1 updates: {parts: [{kind: bend}]}
-    - conflicts: []
+  one that only goes is a conflict over its removal:
+    - v1 updates: {parts: [{kind: tee, size: 2, note: new}]}
+    - v2 compares:
+        - lost: {parts: [{kind: tee, size: 2, note: new, tested: false}, {kind: elbow, size: 4, note: worn, tested: true}]}
+          won: {parts: [{kind: tee, size: 2, note: new, tested: false}]}
   a key leaves no doubt:
     - v2 creates photos/a: {owner: r, url: a.jpg, caption: Valve, size: 1, finding: Cracked}
     - v1 updates: {photos: [{url: a.jpg, caption: Pump, size: 2}]}
     - conflicts: []
     - v1 updates: {photos: [{url: b.jpg, caption: Hose, size: 3}]}
-    - conflicts: []
+    - v2 reads photos/a: null
+    - conflicts: [v1 photos over v2 items]
   an id that was guessed takes the fields of later lenses with it:
     - v2 creates lines/a: {owner: r, text: Labor, price: 90}
     - v1 updates: {lines: [{text: Labour}]}
@@ -730,13 +734,17 @@ vectors:
   there is none if the item had no hidden value:
     - v1 updates: {parts: [{serial: A1O7, name: Valve}, {serial: B3, name: Hose}]}
     - conflicts: []
-  there is none if another kind of part takes its place:
+  if another kind of part takes its place, the conflict is over its removal:
     - v1 updates: {parts: [{serial: C3, name: Pump}, {serial: B2, name: Hose}]}
-    - conflicts: []
-  there is none if one with another id does:
+    - v2 compares:
+        - lost: {parts: [{serial: C3, name: Pump}, {serial: B2, name: Hose}, {serial: A1O7, name: Valve, signed_by: Sue}]}
+          won: {parts: [{serial: C3, name: Pump}, {serial: B2, name: Hose}]}
+  so it is if one with another id does:
     - v2 updates: {tools: [{id: a, serial: A1O7, signed_by: Sue}]}
     - v1 updates: {tools: [{id: b, serial: A107}]}
-    - conflicts: []
+    - v2 compares:
+        - lost: {tools: [{id: b, serial: A107}, {id: a, serial: A1O7, signed_by: Sue}]}
+          won: {tools: [{id: b, serial: A107}]}
 ---
 about: an old app changes the key of an item, and gives no base
 migrations:
