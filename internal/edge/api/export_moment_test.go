@@ -1,16 +1,17 @@
 package api_test
 
 import (
-	"crypto/rand"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // The collection "first" has the first page of an export, after which these tests act.
@@ -90,17 +91,21 @@ func TestAnExportOutlastsAPublicationThatChangesNothingItShows(t *testing.T) {
 	}
 }
 
+// hasSteps reports whether a job's own history has any op since its create.
+func (s *server) hasSteps(space, id string) (has bool) {
+	key := lens.Key{Table: s.node.Shards.Translator().Catalog().Version(1).Table("jobs").Slot, ID: id}
+	must.Do(s.t, s.node.Leader.Do(s.t.Context(), s.node.Shards.Of(space), space, func(tx *lead.Tx) error {
+		has = len(tx.Whole(key).Past().Steps) > 0
+		return nil
+	}))
+	return has
+}
+
 func TestAnExportFailsOnceARecordsHistoryNoLongerReachesItsMoment(t *testing.T) {
-	s, office := withJobsAndPhotos(t, `{add: jobs.x, type: int}`)
+	s, office := withJobsAndPhotos(t, `{add: jobs.x, type: int}`, func(c *node.Config) { c.Retention = 100 * time.Millisecond })
 	out := s.exportOf("", afterFirstPage(func() {
-		const titleBytes = 600 << 10
-		for range resolve.MaxHistoryBytes/titleBytes + 2 {
-			title := strings.Repeat(rand.Text(), titleBytes/len(rand.Text()))
-			office.send(1, op("update", "jobs", "j", `{"hours": 2, "title": "`+title+`"}`)).verdicts("applied")
-		}
-		for range 3 {
-			must.Do(t, s.node.Fold(t.Context(), office.space))
-		}
+		office.send(1, op("update", "jobs", "j", `{"hours": 2}`)).verdicts("applied")
+		eventually(t, "the history has expired", func() bool { return !s.hasSteps(office.space, "j") })
 	}))
 	if !strings.Contains(failureOf(out), `the history of the record "j" in north:a`) || exportedJobs(out, "hours") != "" {
 		t.Errorf("got %.500s", out)

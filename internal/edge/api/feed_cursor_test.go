@@ -96,22 +96,25 @@ func TestACursorOfTheFeedFromBeforeARestoreIsNotReadInTheNewHistory(t *testing.T
 	t.Parallel()
 	old, restored := startWithSteps(t, checkedJobs), start(t, func(c *node.Config) { c.Migrations = nil })
 	dir, quiet, space := t.TempDir(), func(backup.Progress) {}, "north:a"
-	old.desk("ben", space).send(1, checked("open"))
+	office := old.desk("office", space)
+	office.send(1, checked("open"))
 	must.Get(backup.Take(t.Context(), old.client(), dir, quiet))
 	old.desk("cleo", space).send(1, create("other", `{}`))
 	cursors := old.feedCursors(space, `{"version": 1, "once": true}`)
 	b := must.Get(backup.Open(dir))
 	b.KeepTokens = true
 	must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
-	savesOverALaterChange(restored, restored.desk("office", space), func() string { return cursors[len(cursors)-1] })
+	office.server = restored.desk("office", space).server
+	savesOverALaterChange(restored, office, func() string { return cursors[len(cursors)-1] })
 }
 
 // Old copies of disks begin no epoch, so only the time in a cursor gives them away.
 func TestACursorWhoseChangeHasBeenReplacedIsNotReadInTheNewHistory(t *testing.T) {
 	t.Parallel()
 	s, space := startWithSteps(t, checkedJobs), "north:a"
-	s.desk("ben", space).send(1, checked("open"))
-	savesOverALaterChange(s, s.desk("office", space), func() string {
+	office := s.desk("office", space)
+	office.send(1, checked("open"))
+	savesOverALaterChange(s, office, func() string {
 		cursor := must.Get(model.ParseCursor(s.desk("office", space).look().seen))
 		cursor.Time--
 		return cursor.String()
