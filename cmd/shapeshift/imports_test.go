@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/shard/store"},
 	{"internal/shard/space"},
 	{"internal/shard/lead"},
-	{"internal/shard/seat"},
+	{"internal/shard/aging", "internal/shard/seat"},
 	{"internal/shard/erase", "internal/shard/notice", "internal/shard/quota"},
 	{"internal/shard/files"},
 	{"internal/shard/move"},

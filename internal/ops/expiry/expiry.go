@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/aging"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
@@ -23,16 +24,11 @@ import (
 const (
 	// DefaultRetention is how long a deleted record can be restored, and a record's history is kept.
 	DefaultRetention = 90 * 24 * time.Hour
-	// milestones is how many times in a retention a space notes its head, and has what is due expired.
-	milestones = 30
 	// maxTick is the longest time between two ticks.
 	maxTick = time.Hour
 )
 
-var (
-	runningRow = space.NewKind('r', "running time") // of the shard, in milliseconds
-	agingRow   = space.NewKind('g', "aging")
-)
+var runningRow = space.NewKind('r', "running time") // of the shard, in milliseconds
 
 // Config describes one node's part in expiry.
 type Config struct {
@@ -56,7 +52,7 @@ type keeper struct {
 
 func newKeeper(c Config) *keeper {
 	c.Retention, c.keptDeletes, c.conflictsEdits = cmp.Or(c.Retention, DefaultRetention), cmp.Or(c.keptDeletes, keptDeletes), cmp.Or(c.conflictsEdits, conflictsEdits)
-	return &keeper{c, min(c.Retention/milestones, maxTick), map[uint32]uint64{}}
+	return &keeper{c, min(c.Retention/aging.Milestones, maxTick), map[uint32]uint64{}}
 }
 
 // Run goes round the shards until ctx ends.
@@ -94,7 +90,7 @@ func (k *keeper) visit(ctx context.Context, shard uint32) error {
 	var due []string
 	err = k.Leader.Replica(shard).Read(func(r *space.Reader) error {
 		for name := range r.Spaces("") {
-			if a := readAging(r.Space(name)); a.milestoneIsDue(running, k.retention()) || a.unfinished {
+			if a := aging.Read(r.Space(name)); a.MilestoneIsDue(running, k.retention()) || a.Unfinished {
 				due = append(due, name)
 			}
 		}
@@ -112,21 +108,21 @@ func (k *keeper) retention() uint64 { return uint64(k.Retention.Milliseconds()) 
 
 func (k *keeper) visitSpace(ctx context.Context, shard uint32, name string, running uint64) error {
 	e := sweep{keeper: k, ctx: ctx, shard: shard, name: name}
-	var a aging
+	var a aging.Age
 	err := e.do(func(tx *lead.Tx) {
-		a = readAging(tx.View)
-		e.horizon = a.advance(running, k.retention(), tx.Head())
-		a.unfinished = e.horizon > 0 && (a.unfinished || a.swept != swept{e.horizon, tx.Head()})
-		a.save(tx)
+		a = aging.Read(tx.View)
+		e.horizon = a.Advance(running, k.retention(), tx.Head())
+		a.Unfinished = e.horizon > 0 && (a.Unfinished || a.Swept != aging.Swept{Horizon: e.horizon, Head: tx.Head()})
+		a.Save(tx)
 	})
-	if err != nil || !a.unfinished {
+	if err != nil || !a.Unfinished {
 		return err
 	} else if err := e.run(); err != nil {
 		return err
 	}
 	return e.do(func(tx *lead.Tx) {
-		a = readAging(tx.View)
-		a.unfinished, a.swept = false, swept{e.horizon, e.head}
-		a.save(tx)
+		a = aging.Read(tx.View)
+		a.Unfinished, a.Swept = false, aging.Swept{Horizon: e.horizon, Head: e.head}
+		a.Save(tx)
 	})
 }

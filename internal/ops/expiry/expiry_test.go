@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/aging"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -26,7 +27,7 @@ const (
   {create: jobs, fields: {title: string, photos: {type: list, of: {url: string}}}},
   {create: visits, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}]}`
 	// aRetention is how many ticks it takes to be sure that something is a retention old, and almost is too few.
-	aRetention, almost = milestones + 4, milestones - 1
+	aRetention, almost = aging.Milestones + 4, aging.Milestones - 1
 )
 
 type rig struct {
@@ -44,7 +45,7 @@ func start(t *testing.T, config Config, laterVersions ...string) *rig {
 		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
 	}
 	r := &rig{Shard: shardtest.New(t, catalog, shardtest.Config{Replicas: 2}), t: t, translator: must.Get(lens.New(catalog))}
-	config.Leader, config.Upkeep, config.Retention = r.Leader, r.Leading().Store.Upkeep, milestones*time.Hour
+	config.Leader, config.Upkeep, config.Retention = r.Leader, r.Leading().Store.Upkeep, aging.Milestones*time.Hour
 	r.keeper = newKeeper(config)
 	return r
 }
@@ -235,9 +236,9 @@ func TestTwoLeadersDoNotMakeTimePassTwiceAsFast(t *testing.T) {
 
 func TestASpaceDoesNotAgeByTheTimeThatItsNewShardHasRun(t *testing.T) {
 	const retention = 3000
-	var a aging
-	a.advance(0, retention, 5)
-	if horizon := a.advance(100*retention, retention, 5); horizon != 0 {
+	var a aging.Age
+	a.Advance(0, retention, 5)
+	if horizon := a.Advance(100*retention, retention, 5); horizon != 0 {
 		t.Errorf("the horizon is %d", horizon)
 	}
 }

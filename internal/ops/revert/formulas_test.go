@@ -17,6 +17,14 @@ func (s *site) leaves(count uint64, why string) {
 	}
 }
 
+// failsOver reverts the script, which must list just some things, and say that its work may still show in one.
+func (s *site) failsOver(listed ...string) {
+	s.Helper()
+	if summary := s.run(s.job("bot"), listed...); summary.Remaining != 1 {
+		s.Errorf("the revert ends with %+v", summary)
+	}
+}
+
 func TestAFieldThatNoLongerFollowsItsFormulaIsListed(t *testing.T) {
 	s := startWith(t, `{create: jobs, fields: {hours: int}}`, `{add: jobs.minutes, type: int, from: hours * 60}`)
 	s.do(`cy v1 create jobs/j {"hours": 7}
@@ -46,6 +54,63 @@ func TestASumThatStartedFromDamageInAnotherRecordIsListed(t *testing.T) {
 			s.leaves(count, model.LeftStarted)
 		})
 	}
+}
+
+func TestASumThatLackedAChildWhichDoesNotComeBackIsListed(t *testing.T) {
+	s := startWith(t, `{create: jobs}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}`,
+		`{add: jobs.shots, type: int, merge: sum, from: size(photos.id)}`)
+	s.do(`cy v1 create jobs/j {}
+		cy v1 create jobs/k {}
+		cy v1 create jobs/l {}
+		cy v1 create photos/p {"job": "j"}`)
+	s.do(`bot v1 update photos/p {"job": "k"}`)
+	s.addOffline(2, "shots", func() {})
+	s.do(`cy v1 update photos/p {"job": "l"}`)
+	s.failsOver("j.shots:started", "p.job:changed")
+}
+
+func TestASumThatStartedFromADamagedCountIsListedAndKeepsItsIncrement(t *testing.T) {
+	s := startWith(t, `{create: jobs, fields: {visits: {type: list, of: {who: string}}}}`, `{add: jobs.calls, type: int, merge: sum, from: size(visits.who)}`)
+	s.do(`cy v1 create jobs/j {"visits": [{"who": "Ana"}]}`)
+	s.do(`bot v1 create jobs.visits/v/j {"who": "x"}`)
+	s.addOffline(2, "calls", func() {})
+	s.failsOver("j.calls:started")
+	s.do(`cy v2 sees jobs/j {"calls": 4}`)
+}
+
+func TestASumThatStartedOfflineFromADamagedCountIsListedAlthoughItArrivesAfterTheRevert(t *testing.T) {
+	s := startWith(t, `{create: jobs, fields: {visits: {type: list, of: {who: string}}}}`, `{add: jobs.calls, type: int, merge: sum, from: size(visits.who)}`)
+	s.do(`cy v1 create jobs/j {"visits": [{"who": "Ana"}]}
+		bot v1 create jobs.visits/v/j {"who": "x"}`)
+	s.addOffline(2, "calls", func() { s.do("revert bot") })
+	s.failsOver("j.calls:started")
+}
+
+func TestASumStartsAgainFromWhatItsAuthorWouldHaveSeen(t *testing.T) {
+	const damage, colleague = `bot v1 update jobs/j {"hours": 999}`, `cy v1 update jobs/j {"hours": 8}`
+	for _, c := range []struct{ name, seen, unseen, listed string }{
+		{"the damage, which is then reverted", damage, "revert bot", ""},
+		{"the damage, which a colleague then replaces", damage, colleague, "j.hours:changed"},
+		{"neither a colleague's change nor the damage", `cy v1 sees jobs/j {"hours": 7}`, colleague + "\n" + damage, ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := startWith(t, `{create: jobs, fields: {hours: int}}`, `{add: jobs.minutes, type: int, merge: sum, from: hours * 60}`)
+			s.do(`cy v1 create jobs/j {"hours": 7}` + "\n" + c.seen)
+			s.addOffline(2, "minutes", func() { s.do(c.unseen) })
+			s.do("revert bot " + c.listed + "\n" + `ana v2 sees jobs/j {"minutes": 422}`)
+		})
+	}
+}
+
+func TestAFieldThatHasLeftItsFormulaGetsThePresentValueAtEachRun(t *testing.T) {
+	s := startWith(t, `{create: jobs, fields: {hours: int}}`, `{add: jobs.minutes, type: int, from: hours * 60}`)
+	s.do(`cy v1 create jobs/j {"hours": 7}
+		bot v2 update jobs/j {"minutes": 0}`)
+	s.failsOver("j.minutes:formula")
+	s.do(`cy v2 sees jobs/j {"minutes": 420}
+		cy v1 update jobs/j {"hours": 8}`)
+	s.failsOver("j.minutes:formula")
+	s.do(`cy v2 sees jobs/j {"minutes": 480}`)
 }
 
 func TestASumThatAProgramStartedFromDamageIsListed(t *testing.T) {

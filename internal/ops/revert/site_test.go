@@ -33,6 +33,7 @@ var longAgo = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 // A site is a cluster with auth, and the space in it that a test uses.
 type site struct {
 	testing.TB
+	node   nodetest.Node
 	urls   []string
 	signer *auth.Signer
 	space  string
@@ -47,13 +48,14 @@ func newSite(t testing.TB) (s *site, keyFile string) {
 
 func start(t testing.TB, adjust ...func(*node.Config)) *site {
 	s, keyFile := newSite(t)
-	s.urls = []string{nodetest.Start(t, 1, func(c *node.Config) {
+	s.node = nodetest.Start(t, 1, func(c *node.Config) {
 		c.Cluster.Shards, c.Migrations = 2, must.Get(migration.Load(migrations))
 		c.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: keyFile}))
 		for _, change := range adjust {
 			change(c)
 		}
-	})[0].URL}
+	})[0]
+	s.urls = []string{s.node.URL}
 	return s
 }
 

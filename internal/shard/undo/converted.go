@@ -15,7 +15,7 @@ import (
 
 // mayPredateUpgrade reports whether release 0.1 wrote a record after the selection's start.
 func (p *Planner) mayPredateUpgrade(r *record) bool {
-	isDue := func(c lens.Cell) bool { return c.Position <= p.view.Layout().Converted && p.mayHoldSelectedWork(&c) }
+	isDue := func(c lens.Cell) bool { return c.Position <= p.view.Layout().Converted && p.mayHoldSelectedWork(r, &c) }
 	return slices.ContainsFunc(r.Start, isDue) || slices.ContainsFunc(r.Steps, func(s resolve.PastStep) bool { return slices.ContainsFunc(s.Cells, isDue) })
 }
 

@@ -1,11 +1,12 @@
 package undo
 
 import (
-	"iter"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -18,52 +19,68 @@ func (y *replay) hasLeftItsFormula(r *record) bool {
 	})
 }
 
-// hadDamageToRead reports whether a sum's formula may have read the selected ops' work, in any record, when an increment started from it.
-// then is the sum's record at that position.
-func (p *Planner) hadDamageToRead(r *record, then *lens.Record, sum *lens.Slot, position uint64) bool {
-	read := &reading{Source: p.view, keys: []lens.Key{r.Key}}
-	p.t.Values(r.ID, then, read, []schema.Slot{sum.ID})
+// A span is the states of a space after one position, up to but without that after another.
+type span struct{ from, to uint64 }
+
+func (s span) overlaps(other span) bool { return s.from < other.to && other.from < s.to }
+
+// mayHaveReadDamage reports whether an increment may have started a sum from the selected ops' work in any record.
+func (p *Planner) mayHaveReadDamage(sum *lens.Slot, increment *resolve.PastStep) bool {
+	damage, arrival := p.damageRead(sum), span{increment.Position - 1, increment.Position}
+	return slices.ContainsFunc(damage, arrival.overlaps) || slices.ContainsFunc(damage, sightOf(increment).overlaps)
+}
+
+// damageRead returns the spans in which a sum's formula could read the selected ops' work. Any record of a table that the
+// formula reads counts, since no index says which of them were a record's children at some earlier time.
+func (p *Planner) damageRead(sum *lens.Slot) []span {
+	all, isKnown := p.damage[sum.ID]
+	if isKnown {
+		return all
+	}
+	read, tables := map[schema.Slot]bool{lens.DeletedSlot: true}, map[schema.Slot]bool{}
 	sources, _ := p.t.Sources(sum)
-	return slices.ContainsFunc(read.keys, func(key lens.Key) bool {
-		other := p.load(key)
-		isRead := func(c lens.Cell) bool {
-			return key != r.Key && (c.Slot == lens.DeletedSlot || slices.Contains(read.links, c.Slot)) ||
-				slices.ContainsFunc(sources, func(s *lens.Slot) bool { return slices.Contains(s.Field(), p.t.Slot(c.Slot)) })
+	for _, source := range sources {
+		tables[source.Def.Table] = true
+		for _, s := range source.Field() {
+			read[s.ID] = true
 		}
-		return other != nil && p.wasDamaged(other, position, isRead)
-	})
+	}
+	counts := func(c lens.Cell) bool { return read[c.Slot] || p.t.IsLink(c.Slot) }
+	work := p.Work
+	for table := range tables {
+		for id, now := range p.view.Scan(table, "") {
+			mayBeOrHideDamage := func(c lens.Cell) bool { return counts(c) && (p.selects(&c.Stamp) || c.Position > now.Born/lens.MaxOps) }
+			if slices.ContainsFunc(now.Cells, mayBeOrHideDamage) {
+				all = append(all, p.damageIn(p.read(lens.Key{Table: table, ID: id}), counts)...)
+			}
+		}
+	}
+	p.damage[sum.ID], p.Work = all, work // none of those records is kept, and a page that ended here would only search again
+	return all
 }
 
-// wasDamaged reports whether a selected op had made any of some cells before a position, and no revert had followed it.
-func (p *Planner) wasDamaged(r *record, position uint64, counts func(lens.Cell) bool) bool {
-	isDamaged := slices.ContainsFunc(r.Start, func(c lens.Cell) bool { return c.Position < position && counts(c) && p.selects(&c.Stamp) })
+// damageIn returns a span from each selected op that has made any of some cells in a record, to the revert that followed it.
+func (p *Planner) damageIn(r *record, counts func(lens.Cell) bool) (spans []span) {
+	const stands = math.MaxUint64
+	for _, c := range r.Start {
+		if counts(c) && p.selects(&c.Stamp) {
+			spans = append(spans, span{c.Position, stands})
+		}
+	}
+	undone := 0
 	for i := range r.Steps {
-		if step := &r.Steps[i]; step.Position < position && slices.ContainsFunc(step.Cells, counts) {
-			undid, isRevert := model.SelectionOf(step.Author)
-			isDamaged = (isDamaged || p.selects(&step.Stamp)) && !(isRevert && undid.Who == p.selection.Who)
+		step := &r.Steps[i]
+		if !slices.ContainsFunc(step.Cells, counts) {
+			continue
+		}
+		undid, isRevert := model.SelectionOf(step.Author)
+		if isRevert && undid.Who == p.selection.Who {
+			for ; undone < len(spans); undone++ {
+				spans[undone].to = step.Position
+			}
+		} else if p.selects(&step.Stamp) {
+			spans = append(spans, span{step.Position, stands})
 		}
 	}
-	return isDamaged
-}
-
-// A reading is a [lens.Source] that notes the records which it gives, and the links by which it has found children.
-type reading struct {
-	lens.Source
-	keys  []lens.Key
-	links []schema.Slot
-}
-
-// Record implements [lens.Source].
-func (r *reading) Record(table schema.Slot, id string) *lens.Record {
-	r.keys = append(r.keys, lens.Key{Table: table, ID: id})
-	return r.Source.Record(table, id)
-}
-
-// Children implements [lens.Source].
-func (r *reading) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
-	r.links = append(r.links, link)
-	for id := range r.Source.Children(table, link, parent) {
-		r.keys = append(r.keys, lens.Key{Table: table, ID: id})
-	}
-	return r.Source.Children(table, link, parent)
+	return spans
 }

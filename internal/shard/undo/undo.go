@@ -8,8 +8,10 @@ package undo
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/aging"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -21,7 +23,7 @@ type Planner struct {
 	view      *space.View
 	t         *lens.Translator
 	selection model.Selection
-	// firstDue is the first position that the log has from the selection's start on.
+	// firstDue is a position before which nothing arrived after the selection's start.
 	firstDue uint64
 	dryRun   bool
 	// redact takes the values of erased fields out of a record.
@@ -31,6 +33,8 @@ type Planner struct {
 	records  map[lens.Key]*record
 	// referred has, for each reference that has been searched, what [Planner.referredBy] found.
 	referred map[schema.Slot]map[string][]reference
+	// damage has, for each sum that has been asked about, what [Planner.damageRead] found.
+	damage map[schema.Slot][]span
 	// doomed has the records that are to be deleted, in the order in which that was first supposed.
 	doomed []*record
 	// logged is nil until [Planner.readLog] has been needed.
@@ -42,16 +46,9 @@ type Planner struct {
 // NewPlanner returns a planner. redact must take the values of erased fields out of the record that it is given.
 func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Record) *lens.Record) *Planner {
 	p := &Planner{
-		view: view, t: view.Translator(), selection: request.Selection(), dryRun: request.DryRun, redact: redact,
-		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string][]reference{},
+		view: view, t: view.Translator(), selection: request.Selection(), firstDue: firstSince(view, request.Selection().Since), dryRun: request.DryRun, redact: redact,
+		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string][]reference{}, damage: map[schema.Slot][]span{},
 	}
-	first := view.Floor() + 1
-	p.firstDue = first + uint64(sort.Search(int(view.Head()-view.Floor()), func(i int) bool {
-		for change := range view.Log(first + uint64(i) - 1) { // a log can skip positions
-			return change.Time >= p.selection.Since
-		}
-		return true
-	}))
 	var unused []*schema.Version
 	for _, v := range slices.Backward(p.t.Catalog().Versions()) {
 		if !p.isInUse(v.Number) {
@@ -62,6 +59,22 @@ func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Recor
 	}
 	p.versions = append(p.versions, unused...)
 	return p
+}
+
+// firstSince returns a position before which nothing arrived after a time. It is the first that did, if the log reaches back so far.
+func firstSince(view *space.View, since uint64) uint64 {
+	first := view.Floor() + 1
+	earlier := sort.Search(int(view.Head()-view.Floor()), func(i int) bool {
+		for change := range view.Log(first + uint64(i) - 1) { // a log can skip positions
+			return change.Time >= since
+		}
+		return true
+	})
+	if earlier > 0 {
+		return first + uint64(earlier)
+	}
+	age := aging.Read(view)
+	return age.ExpiredBefore(time.UnixMilli(int64(since))) + 1
 }
 
 // Caller returns a version that edits can be sent as.
@@ -90,19 +103,26 @@ type record struct {
 	existence *existence
 }
 
-// load returns nil if the space has no such record.
+// load is [Planner.read] for a record that the planner may need again.
 func (p *Planner) load(key lens.Key) *record {
 	r, isKnown := p.records[key]
-	if isKnown {
-		return r
+	if !isKnown {
+		r = p.read(key)
+		p.records[key] = r
 	}
-	if whole := p.view.Whole(key); whole.Exists() {
-		r = &record{Key: key, Past: p.redactedPast(whole.Past()), now: p.redact(whole.Record.Clone())}
-		if p.mayPredateUpgrade(r) {
-			p.recall(r)
-		}
+	return r
+}
+
+// read returns nil if the space has no such record.
+func (p *Planner) read(key lens.Key) *record {
+	whole := p.view.Whole(key)
+	if !whole.Exists() {
+		return nil
 	}
-	p.records[key] = r
+	r := &record{Key: key, Past: p.redactedPast(whole.Past()), now: p.redact(whole.Record.Clone())}
+	if p.mayPredateUpgrade(r) {
+		p.recall(r)
+	}
 	return r
 }
 
@@ -196,13 +216,15 @@ func (p *Planner) Plan(key lens.Key) (model.Reversal, bool) {
 
 // isForgotten reports whether a cell from before a record's history shows that the history does not reach the selection's start.
 func (p *Planner) isForgotten(r *record, c *lens.Cell) bool {
-	return p.mayHoldSelectedWork(c) && c.Stamp != r.Birth
+	return p.mayHoldSelectedWork(r, c) && c.Stamp != r.Birth
 }
 
-// mayHoldSelectedWork reports whether a cell was made after the selection's start, or arrived after it and may have been merged.
-func (p *Planner) mayHoldSelectedWork(c *lens.Cell) bool {
+// mayHoldSelectedWork reports whether a record's cell was made after the selection's start, or may have arrived after it and been merged.
+func (p *Planner) mayHoldSelectedWork(r *record, c *lens.Cell) bool {
 	s := p.t.Slot(c.Slot)
-	return c.Time >= p.selection.Since || c.Position >= p.firstDue && s != nil && !p.isIndivisible(s)
+	mayBeLate := max(c.Position, r.now.Arrived) >= p.firstDue // a position in a former space says nothing of when that was
+	mayBeMerged := s != nil && !p.isIndivisible(s)
+	return c.Time >= p.selection.Since || mayBeLate && mayBeMerged
 }
 
 // Name returns a reversal that only names a record.
