@@ -14,6 +14,9 @@ import (
 // The buckets have a cursor for each space, and a fingerprint for each version that the sink has run at. Their names are part of the file's format.
 var cursorBucket, fingerprintBucket = []byte("webhook cursors"), []byte("webhook fingerprints")
 
+// startBucket has, for a sink that began with FromNow, the cursor at which each space did. A file of release 0.3 or earlier lacks it.
+var startBucket = []byte("webhook starts")
+
 // A state is the file in which a sink keeps its place. It holds no value of any record, and only one sink can have it open.
 type state struct{ *bbolt.DB }
 
@@ -27,32 +30,45 @@ func openState(path string) (*state, error) {
 	return &state{db}, nil
 }
 
+// A place is what the file has of the spaces, or what is to be added to that.
+type place struct{ cursors, starts map[string]string }
+
 // load returns nil cursors if nothing has been stored yet.
-func (s *state) load(version uint32) (cursors map[string]string, fingerprint string, err error) {
+func (s *state) load(version uint32) (stored place, fingerprint string, err error) {
 	err = s.View(func(tx *bbolt.Tx) error {
 		if first, _ := tx.Cursor().First(); first == nil {
 			return nil
 		} else if tx.Bucket(cursorBucket) == nil || tx.Bucket(fingerprintBucket) == nil {
 			return fmt.Errorf("%s is not the state file of a webhook sink", s.Path())
 		}
-		cursors, fingerprint = map[string]string{}, string(tx.Bucket(fingerprintBucket).Get(fmt.Append(nil, version)))
-		return tx.Bucket(cursorBucket).ForEach(func(space, cursor []byte) error {
-			cursors[string(space)] = string(cursor)
-			return nil
-		})
+		fingerprint = string(tx.Bucket(fingerprintBucket).Get(fmt.Append(nil, version)))
+		stored = place{get(tx, cursorBucket), get(tx, startBucket)}
+		return nil
 	})
-	return cursors, fingerprint, err
+	return stored, fingerprint, err
 }
 
 // store adds to what the file has, all at once.
-func (s *state) store(version uint32, fingerprint string, cursors map[string]string) error {
+func (s *state) store(version uint32, fingerprint string, more place) error {
 	err := s.Update(func(tx *bbolt.Tx) error {
-		return errors.Join(put(tx, fingerprintBucket, map[string]string{fmt.Sprint(version): fingerprint}), put(tx, cursorBucket, cursors))
+		fingerprints := map[string]string{fmt.Sprint(version): fingerprint}
+		return errors.Join(put(tx, fingerprintBucket, fingerprints), put(tx, cursorBucket, more.cursors), put(tx, startBucket, more.starts))
 	})
 	if err != nil {
 		return fmt.Errorf("the cursors cannot be stored in %s: %w", s.Path(), err)
 	}
 	return nil
+}
+
+func get(tx *bbolt.Tx, name []byte) map[string]string {
+	values := map[string]string{}
+	if bucket := tx.Bucket(name); bucket != nil {
+		_ = bucket.ForEach(func(key, value []byte) error { // only this function could fail
+			values[string(key)] = string(value)
+			return nil
+		})
+	}
+	return values
 }
 
 func put(tx *bbolt.Tx, name []byte, values map[string]string) error {

@@ -150,6 +150,17 @@ func TestAReceiverThatFallsBehindTheLogIsTold(t *testing.T) {
 	}
 }
 
+// restore puts a new cluster in the place of the office's, and restores a backup into it.
+func (o *office) restore(dir string) {
+	o.startNode(func(c *node.Config) { c.Migrations = nil })
+	must.Do(o, must.Get(backup.Open(dir)).Restore(o.Context(), o.client, func(backup.Progress) {}))
+	o.eventually("a token that the restore has not revoked", func() bool {
+		o.connect(o.node.URL)
+		_, err := o.client.Catalog(o.Context())
+		return err == nil
+	})
+}
+
 func TestARestoreIsToldAndNoLaterEditIsSkipped(t *testing.T) {
 	o, dir, want := start(t), t.TempDir(), map[string][]string{}
 	create := func(space string, from, to int) { want[space] = append(want[space], o.create(space, from, to)...) }
@@ -162,13 +173,7 @@ func TestARestoreIsToldAndNoLaterEditIsSkipped(t *testing.T) {
 	}
 	must.Do(t, o.once())
 
-	o.startNode(func(c *node.Config) { c.Migrations = nil })
-	must.Do(t, must.Get(backup.Open(dir)).Restore(t.Context(), o.client, func(backup.Progress) {}))
-	o.eventually("a token that the restore has not revoked", func() bool {
-		o.connect(o.node.URL)
-		_, err := o.client.Catalog(t.Context())
-		return err == nil
-	})
+	o.restore(dir)
 	for space := range want {
 		want[space] = append(want[space], "restored")
 	}

@@ -102,7 +102,10 @@ func (r *run) stream(ctx context.Context) error {
 }
 
 func (d *delivery) take(event admin.RawEvent) error {
-	q := queued{RawEvent: event, read: time.Now()}
+	if err := d.checkClock(event); err != nil {
+		return refusal{err}
+	}
+	q := queued{RawEvent: d.withoutPast(event), read: time.Now()}
 	if event.Type == model.EventProblem {
 		d.trouble(fmt.Errorf("the edits of %s are waiting: %w", event.Space, problemOf(event)))
 	} else if event.Cursor != "" {

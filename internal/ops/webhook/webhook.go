@@ -68,6 +68,7 @@ type run struct {
 	sender  *sender
 	state   *state
 	request model.Follow
+	starts  map[string]string // see start.go
 
 	mu         sync.Mutex // guards the rest, the lanes and the callbacks
 	cursors    map[string]string
@@ -132,7 +133,7 @@ func (r *run) start(ctx context.Context) error {
 	if r.cursors != nil {
 		return nil
 	}
-	cursors, fingerprint, err := r.state.load(r.Version)
+	stored, fingerprint, err := r.state.load(r.Version)
 	if err != nil {
 		return refusal{err}
 	}
@@ -142,7 +143,7 @@ func (r *run) start(ctx context.Context) error {
 		}
 	}
 	r.request.Feed = model.Feed{Version: r.Version, Fingerprint: fingerprint, Spaces: r.Spaces, Once: r.Once}
-	isNew := cursors == nil
+	cursors, isNew := stored.cursors, stored.cursors == nil
 	if isNew {
 		cursors = map[string]string{}
 	}
@@ -154,11 +155,13 @@ func (r *run) start(ctx context.Context) error {
 				cursors[event.Space] = event.Cursor
 			}
 		}
-		if err := r.state.store(r.Version, fingerprint, cursors); err != nil {
+		stored = place{cursors: cursors, starts: maps.Clone(cursors)}
+		if err := r.state.store(r.Version, fingerprint, stored); err != nil {
 			return refusal{err}
 		}
 	}
-	if r.cursors = cursors; r.Started != nil {
+	r.cursors, r.starts = cursors, stored.starts
+	if r.Started != nil {
 		r.Started(isNew)
 	}
 	return nil
@@ -185,5 +188,5 @@ func (r *run) save() error {
 	if len(moved) == 0 {
 		return nil
 	}
-	return r.state.store(r.Version, r.request.Fingerprint, moved)
+	return r.state.store(r.Version, r.request.Fingerprint, place{cursors: moved})
 }
