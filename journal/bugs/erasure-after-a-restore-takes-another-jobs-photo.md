@@ -10,8 +10,8 @@
 
 **One case is left, and no server that has only the backup can close it.** A device that began to work in the space after the backup is on no list. This is reasoned. Take two stories in which the cluster and its file store are lost, and Ana has returned. In the first, Bo got a new tablet after the backup, gave the photo to the right job after Ana's last sync, and stays away for a month. In the second there is no Bo. The backup, Ana's tablet and every message are the same in both, whatever they are made to carry, since all that Bo did touched only his tablet and what was lost. In the second story the photo must be gone from the server and from Ana's tablet an hour after the erasure, so it is in the first too. The only way out is to refuse every such erasure for the whole retention, and an admin would then pass `now` each time and lose the wait for the devices that are known.
 
-So the answer to such an erasure now has a `caution`, which the command prints. A cluster whose file store survives could note new devices there, which would narrow the case. That was not built.
+In release 0.3 the answer to such an erasure had a `caution`, which came after the photo had gone. Release 0.4 takes that only way out, and [no longer asks which devices are absent](../commands-that-cannot-prove.md#an-erasure-after-a-loss).
 
-**Test.** [erasure-after-a-restore.test.js](../../lab/bugs/erasure-after-a-restore.test.js). That case is expected to fail in [late-and-still-open.test.js](../../lab/bugs/late-and-still-open.test.js).
+**Test.** [erasure-after-a-restore.test.js](../../lab/bugs/erasure-after-a-restore.test.js).
 
-**Cost.** After a restore, a tablet that never returns blocks such erasures in its spaces for the retention, unless the admin passes `now` or forgets it. For that long, each also reads the list of devices.
+**Cost.** For the retention after a restore, every such erasure needs `now`.

@@ -86,7 +86,7 @@ for (const isErasedFirst of [false, true])
     `a device forgets a job whose move a restore undid (erased first: ${isErasedFirst})`,
     async () => {
       const w = await World.start(APP, { settings: ["--erase-within", "1s"] });
-      const erase = () => w.http("records/jobs/j/erase?version=1", {}, { space: AWAY });
+      const erase = () => w.http("records/jobs/j/erase?version=1", { now: true }, { space: AWAY });
       w.publishRules(1, { name: "title", collection: "jobs", valid: `title != "secret"` });
       await w.post(1, { ...createJob, set: { title: "Pump" } }, { space: AWAY });
       w.backup();
@@ -116,7 +116,7 @@ story(
     await cy.sync();
     await cy.s.jobs.create({ id: "j", title: "ours" });
     await cy.sync();
-    await w.http("records/jobs/j/erase?version=1", {}, { space: AWAY });
+    await w.http("records/jobs/j/erase?version=1", { now: true }, { space: AWAY });
     await cy.s.jobs.update("j", { title: "still ours" });
     await cy.sync();
     assert.deepEqual([codesOf(cy), cy.s.jobs.get("j").title], [[], "still ours"]);

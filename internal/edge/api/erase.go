@@ -61,13 +61,7 @@ func (s *Server) erase(c *call) error {
 	if isRefused {
 		return model.Refused.With("%s %.80q has been erased, but %v", q.Collection, q.ID, err)
 	}
-	done := model.ErasedRecord{Spaces: append([]string{}, spaces...)}
-	if order.Patient && len(spaces) > 0 {
-		if done.Caution, err = s.Eraser.Caution(ctx, order.Record.Table); err != nil {
-			return err
-		}
-	}
-	return c.reply(done)
+	return c.reply(model.ErasedRecord{Spaces: append([]string{}, spaces...)})
 }
 
 // eraseField adds the entry to the catalog. Each shard's leader then takes its spaces through the erasure.

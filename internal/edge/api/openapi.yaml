@@ -216,7 +216,7 @@ paths:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
                 home: { type: string, description: From the list of erasures. The erasure then spares any other record that has the id in the space. }
                 succeeds: { type: string, description: From the list of erasures. The record that had the id before is then spared. }
-                now: { type: boolean, description: Erase even if some devices have not synced since a restore. }
+                now: { type: boolean, description: Erase although some devices may not have synced since a restore. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
                 spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
                 epoch: { type: integer, description: From the list of erasures. A lost child that had left the record in that history is then spared. }
@@ -231,7 +231,6 @@ paths:
                 required: [spaces]
                 properties:
                   spaces: { type: array, items: { type: string } }
-                  caution: { type: string, description: What else may have gone. It comes only after a restore or an unsafe recovery. }
         default: *problem
 
   /v1/spaces/{space}/changes:

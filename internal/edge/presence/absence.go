@@ -60,6 +60,7 @@ type Return struct {
 	Since, Heard time.Time
 }
 
+// unreturned is asked only by a leader of release 0.3, during a rolling upgrade.
 var unreturned = query.Read[Return, []string]{Name: "unreturned", Run: func(r *space.Reader, q Return) (subjects []string, _ error) {
 	for s := range census.Sightings(r, census.Sighting{}) {
 		last := s.Synced
@@ -72,9 +73,3 @@ var unreturned = query.Read[Return, []string]{Name: "unreturned", Run: func(r *s
 	}
 	return subjects, nil
 }}
-
-// Unreturned returns the subject of each such device.
-func Unreturned(ctx context.Context, c *routing.Client, q Return) ([]string, error) {
-	parts, err := askEachHome(ctx, c, unreturned, q)
-	return slices.Concat(parts...), err
-}

@@ -27,7 +27,7 @@ func withCustomers(t *testing.T) (_ *site, store string) {
 }
 
 func (s *site) eraseCustomer() {
-	must.Get(s.EraseRecord(s.ctx, crew, "inspections", "c-4711", 1, model.Erase{}))
+	must.Get(s.EraseRecord(s.ctx, crew, "inspections", "c-4711", 1, model.Erase{Now: true}))
 }
 
 func (s *site) hasCustomers(want int) {

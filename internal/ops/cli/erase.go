@@ -55,14 +55,11 @@ changed. To run the command again is safe.`,
 				} else {
 					fmt.Fprintf(out, "%s %s is erased in %s. %s\n", args[1], printable(args[2]), strings.Join(done.Spaces, ", "), erasureFollows)
 				}
-				if done.Caution != "" {
-					fmt.Fprintln(out, done.Caution)
-				}
 			})
 		}),
 	}, &version, "a version that has a collection of that name")
 	cmd.Flags().BoolVar(&how.Reserve, "reserve", false, "erase it even if the space has no trace of it, or if other records keep some of its values")
-	cmd.Flags().BoolVar(&how.Now, "now", false, "erase it even if some devices have not synced since a restore, and may have given its children to other records")
+	cmd.Flags().BoolVar(&how.Now, "now", false, "erase it although some devices may not have synced since a restore, and may have given its children to other records")
 	return cmd
 }
 

@@ -6,22 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // After a restore or an unsafe recovery, only devices have the edits that were lost. One of those may have given a record's child, item
-// or file to another record, and an erasure would take it for good. So a new erasure is refused until the space's devices have synced.
-
-var absenceGate = cluster.Gate{Name: "asking which devices have yet to return", Protocol: 20}
-
-// A device that has just synced takes a moment to be listed so. An erasure asks so many times, with this rest between.
-const (
-	absenceTries = 4
-	absenceRest  = 300 * time.Millisecond
-)
+// or file to another record, and an erasure would take it for good. The cluster cannot know when all have returned, since it has
+// also lost all word of the devices that began meanwhile. So for a retention, such an erasure must be asked for with `now`.
 
 // canGive reports whether a table's records can have anything that goes with them, and that an edit can give to another.
 func canGive(catalog *schema.Catalog, table schema.Slot) bool {
@@ -61,35 +51,14 @@ func (e *Eraser) recentLoss(ctx context.Context) (time.Time, error) {
 	return time.Time{}, err
 }
 
-// Caution returns what the erasure of one of a table's records may have taken although no known device is absent, or "".
-func (e *Eraser) Caution(ctx context.Context, table schema.Slot) (string, error) {
-	if since, err := e.recentLoss(ctx); err != nil || since.IsZero() || !canGive(e.Shards.Translator().Catalog(), table) {
-		return "", err
-	}
-	return "The cluster has been restored or recovered, and cannot know of a device that began to work in the space in the time that it lost. " +
-		"If one has yet to sync, and had given this record's children or files to another, they are erased too.", nil
-}
-
-// awaitDevices returns a refusal if some of the space's devices may have edits that the cluster has lost.
-func (s *site) awaitDevices() (*Refusal, error) {
-	since, err := s.recentLoss(s.ctx)
-	q := presence.Return{Space: s.name, Since: since, Heard: time.Now().Add(-s.Retention)}
-	if err != nil || since.IsZero() || s.Cluster.Require(absenceGate) != nil {
+// refuseIfEarly returns a refusal if devices may have edits that the cluster has lost.
+func (e *Eraser) refuseIfEarly(ctx context.Context) (*Refusal, error) {
+	since, err := e.recentLoss(ctx)
+	if err != nil || since.IsZero() {
 		return nil, err
 	}
-	for try := 1; ; try++ {
-		subjects, err := presence.Unreturned(s.ctx, s.Shards, q)
-		if err != nil || len(subjects) == 0 {
-			return nil, err
-		} else if try < absenceTries && pause.For(s.ctx, absenceRest) {
-			continue
-		}
-		whose := ""
-		if subject := slices.Max(subjects); subject != "" {
-			whose = fmt.Sprintf(", such as that of %.80q", subject)
-		}
-		return &Refusal{IsEarly: true, Reason: fmt.Sprintf("since the cluster was restored or recovered, it has not heard all from %d of the devices of %s%s. "+
-			"Their edits may give this record's children or files to another: let them sync, forget them, or pass now to erase those too",
-			len(subjects), s.name, whose)}, nil
-	}
+	return &Refusal{IsEarly: true, Reason: fmt.Sprintf("the cluster was restored or recovered at about %s, and cannot know whether every device has synced since. "+
+		"One that has not may have given this record's children or files to another record, and they would be erased too. "+
+		"Let the devices sync, and then pass now, which is needed until %s",
+		since.UTC().Format(time.RFC3339), since.Add(e.Retention).UTC().Format(time.RFC3339))}, nil
 }

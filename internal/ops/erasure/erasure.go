@@ -92,7 +92,7 @@ type Order struct {
 	Subject string
 	// Reserve erases an id of which there is no trace, and a record whose items are also in the history of another.
 	Reserve bool
-	// Patient refuses the order while devices have yet to send again what the cluster has lost: see absent.go.
+	// Patient refuses the order while devices may have yet to send again what the cluster has lost: see absent.go.
 	Patient bool `json:",omitempty"`
 	// Childless refuses a record that has a child, or one of the items that an [erase.Erasure] has Spared.
 	Childless bool

@@ -83,7 +83,7 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 	}
 	if err != nil || !needsDevices {
 		return answer, err
-	} else if refusal, err := s.awaitDevices(); err != nil || refusal != nil {
+	} else if refusal, err := s.refuseIfEarly(ctx); err != nil || refusal != nil {
 		return orderAnswer{Home: answer.Home, Refusal: refusal}, err
 	}
 	order.Patient = false

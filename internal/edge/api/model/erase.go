@@ -8,7 +8,7 @@ type Erase struct {
 	// It also erases what has been written to an entity that other records go on implying, and a record whose items
 	// are also in the history of another. The answer to that is still an error, which says what is left.
 	Reserve bool `json:"reserve,omitempty"`
-	// Now erases the record even if devices have yet to send again the edits that a restore has lost.
+	// Now erases the record although devices may have yet to send again the edits that a restore has lost.
 	Now bool `json:"now,omitempty"`
 	// Home is that of an [Erasure]. With it, the erasure spares any other record that has the id in the space.
 	Home string `json:"home,omitempty"`
@@ -27,8 +27,6 @@ type Erase struct {
 type ErasedRecord struct {
 	// Spaces are those in which this request found something to erase. A repeat finds none.
 	Spaces []string `json:"spaces"`
-	// Caution says what else may have gone, if the cluster has lately lost edits.
-	Caution string `json:"caution,omitempty"`
 }
 
 // EraseField asks for the values of a field to be erased in every space.

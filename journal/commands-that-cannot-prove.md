@@ -1,0 +1,3 @@
+# A command that cannot prove its result
+
+## An erasure after a loss
