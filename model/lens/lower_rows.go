@@ -187,7 +187,7 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	}
 	item := items.Item{"id": n.ID}
 	if index < len(base) {
-		item = b.recallItem(base[index].(items.Item), set)
+		item = b.recallItem(b.itemAsRead(c, base[index].(items.Item), set), set)
 		base[index] = item
 	}
 	if item = b.setFields(item, set); index == len(base) {
