@@ -16,6 +16,9 @@ import (
 // maxDeviceUsers is how many of a device's latest users are remembered.
 const maxDeviceUsers = 256
 
+// mayCountTwice ends the reason of each [lens.Forgotten]. A record knows a repeated op only from the same subject, and within its history.
+const mayCountTwice = ": it may have been applied already, so a retry may count twice; look at the record first"
+
 func (w *work) deviceUsers() (subjects []string) {
 	w.tx.Decode(programRows, usersRow+w.request.Author, func(r *wire.Reader) {
 		subjects = wire.ReadList(r, func(subject *string, r *wire.Reader) { *subject = r.Text() })
@@ -115,7 +118,7 @@ func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict) (v wire.Verdict
 		} else if isLogged && change.Version == w.run.Version && theirs.Earlier == nil && bytes.Equal(logged.Append(nil), edit.Append(nil)) {
 			return withoutReason(theirs), true
 		}
-		const reason = "another user may have sent this edit from the same device, and the server cannot tell"
+		const reason = "another user may have sent this edit from the same device, and the server cannot tell" + mayCountTwice
 		v, ok = wire.Verdict{Seq: theirs.Seq, Count: 1, Code: lens.Forgotten, Reason: reason}, true
 	}
 	if ok {

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func TestAnotherUserOfADeviceGetsTheVerdictsThatItsEditsHaveHad(t *testing.T) {
@@ -128,4 +129,20 @@ func TestAnotherUserOfADeviceIsToldOfEachEditThatTheLogNoLongerHas(t *testing.T)
 	tablet.Subject = "bo"
 	r.expect(tablet.push(first), "0:writer_forgotten")
 	r.expect(tablet.push(second), "0:writer_forgotten")
+}
+
+func TestAnEditThatMayHaveBeenAppliedCountsOnceUnlessItIsRetriedAfterAWarning(t *testing.T) {
+	r := newRig(t, quota.Default)
+	office := r.tablet("office")
+	r.expect(office.push(office.edit(create("a", `"count": 10`))), "1")
+	tablet := r.tablet("ana")
+	added := tablet.edit(update("a", `"count": 15`))
+	r.expect(tablet.push(added), "2")
+	trimLog(r)
+	tablet.Subject = "bo"
+	verdict := tablet.sendRuns(r.run(added)).Outcomes[0].Verdicts[0]
+	r.expect([]any{verdict.Code, r.field("a", "count")}, []any{lens.Forgotten, "15"})
+	r.expect(strings.Contains(verdict.Reason, "a retry may count twice"), true)
+	tablet.push(tablet.retry(added))
+	r.expect(r.field("a", "count"), "20")
 }
