@@ -1600,6 +1600,12 @@ components:
         next: { $ref: "#/components/schemas/Next" }
         rejected: { type: array, items: { $ref: "#/components/schemas/Rejection" } }
         complete: { type: boolean, description: "False if the record is older than the log, or has come from another space." }
+        trimmed: { type: boolean, description: This space's log has lost some of the edits that were made here. }
+        formerSpaces:
+          description: The other spaces that the record has been in, oldest first. Ask each for its part of the history.
+          type: array
+          items: { type: string }
+        movedTo: { type: string, description: "The space for which the record has left this one. The history is then of its stay here." }
         earlier: { $ref: "#/components/schemas/Written" }
         untranslated: { $ref: "#/components/schemas/Untranslated" }
 

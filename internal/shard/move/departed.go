@@ -35,9 +35,24 @@ func Departed(v *space.View, a lens.Address) *lens.Record {
 	return Copy(v, a).Public()
 }
 
-// AllDeparted returns the records that have left a space, as they were then, up to about so many bytes.
-func AllDeparted(v *space.View, most int) *lens.State {
+// LeftAt returns the records that left a space at a position, as they were then.
+func LeftAt(v *space.View, left uint64) *lens.State {
 	records := lens.NewState(v.Translator())
+	for row := range v.Rows(departedRows, departureRow+space.Number(left), "") {
+		a := addressIn(row)
+		if record := Departed(v, a); record.Exists() {
+			records.Put(a.Key, record)
+		}
+	}
+	return records
+}
+
+// maxDepartedBytes bounds a search among the records that have left a space.
+const maxDepartedBytes = 16 << 20
+
+// AllDeparted returns the records that have left a space, as they were then, up to about [maxDepartedBytes].
+func AllDeparted(v *space.View) *lens.State {
+	records, most := lens.NewState(v.Translator()), maxDepartedBytes
 	for key, record := range DepartedRecords(v) {
 		if record.Exists() {
 			records.Put(key, record.Public())
@@ -112,13 +127,17 @@ func CutOff(tx *lead.Tx, left uint64) {
 
 // cutOff is CutOff for one row. It reports false if the seat has come back since.
 func cutOff(tx *lead.Tx, row string) (_ lens.Address, isGone bool) {
-	a := wire.ReadAddress(new(wire.NewReader(row[len(departureRow)+8:])))
+	a := addressIn(row)
 	s := seat.Read(tx.View, a.Key).Of(a.Home)
 	if isGone = !s.IsHere() && s.Left == leftAt(row); isGone && s.Follows {
 		s.Follows = false
 		seat.Put(tx, a.Key, s)
 	}
 	return a, isGone
+}
+
+func addressIn(row string) lens.Address {
+	return wire.ReadAddress(new(wire.NewReader(row[len(departureRow)+8:])))
 }
 
 func leftAt(row string) uint64 { return binary.BigEndian.Uint64([]byte(row[len(departureRow):][:8])) }

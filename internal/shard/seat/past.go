@@ -63,6 +63,16 @@ func (p Past) Exits() map[string]uint64 {
 	return exits
 }
 
+// Spaces returns those that the seat has left, each once, oldest first.
+func (p Past) Spaces() (spaces []string) {
+	for _, e := range p {
+		if !slices.Contains(spaces, e.space) {
+			spaces = append(spaces, e.space)
+		}
+	}
+	return spaces
+}
+
 // Holders returns the spaces that may still hold a program's edits to the record, oldest first.
 func (p Past) Holders(program uint64) (spaces []string) {
 	for _, e := range p {

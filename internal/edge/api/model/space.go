@@ -131,6 +131,12 @@ type History struct {
 	// space. Earlier then has the writes from before that which still matter.
 	Complete bool      `json:"complete"`
 	Earlier  []Written `json:"earlier,omitempty"`
+	// Trimmed says that this space's log has lost some of the edits that were made here.
+	Trimmed bool `json:"trimmed,omitempty"`
+	// FormerSpaces are the others that the record has been in, oldest first. Each has its own part of the history.
+	FormerSpaces []string `json:"formerSpaces,omitempty"`
+	// MovedTo is the space for which the record has left this one, if it has.
+	MovedTo string `json:"movedTo,omitempty"`
 	// Untranslated has the fields on which a lens fails now.
 	Untranslated []lens.Untranslated `json:"untranslated,omitempty"`
 }
