@@ -68,7 +68,7 @@ func (s *Server) backupShard(c *call) error {
 		return err
 	}
 	if shard == 0 {
-		_ = s.Files.BeginLists(ctx) // without it, a restore only takes more care
+		_ = s.Lasting.Seal(ctx) // without it, a restore only takes more care
 	}
 	s.Logger.Info("an operator is backing up a shard", "shard", shard, "by", c.grant.Subject)
 	return s.Shards.Copy(c.ctx, uint32(shard), index, func(page []byte) error {
@@ -109,7 +109,7 @@ func (s *Server) beginRestore(c *call) error {
 	if err != nil {
 		return restoreProblem(err)
 	}
-	return c.reply(model.Restore{Backup: r.Backup, Parts: r.Parts, Imported: r.Imported, Finished: r.Finished && !r.Erasing, Erasing: r.Erasing})
+	return c.reply(model.Restore{Backup: r.Backup, Parts: r.Parts, Imported: r.Imported, Finished: r.IsOver(), Erasing: r.Erasing, Lacking: r.Lacking})
 }
 
 func (s *Server) restorePart(c *call) error {
@@ -157,6 +157,9 @@ func (s *Server) finishRestore(c *call) error {
 }
 
 func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.RestoreEnd) error {
+	if in.Refill {
+		return restoreProblem(s.Shards.FinishRefill(ctx, in.Backup))
+	}
 	// An entry that a shard could not apply would stop every node.
 	catalog, err := schema.Replay(in.Catalog)
 	var t *lens.Translator
@@ -201,6 +204,7 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	if err != nil {
 		return restoreProblem(err)
 	}
+	_ = s.Lasting.Seal(ctx) // or else the first shard's leader does it soon
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", by.Subject)
 	isAmended := slices.ContainsFunc(in.Catalog, func(e schema.Entry) bool { return e.Kind == schema.Amend })
 	if isAmended && !in.Erasing && !s.awaitRepairs(ctx) {

@@ -175,10 +175,10 @@ func (s *Server) adoptFiles(c *call) error {
 	if err := c.decode(&struct{}{}); err != nil {
 		return err
 	}
-	err := s.Lasting.AdoptStore(c.ctx, c.grant)
+	adopted, err := s.Lasting.AdoptStore(c.ctx, c.grant)
 	s.Logger.Info("an operator asked to adopt this node's file store", "by", c.grant.Subject, "error", err)
 	if err != nil {
 		return err
 	}
-	return c.reply(struct{}{})
+	return c.reply(adopted)
 }

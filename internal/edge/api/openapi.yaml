@@ -1032,7 +1032,7 @@ paths:
                   lastSetAside: &lastSetAside
                     type: object
                     description: The epoch and the time of the last restore which set lost edits aside, if there was one.
-                    properties: { epoch: { type: integer }, time: { type: integer }, since: { type: integer }, origin: { type: integer }, heads: { type: string } }
+                    properties: { epoch: { type: integer }, time: { type: integer }, origin: { type: integer } }
                   orders: &orders { type: array, description: Every such restore that is known., items: *lastSetAside }
         default: *problem
 
@@ -1069,7 +1069,13 @@ paths:
       responses:
         "200":
           description: The store is marked as this cluster's.
-          content: { application/json: { schema: { type: object } } }
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  endedWait: { type: boolean, description: An unsafe recovery goes on without the lists in the former store. }
+                  revokedTokens: { type: boolean, description: Every token but the caller's was revoked for that reason. }
         default: *problem
 
   /v1/admin/restore/lists:
@@ -1109,6 +1115,7 @@ paths:
                 imported: { type: array, readOnly: true, items: { type: integer } }
                 finished: { type: boolean, readOnly: true }
                 erasing: { type: boolean, readOnly: true }
+                lacking: { type: array, readOnly: true, items: { type: integer }, description: Shards that an unsafe recovery has left without the backup. Send every part again and finish with `refill`. }
       responses:
         "200":
           description: Until the restore is finished, edits and reads get 503.
@@ -1180,8 +1187,7 @@ paths:
                 setAside: { type: boolean, description: Hand the edits that the backup lacks back to their devices. }
                 lastSetAside: *lastSetAside
                 orders: *orders
-                began: { type: integer, description: The Unix millisecond in which the backup began. }
-                heads: { type: string, description: "Where each space's log ends in the backup, as the command spells that." }
+                refill: { type: boolean, description: Only open the shards that an unsafe recovery had left without the backup. }
                 revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
                 erasing: { type: boolean, description: Keep devices and programs waiting until this is sent again without it. }
       responses: *restored
@@ -1242,6 +1248,41 @@ paths:
       summary: Stop waiting for these nodes, and for emptied disks; may lose acknowledged edits
       requestBody: *members
       responses: *accepted
+
+  /v1/admin/cluster/recover:
+    post:
+      operationId: recoverCluster
+      summary: Say how the last unsafe recovery stands, and go on without shards that it cannot fill
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                without: { type: array, items: { type: integer }, description: Shards that are to begin again empty. It must name all that are lacking. }
+      responses:
+        "200":
+          description: How it stands.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [open]
+                properties:
+                  open: { type: boolean, description: Devices and programs are served. }
+                  waiting: { type: string, description: What is under way. }
+                  lacking: { type: array, items: { type: integer }, description: Shards that have missed a restore or a split. They keep the cluster closed. }
+                  restoring: { type: boolean, description: A restore is unfinished. It must be run again. }
+                  storeProblem: { type: string, description: Why the file store cannot say what was revoked and erased. }
+                  backup: { type: string, description: The backup from which the cluster was restored. }
+                  emptied: { type: array, items: { type: integer }, description: Shards that this request has had begin again empty. }
+                  empty: { type: array, items: { type: integer }, description: Shards that the recovery has left with no space. }
+                  listed: { type: boolean, description: A file store had every revocation and erasure. }
+                  unerased: { type: string, description: Why some erasures are not in force. }
+                  checksTokens: { type: boolean }
+                  damagedNote: { type: boolean, description: A note in the store was damaged. Every token was therefore revoked. }
+        default: *problem
 
   /healthz:
     get:

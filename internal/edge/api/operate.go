@@ -76,6 +76,20 @@ func (s *Server) abandonNodes(c *call) error {
 	return s.changeCluster(c, in, func(ctx context.Context) error { return s.Lasting.Abandon(ctx, c.grant, in) })
 }
 
+func (s *Server) recoverCluster(c *call) error {
+	var in model.Recover
+	if err := c.decode(&in); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
+	defer cancel()
+	recovery, err := s.Lasting.Recover(ctx, c.grant, in)
+	if err != nil {
+		return clusterProblem(err)
+	}
+	return c.reply(recovery)
+}
+
 func (s *Server) declareDestroyed(c *call) error { return s.changeMembers(c, s.Cluster.Destroyed) }
 
 func (s *Server) splitShard(c *call) error {
@@ -109,13 +123,17 @@ func (s *Server) changeCluster(c *call, in any, change func(context.Context) err
 	err := change(ctx)
 	s.Logger.Info("an operator asked to change the cluster",
 		"request", c.r.URL.Path, "body", in, "by", c.grant.Subject, "error", err)
-	switch {
-	case errors.Is(err, cluster.ErrRefused):
-		return model.Refused.With("%s", strings.TrimPrefix(err.Error(), cluster.ErrRefused.Error()+": "))
-	case err != nil:
-		return err
+	if err != nil {
+		return clusterProblem(err)
 	}
 	return c.reply(in)
+}
+
+func clusterProblem(err error) error {
+	if errors.Is(err, cluster.ErrRefused) {
+		return model.Refused.With("%s", strings.TrimPrefix(err.Error(), cluster.ErrRefused.Error()+": "))
+	}
+	return err
 }
 
 func (s *Server) live(c *call) error { return c.reply(pulse.Take(c.ctx, s.Cluster, s.Metrics)) }

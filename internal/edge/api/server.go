@@ -210,8 +210,8 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/spaces/{space}/quarantine", operator, s.formed(s.quarantine)},
 		{post, "/v1/admin/spaces/{space}/revert-plan", operator, s.opened(s.planRevert)},
 		{post, "/v1/admin/spaces/{space}/rejections/{position}/apply", operator, s.formed(s.reapply)},
-		{post, "/v1/admin/feed", operator, s.formed(s.feed)},
-		{get, "/v1/admin/export", operator, s.formed(s.export)},
+		{post, "/v1/admin/feed", operator, s.opened(s.feed)},
+		{get, "/v1/admin/export", operator, s.opened(s.export)},
 		{get, "/v1/admin/backup", operator, s.formed(s.backupInfo)},
 		{get, "/v1/admin/backup/{shard}", operator, s.formed(s.backupShard)},
 		{post, "/v1/admin/moves/hold", operator, s.formed(s.holdMoves)},
@@ -227,6 +227,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/cluster/add", operator, s.formed(s.addNodes)},
 		{post, "/v1/admin/cluster/remove", operator, s.formed(s.removeNodes)},
 		{post, "/v1/admin/cluster/abandon", operator, s.formed(s.abandonNodes)},
+		{post, "/v1/admin/cluster/recover", operator, s.formed(s.recoverCluster)},
 		{post, "/v1/admin/cluster/split", operator, s.formed(s.splitShard)},
 		{post, "/v1/admin/cluster/destroyed", operator, s.formed(s.declareDestroyed)},
 	}
@@ -306,7 +307,7 @@ func (s *Server) formed(handle func(*call) error) func(*call) error {
 	}
 }
 
-// opened also holds a handler back during a restore, which has yet to repeat the latest erasures when its shards open.
+// opened also holds a handler back during a restore or an unsafe recovery, which has yet to repeat the latest erasures when its shards open.
 func (s *Server) opened(handle func(*call) error) func(*call) error {
 	return s.formed(func(c *call) error {
 		ctx, cancel := context.WithTimeout(c.ctx, s.Wait)

@@ -38,9 +38,8 @@ func (c *Client) Notes(ctx context.Context, cluster uint64) ([]model.Note, error
 }
 
 // AdoptFiles makes the file store of the node that answers the cluster's.
-func (c *Client) AdoptFiles(ctx context.Context) error {
-	_, err := Post[struct{}](ctx, c, "/v1/admin/files/adopt", struct{}{})
-	return err
+func (c *Client) AdoptFiles(ctx context.Context) (model.Adopted, error) {
+	return Post[model.Adopted](ctx, c, "/v1/admin/files/adopt", struct{}{})
 }
 
 // BackupShard returns the compressed backup of one shard, which the caller must close.
@@ -134,10 +133,7 @@ func (c *Client) postFile(ctx context.Context, target, contentType, path string)
 func (c *Client) FinishRestore(ctx context.Context, end model.RestoreEnd) error {
 	const target = "/v1/admin/restore/finish"
 	if body, err := json.Marshal(end); err == nil && len(body) > BodyBytes {
-		err = c.postPieces(ctx, target+"?", "application/json", bytes.NewReader(body), int64(len(body)))
-		if !Is(err, model.BadRequest) { // a node of release 0.2 takes it only whole
-			return err
-		}
+		return c.postPieces(ctx, target+"?", "application/json", bytes.NewReader(body), int64(len(body)))
 	}
 	_, err := Post[struct{}](ctx, c, target, end)
 	return err

@@ -112,6 +112,11 @@ func (c *Client) Abandon(ctx context.Context, in model.Abandon) error {
 	return err
 }
 
+// Recover says how the last unsafe recovery stands. The shards that are lacking begin again empty, if without names all of them.
+func (c *Client) Recover(ctx context.Context, without ...uint32) (model.Recovery, error) {
+	return Post[model.Recovery](ctx, c, "/v1/admin/cluster/recover", model.Recover{Without: without})
+}
+
 // DeclareDestroyed says that the disks of nodes that are down are gone, so that the others need not wait for them.
 func (c *Client) DeclareDestroyed(ctx context.Context, addresses ...string) error {
 	return c.changeMembers(ctx, "destroyed", addresses)

@@ -122,7 +122,7 @@ func TestARestoreErasesWhatTheOldClusterHasNotedInItsFileStore(t *testing.T) {
 			fresh := start(t, config)
 			switch story {
 			case "given to the new cluster":
-				must.Do(t, fresh.AdoptFiles(fresh.ctx))
+				must.Get(fresh.AdoptFiles(fresh.ctx))
 			case "named":
 				args = append(args, "--since", moved)
 			case "damaged":

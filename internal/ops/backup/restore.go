@@ -40,6 +40,8 @@ type Backup struct {
 	SetAside bool
 	// Erase, unless it is nil, is called once all is in, to repeat later erasures. Devices and programs wait until it has succeeded.
 	Erase func() error
+	// Refilled is set by [Backup.Restore] to the shards that it has filled again after an unsafe recovery.
+	Refilled []uint32
 	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
 	dir, parts string
 	// archive is the location of the archive from which dir was extracted, if it was.
@@ -122,7 +124,7 @@ func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
 }
 
 // Restore fills an empty cluster, which serves nobody until all is in. Called again after a failure,
-// it sends only the parts that are missing, and after a success it fails with [ErrRestored]. Call
+// it sends only the parts that are missing, and after a success it fails with [ErrRestored], having filled any shard that lacks the backup. Call
 // [Backup.Verify] first: a cluster that has begun on one backup takes no other.
 func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(Progress)) error {
 	var state model.Restore
@@ -132,11 +134,15 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	})
 	if err != nil {
 		return err
+	} else if err := b.refill(ctx, client, state, report); err != nil {
+		return err
 	} else if state.Finished {
 		return ErrRestored
 	}
 	if !state.Erasing { // or else some of the files may have been erased by now
-		if err := b.send(ctx, client, state.Imported, report); err != nil {
+		if err := b.sendParts(ctx, client, state.Imported, report); err != nil {
+			return err
+		} else if err := b.restoreFiles(ctx, client); err != nil {
 			return err
 		}
 	}
@@ -152,18 +158,29 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	return b.finish(ctx, client, false)
 }
 
-// send gives a cluster the files, and the parts that it has not imported.
-func (b *Backup) send(ctx context.Context, client *admin.Client, imported []int, report func(Progress)) error {
-	err := eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
+// refill gives the backup to the shards that an unsafe recovery has left without it. The file store has outlived those.
+func (b *Backup) refill(ctx context.Context, client *admin.Client, state model.Restore, report func(Progress)) error {
+	if len(state.Lacking) == 0 {
+		return nil
+	} else if err := b.sendParts(ctx, client, state.Imported, report); err != nil {
+		return err
+	}
+	err := persevere(ctx, func() error { return client.FinishRestore(ctx, model.RestoreEnd{Backup: b.ID, Refill: true}) })
+	if err != nil {
+		return err
+	}
+	b.Refilled = state.Lacking
+	return b.forgetAgain(ctx, client)
+}
+
+// sendParts gives a cluster the parts that it has not imported.
+func (b *Backup) sendParts(ctx context.Context, client *admin.Client, imported []int, report func(Progress)) error {
+	return eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
 		if slices.Contains(imported, part) {
 			return nil
 		}
 		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, PartPath(b.parts, part)) })
 	})
-	if err != nil {
-		return err
-	}
-	return b.restoreFiles(ctx, client)
 }
 
 func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool) error {

@@ -76,7 +76,7 @@ func TestARecoveryDoesNotTakeAMissingMountForAnEmptyStore(t *testing.T) {
 			t.Error("the erasures are tried without the store, so they will be late once it is back")
 		}
 		if isLost {
-			must.Do(t, s.AdoptFiles(s.ctx))
+			must.Get(s.AdoptFiles(s.ctx))
 		} else {
 			must.Do(t, os.Rename(store+".away", store))
 		}

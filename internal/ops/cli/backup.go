@@ -86,7 +86,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Check a backup, and fill an empty cluster from it. Start its nodes without --migrations: the backup
 has the catalog. Devices and HTTP callers are told to wait until all is in. If the restore is
 interrupted, run it again, and it goes on from the shards that are missing. A cluster that has
-data, even from this backup, is left as it is, and the command fails.
+data, even from this backup, is left as it is, and the command fails. Only the shards that
+"cluster abandon" has named as lacking the backup are filled again.
 
 DIR may be the directory or the bucket of "backup --follow". Its latest restore point, or the latest
 that had finished by --at, is first copied to $TMPDIR.
@@ -127,6 +128,9 @@ revokes every token but yours, unless you give --keep-tokens.`,
 				return err
 			}
 			err = b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored"))
+			if errors.Is(err, backup.ErrRestored) && len(b.Refilled) > 0 {
+				return reportRefill(cmd, &r, client, b)
+			}
 			var unrepaired error
 			if admin.IsStillRepairing(err) { // all the rest is done, and must be reported
 				unrepaired, err = err, nil
@@ -155,6 +159,26 @@ revokes every token but yours, unless you give --keep-tokens.`,
 		"the old cluster's URL, its file store, one of its data directories, a later backup or a list of erasures, as a `source` of what was revoked or erased since; may be repeated")
 	r.bind(cmd)
 	return cmd
+}
+
+// reportRefill ends a restore that has only filled some shards again, and with them an unsafe recovery.
+func reportRefill(cmd *cobra.Command, r *remote, client *admin.Client, b *backup.Backup) error {
+	cmd.PrintErrf("Filled %s again, with what was acknowledged before %s. Devices send their later edits again when they reconnect.\n"+
+		"Other work there since then is lost, and must be repeated. The other shards are as they were.\n",
+		shardList(b.Refilled), b.Began.UTC().Format(backup.TimeLayout))
+	recovery, err := awaitRecovery(cmd, client, nil)
+	if err != nil {
+		return err
+	}
+	unerased, err := eraseSinceBackup(cmd.Context(), client, b)
+	if err != nil {
+		return err
+	}
+	b.HasAllErased = b.HasAllErased || recovery.Listed
+	if err := reportErasures(cmd, b, unerased); err != nil {
+		return err
+	}
+	return printBackup(r, cmd.OutOrStdout(), "Restored", b)
 }
 
 // askToUndoErasures returns an error unless the operator agrees.

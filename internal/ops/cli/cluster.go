@@ -129,27 +129,20 @@ func membersCommand(
 	return cmd
 }
 
-// directiveCommand completes a command that should start shards which are waiting. It fails if any still has no leader
+// awaitLeaders follows a command that should start shards which are waiting. It fails if any still has no leader
 // when the cluster has stopped acting on it.
-func directiveCommand(
-	r *remote, give func(*admin.Client, context.Context, ...string) error, cmd *cobra.Command,
-) *cobra.Command {
-	return membersCommand(r, func(client *admin.Client, ctx context.Context, addresses ...string) error {
-		if err := give(client, ctx, addresses...); err != nil {
-			return err
-		}
-		var last cluster.Status
-		end := time.Now().Add(cluster.DirectiveLifetime)
-		err := waitUntil(ctx, client, func(status cluster.Status) bool {
-			last = status
-			return allLed(status) || time.Now().After(end)
-		})
-		if err != nil || allLed(last) {
-			return err
-		}
-		printShards(cmd.ErrOrStderr(), last, false)
-		return errors.New("the cluster has acted on the command, but some shards still have no leader")
-	}, cmd)
+func awaitLeaders(cmd *cobra.Command, client *admin.Client) error {
+	var last cluster.Status
+	end := time.Now().Add(cluster.DirectiveLifetime)
+	err := waitUntil(cmd.Context(), client, func(status cluster.Status) bool {
+		last = status
+		return allLed(status) || time.Now().After(end)
+	})
+	if err != nil || allLed(last) {
+		return err
+	}
+	printShards(cmd.ErrOrStderr(), last, false)
+	return errors.New("the cluster has acted on the command, but some shards still have no leader")
 }
 
 func allLed(status cluster.Status) bool {
@@ -212,7 +205,7 @@ func splitAndWait(ctx context.Context, client *admin.Client, shard uint32) error
 }
 
 func newClusterDestroyedCommand(r *remote) *cobra.Command {
-	return directiveCommand(r, (*admin.Client).DeclareDestroyed, &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "destroyed ADDRESS...",
 		Short: "Stop waiting for a node that went down with others, and whose disk is gone",
 		Long: `Start the replicas that are waiting to hear from the nodes named, as if each had come back with an
@@ -220,44 +213,13 @@ empty disk. That counts as one bad disk, so nothing acknowledged is lost and dev
 shard that it would leave with too many bad disks goes on waiting.
 
 Use it only for a node that is not running, and only if the other nodes have their own, current disks.`,
-	})
-}
-
-func newClusterAbandonCommand(r *remote) *cobra.Command {
-	var keepTokens bool
-	abandon := func(client *admin.Client, ctx context.Context, addresses ...string) error {
-		return client.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}, KeepTokens: keepTokens})
 	}
-	cmd := directiveCommand(r, abandon, &cobra.Command{
-		Use:   "abandon [ADDRESS...]",
-		Short: "Stop waiting for data that is gone for good; may lose acknowledged edits",
-		Long: `Start the replicas that are waiting to hear from the nodes named, or for a quorum of disks that
-have been emptied. Acknowledged edits that only those held are lost. Where a quorum of a shard's
-nodes are gone, first start empty nodes at their addresses.
-
-It begins a new epoch, so every device downloads its spaces again. A node that is named may come
-back only with an empty data directory.
-
-Unless the cluster has a file store outside its data directories, nothing can say which tokens were
-revoked or what was erased. Every token but yours is then revoked, and you must repeat the erasures.`,
-	})
-	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "let tokens go on working, even if nothing says which were revoked")
-	cmd.Args = cobra.ArbitraryArgs
-	cmd.PostRun = func(cmd *cobra.Command, _ []string) {
-		if !keepTokens {
-			cmd.PrintErrln("Unless the cluster has a file store outside its data directories, every token but yours is now revoked, " +
-				"and you must repeat any recent erasures.")
+	return membersCommand(r, func(client *admin.Client, ctx context.Context, addresses ...string) error {
+		if err := client.DeclareDestroyed(ctx, addresses...); err != nil {
+			return err
 		}
-	}
-	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged edits may be lost")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if !*accepted {
-			return errors.New("edits that only the lost disks held will be gone. If any of those can " +
-				"be brought back, do that instead; if not, run this again with --accept-data-loss")
-		}
-		return nil
-	}
-	return cmd
+		return awaitLeaders(cmd, client)
+	}, cmd)
 }
 
 func newClusterCertsCommand() *cobra.Command {

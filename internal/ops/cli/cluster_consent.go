@@ -42,10 +42,17 @@ gone for good, or when the store has been lost. Any cluster that owned it can th
 and this one may delete that cluster's files.`,
 		Args: cobra.NoArgs,
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-			if err := client.AdoptFiles(cmd.Context()); err != nil {
+			adopted, err := client.AdoptFiles(cmd.Context())
+			if err != nil {
 				return err
 			}
-			return r.print(cmd.OutOrStdout(), struct{}{}, func() { fmt.Fprintln(cmd.OutOrStdout(), "The file store is this cluster's.") })
+			if adopted.EndedWait {
+				cmd.PrintErrln("The unsafe recovery goes on without the lists in the former store. " + erasuresUnknown)
+			}
+			if adopted.RevokedTokens {
+				cmd.PrintErrln(tokensRevoked)
+			}
+			return r.print(cmd.OutOrStdout(), adopted, func() { fmt.Fprintln(cmd.OutOrStdout(), "The file store is this cluster's.") })
 		}),
 	}
 }

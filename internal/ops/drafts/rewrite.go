@@ -270,7 +270,7 @@ func (k *Keeper) restoreCatalog(ctx context.Context, client *admin.Client) error
 	if err != nil {
 		return err
 	}
-	if err := client.AdoptFiles(ctx); err != nil { // from the cluster that this one replaces
+	if _, err := client.AdoptFiles(ctx); err != nil { // from the cluster that this one replaces
 		return err
 	}
 	// The edits are made again under new keys, so they would count twice if devices sent theirs too.

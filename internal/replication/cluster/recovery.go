@@ -48,6 +48,10 @@ const (
 	directiveRetry = 200 * time.Millisecond
 )
 
+// mustProve is listed among the nodes that a recovery abandons, and is no node's address. Releases 0.2 and 0.3 did not write it, and
+// pass it on unchanged. See [Node.MustProveRecovery].
+const mustProve = "must prove"
+
 // errNewEpoch ends a proposal that was made in ignorance of a recovery.
 var errNewEpoch = errors.New("the cluster's epoch changed while the request waited")
 
@@ -210,7 +214,7 @@ func (n *Node) answerDirective(_ context.Context, w directive) (struct{}, error)
 	if w.Recovery == 0 {
 		n.logger.Warn("the operator says that disks are destroyed", "nodes", w.Destroyed)
 	} else {
-		set := union(w.Earlier, recoveries{w.Recovery: w.Excused})
+		set := union(w.Earlier, recoveries{w.Recovery: append(slices.Clip(w.Excused), mustProve)})
 		if n.directive.Load().conditions().UnsafeRecovery { // two were ordered at once
 			set = union(set, n.recovered())
 		}
@@ -323,6 +327,13 @@ func (n *Node) enterEra(set recoveries) {
 
 // Overridden reports whether Abandon has ever been used on the cluster.
 func (n *Node) Overridden() bool { return n.peers.Era() != 0 }
+
+// MustProveRecovery reports whether the last unsafe recovery keeps the cluster closed until its result is proved. One that an
+// earlier release began has opened at once, and the cluster may have served for months since.
+func (n *Node) MustProveRecovery() bool {
+	set := n.recovered()
+	return slices.Contains(set[set.latest()], mustProve)
+}
 
 // randomID returns a number that is not zero, and that JSON carries exactly.
 func randomID() uint64 { return rand.Uint64N(value.MaxSafeInt) + 1 }

@@ -46,6 +46,8 @@ type Lists struct {
 type Note struct {
 	Lists
 	CompleteSince time.Time `json:"completeSince,omitzero"`
+	// Sealed says that they also have all that the cluster knew of when this note was written.
+	Sealed bool `json:"sealed,omitempty"`
 }
 
 // Notes are those that a file store holds.
@@ -66,6 +68,8 @@ type Restore struct {
 	Finished bool   `json:"finished,omitempty"`
 	// Erasing is that of the last [RestoreEnd].
 	Erasing bool `json:"erasing,omitempty"`
+	// Lacking are the shards that an unsafe recovery has left without the backup. They need every part again, and a [RestoreEnd] with Refill.
+	Lacking []uint32 `json:"lacking,omitempty"`
 }
 
 // StillRepairing is the detail of the answer to a [RestoreEnd] that has done all but an amendment's repairs. It may be sent again.
@@ -81,6 +85,8 @@ type RestoreEnd struct {
 	SetAside     bool       `json:"setAside,omitempty"`
 	LastSetAside SetAside   `json:"lastSetAside,omitzero"`
 	Orders       []SetAside `json:"orders,omitempty"`
+	// Refill only opens the shards that were lacking. No other member but Backup is then read.
+	Refill bool `json:"refill,omitempty"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
 	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.
