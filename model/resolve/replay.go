@@ -57,8 +57,9 @@ func (res *Resolver) spares(how *repairing, slot schema.Slot) bool {
 
 // replayAll returns a record whose whole history has been decided again.
 func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record {
+	orphans := res.orphanConflicts(key.Table, r) // a replay reads no other record
 	isFoundAnew := func(id lens.ConflictID) bool {
-		return id.Kind == lens.Overwrite && (how.ops[id.Lost] || how.ops[id.Won])
+		return id.Kind == lens.Overwrite && (how.ops[id.Lost] || how.ops[id.Won]) && !slices.Contains(orphans, id)
 	}
 	fresh := &Record{Record: r.Record}
 	fresh.Cells, fresh.Conflicts = r.start(), slices.DeleteFunc(slices.Clone(r.Conflicts), func(c lens.Conflict) bool { return isFoundAnew(c.ID()) })

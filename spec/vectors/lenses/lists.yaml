@@ -217,11 +217,34 @@ vectors:
     - v1 creates d/p: {s: x}
     - v2 lists c.l: []
     - v1 lists d: [p]
-  a record may name a parent that comes later:
+    - open conflicts: [v1 s over v1 s]
+    - v1 writes d/p: {c_id: r}
+    - open conflicts: []
+    - v2 reads: {l: [{id: p, s: x}]}
+  a record may name a parent that comes later, and has a conflict until then:
     - v1 creates d/p: {c_id: r2, s: x}
+    - conflicts: [v1 c_id over v1 c_id]
     - v2 lists c.l: []
     - v1 creates c/r2: {}
+    - open conflicts: []
     - v2 lists c.l: [p]
+  it has none if its own edit creates the parent:
+    - v1 edits: [{op: create, collection: d, id: p, set: {c_id: r2}}, {op: create, collection: c, id: r2}]
+    - conflicts: []
+  to take a record out of every list is such a conflict too:
+    - v1 creates d/p: {c_id: r, s: x}
+    - v1 writes d/p: {c_id: r2}
+    - conflicts: [v1 c_id over v1 c_id]
+    - v1 writes d/p: {s: y}
+    - conflicts: []
+    - v1 writes d/p: {c_id: null}
+    - open conflicts: [v1 c_id over v1 c_id]
+  an orphan has no conflict while it is deleted:
+    - v1 creates d/p: {c_id: r2, s: x}
+    - v1 deletes d/p
+    - open conflicts: []
+    - v1 restores d/p
+    - open conflicts: [v1 restore over v1 restore]
   a reader hides children by its own links:
     - v1 creates d/p: {c_id: r}
     - v1 deletes
