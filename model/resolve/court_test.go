@@ -67,14 +67,14 @@ func (c *crew) judge() {
 		// A retried change to a text is in doubt if its author has typed beside it since.
 		isOverWords := slices.ContainsFunc(side, func(c fieldChange) bool { return c.name == "notes" }) &&
 			(court.judges[won.id].mixesWords || lost.user == won.user && lost.key.Seq > won.key.Seq)
-		law(!c.isCalm || court.may[pair] || isOverWords, conflictsAreReal, pair, side)
+		c.needs(!c.isCalm || court.may[pair] || isOverWords, pair, side)
 	}
 	for pair, conflict := range court.hid {
 		lost, won := c.deeds[pair[0]], court.deleteOf(c.deeds[pair[1]])
 		wasSeen := conflict.Lost.Position < conflict.Won.Position && won.screens[lost.id] != nil && won.screens[lost.id].sure[lost.key]
 		keep := c.deeds[pair[1]]
 		isWinner := keep.settle != nil && conflict.Lost.Position < conflict.Won.Position && keep.settle.Conflict.Won == lost.key
-		law(!c.isCalm || !wasSeen && !isWinner, conflictsAreReal, "a delete", pair)
+		c.needs(!c.isCalm || !wasSeen && !isWinner, "a delete", pair)
 	}
 }
 

@@ -71,6 +71,15 @@ type trial struct {
 	bug    func(*story.Space, *lens.Op)
 	server *story.Space
 	told   []string
+	// needless is the history's first needless conflict.
+	needless *brokenLaw
+}
+
+// needs is [law] for a conflict that may be needless. The history goes on, so that such a conflict hides no loss after it.
+func (t *trial) needs(holds bool, detail ...any) {
+	if !holds && t.needless == nil {
+		t.needless = &brokenLaw{conflictsAreReal, fmt.Sprintln(detail...)}
+	}
 }
 
 func (t *trial) tell(format string, args ...any) {
@@ -106,7 +115,7 @@ func try(t *trial, play func(*trial)) (broken *brokenLaw) {
 	}()
 	t.dice = newDice(t.seed)
 	play(t)
-	return nil
+	return t.needless
 }
 
 // holdTo plays some histories, and reports the shortest that breaks each law.

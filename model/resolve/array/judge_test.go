@@ -116,6 +116,8 @@ type judge struct {
 	isCalm bool
 	// hasExpired says that the retention has passed at least once.
 	hasExpired bool
+	// needless are the conflicts that have had no grounds. They fail a history only at its end, so that they hide no loss.
+	needless []string
 
 	events  []*event
 	made    changes
@@ -353,7 +355,10 @@ func (t *trial) checkConflicts() {
 	for _, c := range opened {
 		t.count("conflicts: " + kindNames[c.Kind])
 		isAboutRecord := c.Item == "" && (c.Kind == lens.Hidden || len(c.Lost.Sets) > 0 && (c.Lost.Sets[0].Slot == t.hours || c.Lost.Sets[0].Slot == lens.DeletedSlot))
-		law(!t.isCalm || t.isWrong || isAboutRecord || c.Kind == lens.Hidden && t.overrulers[c.Won.Op] || t.may[[2]lens.OpKey{c.Lost.Op, c.Won.Op}], "a conflict is needless", kindNames[c.Kind], c.Item, c.Lost.Op, c.Won.Op)
+		hasGrounds := isAboutRecord || c.Kind == lens.Hidden && t.overrulers[c.Won.Op] || t.may[[2]lens.OpKey{c.Lost.Op, c.Won.Op}]
+		if t.isCalm && !t.isWrong && !hasGrounds {
+			t.needless = append(t.needless, fmt.Sprint(kindNames[c.Kind], " ", c.Item, c.Lost.Op, c.Won.Op))
+		}
 	}
 }
 

@@ -177,6 +177,7 @@ func play(t *testing.T, seed uint64, counts map[string]int) (broken any) {
 		a.do(p)
 	}
 	r.settle()
+	law(len(r.needless) == 0, "a conflict is needless", r.needless)
 	return nil
 }
 
