@@ -56,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749, 1440, 4248, 43860, 68779} {
+	for _, seed := range []int{414, 507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749, 1440, 4248, 43860, 68779} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -71,6 +71,28 @@ func TestASideEffectGivesNoClaimOnAColleaguesValue(t *testing.T) {
 	}
 }
 
+// Bo and Ana each remove a word and a member, and her whole copy then brings them back. Only the last remover was once told.
+func TestAWholeCopyThatBringsAPieceBackTellsEachOfItsRemovers(t *testing.T) {
+	for name, sides := range map[string][2]any{"notes": {"valve old", "valve"}, "crew": {[]any{"Ed"}, []any{}}} {
+		with, without := values{name: sides[0]}, values{name: sides[1]}
+		inAnyOrder(t, name, func(h *lostHistory) {
+			saveKnowingly(h.cy, "j", with)
+			saveKnowingly(h.cy, "j", without) // this removal is over, so Cy is not told
+			saveKnowingly(h.cy, "j", with)
+			h.ana.Sync()
+			saveKnowingly(h.bo, "j", without)
+			must.Get(h.ana.Edit(1, update("jobs", "j", without), false))
+			h.ana.Sync()
+			must.Get(h.ana.Edit(1, update("jobs", "j", with), true))
+			h.ana.Sync()
+		}, func(t *testing.T, before, after []string) {
+			if want := []string{"bo 1 lost to ana"}; !slices.Equal(before, want) || !slices.Contains(after, want[0]) {
+				t.Errorf("the conflicts are %q, and were %q", after, before)
+			}
+		})
+	}
+}
+
 // These are expected to fail. docs/known-issues.md describes them.
 func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 	for _, known := range []struct {
@@ -78,7 +100,7 @@ func TestKnownHistoriesStillBreakTheirLaws(t *testing.T) {
 		seed int
 		law  string
 	}{
-		{playLifecycle, 3872, conflictsAreReal}, {playLifecycle, 4888, conflictsAreReal}, {playLifecycle, 414, lateIsTold},
+		{playLifecycle, 3872, conflictsAreReal}, {playLifecycle, 4888, conflictsAreReal},
 		{playLifecycle, 5322, valuesAreRight},
 	} {
 		if broken := try(&trial{seed: known.seed}, known.play); broken == nil || broken.law != known.law {

@@ -109,7 +109,7 @@ func (b Book) allRemovals() (removals []removal) {
 	return removals
 }
 
-// A replacement says where a slot last ceased to hold a value.
+// A replacement says where a slot last ceased to hold a value, a word or a member.
 type replacement struct{ hash, position uint64 }
 
 func (r replacement) key() uint64 { return r.hash }

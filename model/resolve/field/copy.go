@@ -51,10 +51,27 @@ func (r *resolution) findReturns(losses []pieceLoss) []pieceLoss {
 		}
 		added, _ := difference(c)
 		for _, piece := range added {
-			if gone, ok := r.book.removed.last(hashOf(r.slots[c.slot].ID, piece)); ok && gone.by.IsColleague(r.w.By) && !r.before.has(c.slot, piece) {
-				losses = addPieceLoss(losses, gone.by, c.slot, []string{piece})
+			for _, remover := range r.standingRemovers(c.slot, piece) {
+				if remover.IsColleague(r.w.By) {
+					losses = addPieceLoss(losses, remover, c.slot, []string{piece})
+				}
 			}
 		}
 	}
 	return losses
+}
+
+// standingRemovers returns the ops by whose wish a slot lacks a piece: the one that took it out, and those that have removed it again.
+func (r *resolution) standingRemovers(slot int, piece string) (removers []*Actor) {
+	hash := hashOf(r.slots[slot].ID, piece)
+	if r.before.has(slot, piece) {
+		return nil
+	}
+	since, _ := r.book.replaced.last(hash) // it is zero if the piece has yet to return from a restore, and then every removal counts
+	for _, gone := range r.book.lastRemovals(hash) {
+		if gone.by.Position >= since.position {
+			removers = append(removers, gone.by)
+		}
+	}
+	return removers
 }

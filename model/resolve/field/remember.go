@@ -137,6 +137,9 @@ func (r *resolution) claimPieces(c change) {
 			}
 		}
 		r.book.removed.add(gone)
+		if r.before.has(c.slot, piece) {
+			r.book.replaced.add(replacement{gone.hash, r.w.By.Position})
+		}
 	}
 	if c.rule == schema.MergeText {
 		r.claimWords(c.slot, added)
