@@ -82,7 +82,7 @@ func (r *Record) oldest(kind entryKind) uint64 {
 // dropHistory drops the steps up to a position, and all that was derived.
 func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) {
 	res.prune(table, r)
-	start, resolved := r.start(), []Use(nil)
+	start, resolved, imported := r.start(), []Use(nil), r.importedCells(res.t, table, position)
 	add := func(slot schema.Slot, revision uint64) bool {
 		if u := (Use{slot, revision}); !slices.Contains(resolved, u) {
 			resolved = append(resolved, u)
@@ -94,7 +94,7 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 	r.StartedForGood(res.t)(add)
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
-			return e.kind != outlivedEntry && e.kind != trimmedEntry
+			return e.kind != outlivedEntry && e.kind != trimmedEntry && !e.keepsImports()
 		}
 		for _, slot := range res.resolvedSlots(e, start) {
 			if s := res.t.Slot(slot); s != nil && len(s.Field()) > 1 {
@@ -111,6 +111,7 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != "" || len(settled) > 0 || e.isLosingDelete(r)
 	})
 	r.outlive(resolved)
+	r.keepImports(imported, start)
 	r.startWith(start)
 }
 

@@ -1,0 +1,57 @@
+package resolve_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+)
+
+func TestWhatImportsWroteOutlastsTheHistoryButNoErasure(t *testing.T) {
+	holdTo(t, 24, func(t *trial) {
+		var player story.Player
+		importer := ""
+		for _, step := range hostileHistory(t) {
+			if importer == "" {
+				importer = step.Author
+			}
+			if step.Author != "" && step.Author == importer {
+				step.Author = lens.ImportPrefix + step.Author
+			}
+			must.Get(player.Do(step))
+		}
+		s, res := player.Space, player.Space.Resolver()
+		for _, key := range s.Keys() {
+			r := reopen(res, key.Table, s.Record(key.Table, key.ID))
+			imported := func() *lens.Record {
+				record, _ := resolve.Imported(res.Translator(), key.Table, r)
+				return record.Clone()
+			}
+			before := imported()
+			law(!slices.ContainsFunc(before.Cells, func(c lens.Cell) bool { return !c.IsImport() }), "only imports write a base", key)
+
+			head := int(s.Head().Position)
+			for i, position := range []int{t.IntN(head), t.IntN(head), head} {
+				[]func(schema.Slot, *resolve.Record, uint64) bool{res.Trim, res.Expire, res.Expire}[i](key.Table, r, uint64(position))
+				r = reopen(res, key.Table, r)
+				law(sameViews(res, key, imported(), before), "expiry changes no base", key, story.Show(imported()), story.Show(before))
+			}
+
+			var erased []schema.Slot
+			for _, slot := range pick(t.dice, res.Translator().Slots(key.Table)...).Field() {
+				erased = append(erased, slot.ID)
+			}
+			res.EraseSlots(key.Table, r, erased)
+			r = reopen(res, key.Table, r)
+			before.Cells = slices.DeleteFunc(before.Cells, func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })
+			law(sameViews(res, key, imported(), before), "erasure takes just its field out of a base", key)
+			for set := range r.Sets {
+				law(!slices.Contains(erased, set.Slot), "an erased field leaves the ledger", key, set)
+			}
+		}
+	})
+}
