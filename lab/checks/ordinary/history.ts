@@ -84,6 +84,8 @@ export interface Save {
   actions: Action[];
   /** It could not be told from a stale copy of the whole record. */
   whole?: boolean;
+  /** Its version cannot show photos. */
+  blind?: boolean;
   /** The lists that were one value when it was made, since no version had extracted them. */
   plain?: List[];
   /** The items that the product has to guess, because a copy with no key changed their wording. */
@@ -167,6 +169,8 @@ export type Event =
   | Sync
   | Keep
   | { type: "retry"; user: string; save: number }
+  /** A user hides a conflict on her device. That outlasts a restore. */
+  | { type: "dismiss"; user: string; conflict: ShownConflict }
   | { type: "move-job"; job: string; refusal?: string }
   /** The dispatcher has granted or withdrawn a permit. */
   | { type: "permit"; job: string }

@@ -6,7 +6,7 @@ import fs from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
 import { parseArgs } from "node:util";
 import { findProduct } from "../../harness/product.js";
-import { GUESSES } from "./judge/findings.ts";
+import { ERRORS, NUISANCES } from "./judge/findings.ts";
 import { combine, failures, judgeSeason, summary, type Result } from "./report.ts";
 import type { Season } from "./season.ts";
 import { SWITCHES, switches } from "./switches.ts";
@@ -122,7 +122,8 @@ async function main(): Promise<boolean> {
       .filter((finding) => finding.kind === kind)
       .map(({ trace }) => `${trace}\n`);
     fs.writeFileSync(`${out}/${kind}.txt`, all.join("\n"));
-    if (!(kind in GUESSES)) for (const trace of all.slice(0, traces)) console.log(trace);
+    if (kind in ERRORS || kind in NUISANCES)
+      for (const trace of all.slice(0, traces)) console.log(trace);
   }
   console.log(`The traces, histories and logs are in ${out}\n`);
   if (finished.length > 0) console.log(summary(result));

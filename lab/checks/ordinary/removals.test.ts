@@ -213,3 +213,28 @@ test("a client may refuse to keep a move only while its jobs are in different sp
   story([move, { ...move, job: "job2" }], [stray.key]).finds("keep");
   story([{ type: "backup" }, move, { type: "restore" }], [stray.key]).finds("keep");
 });
+
+test("to remove a photo that one cannot see must be a conflict, and is counted apart", () => {
+  const hidden = conflict("ana", "bo", "checks", { kind: "delete", markers: ["k2", "k4"] });
+  const shot = { checks: [item("k2", { photo: "k4" }), item("k3")] };
+  const story = (removed: string, blind: boolean) =>
+    new Story()
+      .save("ana", [onItem("photo", "k2", "photo", "k4")])
+      .sync("ana", shot)
+      .sync("bo")
+      .save("bo", [remove(removed)], { blind })
+      .sync("bo", { checks: shot.checks.filter(({ fields }) => fields.text !== removed) });
+  const kept = () =>
+    story("k2", true)
+      .sync("ana", {}, told(hidden))
+      .add({ type: "keep", user: "ana", side: "lost", conflicts: [hidden] });
+  kept().sync("ana", shot).finds("blind-removal");
+  kept()
+    .sync("ana", { checks: [item("k2", { photo: null }), item("k3")] })
+    .finds("blind-removal", "keep");
+  kept().sync("ana").finds("blind-removal", "keep");
+  story("k2", true).sync("ana").finds("loss");
+  story("k2", false).sync("ana").finds();
+  story("k2", false).sync("ana", {}, told(hidden)).finds("needless-conflict");
+  story("k3", true).sync("ana", {}, told(hidden)).finds("needless-conflict");
+});

@@ -7,6 +7,7 @@ import {
   noActivity,
   NUISANCES,
   NUISANCES_ALLOWED_PER_10_000,
+  REMOVALS,
 } from "./judge/findings.ts";
 import type { Activity, Kind } from "./judge/findings.ts";
 import { judge } from "./judge/judge.ts";
@@ -74,5 +75,8 @@ export function summary(result: Result): string {
     "",
     "Apart, for copies of items that have no key:",
     ...rows(GUESSES),
+    "",
+    "Apart, for removals of items with hidden values:",
+    ...rows(REMOVALS),
   ].join("\n");
 }

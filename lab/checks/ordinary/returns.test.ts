@@ -109,3 +109,48 @@ test("a keep in a deleted job may not undo a removal that is later than its conf
     .sync("ana");
   reveal(s, "k2", "k3", "k4").sync("bo").finds("untold");
 });
+
+test("a conflict that was dismissed before a restore need not be listed when it opens again", () => {
+  const lost = conflict("ana", "bo", "status", { markers: ["k4"] });
+  const restored = (isDismissed: boolean) => {
+    const story = new Story()
+      .add({ type: "backup" })
+      .save("ana", [status("k4")])
+      .save("bo", [status("k5")])
+      .sync("ana", { status: "k4" })
+      .sync("bo", { status: "k5" })
+      .sync("ana", {}, told(lost));
+    if (isDismissed) story.add({ type: "dismiss", user: "ana", conflict: lost });
+    // Bo's edit is held at first, so Ana's value is back on show.
+    const rejected = [{ save: 2, code: "rule_refused", reason: "" }];
+    return story
+      .add({ type: "restore" })
+      .sync("ana", { status: "k4" }, { recovering: true })
+      .sync("bo", {}, { recovering: true, rejected })
+      .sync("ana");
+  };
+  restored(true).sync("ana", { status: "k5" }).finds();
+  restored(false).sync("ana", { status: "k5" }).finds("loss");
+  // Her dismissal says nothing of a loss to later work.
+  restored(true)
+    .save("cy", [status("k6")])
+    .sync("cy", { status: "k6" })
+    .sync("ana")
+    .finds("loss");
+});
+
+test("an amendment may undo a keep if its conflict is listed again", () => {
+  const lost = conflict("ana", "bo", "status");
+  const undone = () =>
+    new Story()
+      .save("ana", [status("k4")])
+      .save("bo", [status("k5")])
+      .sync("ana", { status: "k4" })
+      .sync("bo", { status: "k5" })
+      .sync("ana", {}, told(lost))
+      .add(keep("ana", lost))
+      .sync("ana", { status: "k4" })
+      .sync("cy", { status: "k5" });
+  undone().sync("ana", {}, told(lost)).finds();
+  undone().sync("ana").finds("loss");
+});

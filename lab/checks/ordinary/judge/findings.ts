@@ -24,9 +24,14 @@ export const GUESSES = {
   "guess-conflict": "conflicts that only a guess explains",
 };
 
+/** No product can know whether a removal is a cut. These are the conflicts that only that explains, and most were not needed. */
+export const REMOVALS = {
+  "blind-removal": "conflicts over a photo that its remover cannot see",
+};
+
 export const NUISANCES_ALLOWED_PER_10_000 = 10;
 
-export type Kind = keyof typeof ERRORS | keyof typeof NUISANCES | keyof typeof GUESSES;
+export type Kind = keyof (typeof ERRORS & typeof NUISANCES & typeof GUESSES & typeof REMOVALS);
 
 export interface Finding {
   kind: Kind;

@@ -2,7 +2,13 @@
 
 import { DISPATCHER, fact, type ShownConflict, type Sync } from "../history.ts";
 import { areUnaware, changesList, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
-import { reversesNeighbours, type Delivery, type Entry, type Ledger } from "./ledger.ts";
+import {
+  removesUnshown,
+  reversesNeighbours,
+  type Delivery,
+  type Entry,
+  type Ledger,
+} from "./ledger.ts";
 
 const takesItemAway = ({ verb, value }: Entry) => verb === "move-item" || value === null;
 
@@ -83,6 +89,20 @@ export function followsGuess(conflict: ShownConflict, ledger: Ledger): boolean {
       entry.delivery.save.guessed?.includes(entry.item ?? "") &&
       ledger.concerns(conflict, entry),
   );
+}
+
+/** Reports whether a conflict's winner has removed an item with the loser's photo after step `since`, and could not see that. */
+export function followsBlindRemoval(
+  conflict: ShownConflict,
+  since: number,
+  ledger: Ledger,
+): boolean {
+  const isOf = (user?: string) => (entry: Entry) =>
+    entry.user === user && mayBeApplied(entry) && ledger.concerns(conflict, entry);
+  const photos = ledger.entries.filter(isOf(conflict.lost)).filter((e) => !ledger.isReplaced(e));
+  return ledger.entries
+    .filter(isOf(conflict.won))
+    .some((own) => own.delivery.step > since && photos.some((photo) => removesUnshown(own, photo)));
 }
 
 /** After a restore, an edit may come back before the permit, the record or the conflict that it needs. */

@@ -3,7 +3,8 @@
 import { DISPATCHER } from "../history.ts";
 import type { Action, Event, Keep, Save, ShownConflict, Sync } from "../history.ts";
 import { ERRORS, noActivity, type Activity, type Finding, type Kind } from "./findings.ts";
-import { followsGuess, hasGrounds, isRightlyRejected, type Rejection } from "./grounds.ts";
+import { followsBlindRemoval, followsGuess, hasGrounds } from "./grounds.ts";
+import { isRightlyRejected, type Rejection } from "./grounds.ts";
 import { HiddenKeep } from "./hidden-keeps.ts";
 import { meantByKeep } from "./keeps.ts";
 import { isApplied, Ledger, mayBeApplied, type Delivery } from "./ledger.ts";
@@ -68,6 +69,8 @@ class Judge {
       case "keep":
         this.person(event.user).keep = event;
         return this.losses.keep(event, this.away);
+      case "dismiss":
+        return this.losses.dismiss(event.user, event.conflict);
       case "sync":
         return this.sync(event);
       case "move-job":
@@ -133,7 +136,7 @@ class Judge {
       if (delivery.save.unrepeatable)
         Object.assign(delivery, { state: "uncertain", hasFailed: true });
     }
-    this.losses.restore();
+    this.losses.restore(this.step);
   }
 
   private sync(sync: Sync): void {
@@ -147,8 +150,8 @@ class Judge {
 
     const screen = new Screen(sync.jobs, this.ledger);
     if (person.keep) this.settle(person.keep, person, screen);
-    // A restore can open again a conflict that she has settled. To be shown that is news to her.
-    for (const key of sync.recovering ? person.notices.keys() : []) {
+    // A restore or an amendment can open again a conflict that she has settled. To be shown that is news to her.
+    for (const key of person.notices.keys()) {
       if (!person.open?.includes(key)) person.notices.delete(key);
     }
     person.open = sync.conflicts.map(({ key }) => key);
@@ -253,8 +256,11 @@ class Judge {
     const since = this.firstSince.get(mayHaveMoved || lacksJob ? twin : own)!;
     const isReplayed = this.step === this.recoveryStep || lastSync <= this.recoveryStep;
     if (isReplayed || hasGrounds(conflict, since, this.ledger)) return notice;
+    const otherwise = followsBlindRemoval(conflict, since, this.ledger)
+      ? "blind-removal"
+      : "needless-conflict";
     this.findings.push({
-      kind: followsGuess(conflict, this.ledger) ? "guess-conflict" : "needless-conflict",
+      kind: followsGuess(conflict, this.ledger) ? "guess-conflict" : otherwise,
       step: this.step,
       job: job ?? "",
       topic,

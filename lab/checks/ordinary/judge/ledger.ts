@@ -41,6 +41,13 @@ export function knew(later: Entry, earlier: Entry): boolean {
   return mayBeApplied(earlier) && earlier.delivery.step <= later.delivery.save.seen;
 }
 
+/** Reports whether an action removes the item of a photo, in a version that cannot show that. */
+export const removesUnshown = ({ verb, item, delivery }: Entry, photo: Entry) =>
+  verb === "remove" &&
+  delivery.save.blind === true &&
+  photo.verb === "photo" &&
+  photo.item === item;
+
 export const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, b) && !knew(b, a);
 
 /** Reports whether an order has reversed the two items between which an action put its own. No place is between them then. */

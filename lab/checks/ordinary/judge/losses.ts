@@ -5,7 +5,7 @@ import { DISPATCHER, fact, YES, type Keep, type ShownConflict } from "../history
 import type { Kind } from "./findings.ts";
 import { hasHolder, isInSight } from "./keeps.ts";
 import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
-import { reversesNeighbours, type Entry, type Ledger } from "./ledger.ts";
+import { removesUnshown, reversesNeighbours, type Entry, type Ledger } from "./ledger.ts";
 import type { Screen } from "./screen.ts";
 
 /** A conflict as one user has been shown it. */
@@ -53,6 +53,8 @@ export class Losses {
   private readonly replayed = new Set<Entry>();
   /** The removals that their authors have been told did not count, and have not asked for again. */
   private readonly forgone = new Set<Entry>();
+  /** The conflicts that their losers have dismissed, each with the step of the first restore since. */
+  private readonly dismissals: { conflict: ShownConflict; restored?: number }[] = [];
 
   constructor(
     private readonly ledger: Ledger,
@@ -136,7 +138,12 @@ export class Losses {
     }
   }
 
-  restore(): void {
+  dismiss(user: string, conflict: ShownConflict): void {
+    if (conflict.lost === user) this.dismissals.push({ conflict });
+  }
+
+  restore(step: number): void {
+    for (const dismissal of this.dismissals) dismissal.restored ??= step;
     for (const entry of this.ledger.entries) this.replayed.add(entry);
     for (const loss of this.losses.values()) {
       if (loss.state === "untold") loss.isReplayed = true;
@@ -197,7 +204,7 @@ export class Losses {
       (notice.step >= entry.delivery.step && holds(notice, entry));
     loss.keys = own.filter(isAbout).map((notice) => notice.key);
     loss.state = loss.keys.length > 0 && !loss.isReplayed ? "told" : "closed";
-    if (loss.keys.length > 0 || !isApplied(entry)) return;
+    if (loss.keys.length > 0 || !isApplied(entry) || this.wasDismissed(entry)) return;
 
     // She does not miss what she has herself replaced or removed meanwhile.
     const ownLater = [
@@ -222,6 +229,19 @@ export class Losses {
     // The conflict that a loss brings is shown to the device whose sync caused it.
     const isKnown = heard.some((notice) => notice.step <= loss.step);
     this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
+  }
+
+  /** Reports whether an action has only lost again after a restore, in a conflict that its author had dismissed before that. */
+  private wasDismissed(entry: Entry): boolean {
+    const near = this.ledger.on(entry.item ?? entry.fact).filter(mayBeApplied);
+    return this.dismissals.some(
+      ({ conflict, restored }) =>
+        restored !== undefined &&
+        conflict.lost === entry.user &&
+        this.ledger.concerns(conflict, entry) &&
+        holds(conflict, entry) &&
+        near.every(({ delivery }) => delivery.step <= restored),
+    );
   }
 
   /**
@@ -294,12 +314,14 @@ export class Losses {
     );
   }
 
-  /** Reports whether the action's item or job is gone, by the wish of somebody who knew of the action. */
+  /** Reports whether the action's item or job is gone, by the wish of somebody who knew of the action and could see it. */
   private wentWithItsHolder(entry: Entry, screen: Screen): boolean {
     const { item } = entry;
     if (item ? screen.holderOf(item) : screen.hasJob(entry.job)) return false;
     const isWish = (other: Entry) =>
-      mayBeApplied(other) && (knew(other, entry) || this.ledger.formShowed(other, entry));
+      mayBeApplied(other) &&
+      !removesUnshown(other, entry) &&
+      (knew(other, entry) || this.ledger.formShowed(other, entry));
     const departures = item ? this.ledger.on(fact.holder(item)) : [];
     return (
       departures.some(

@@ -1,11 +1,11 @@
 // Tells the story of a finding: the actions on its item or field, in the order in which things happened.
 
 import type { Action, Event, Save, ShownConflict, Sync } from "../history.ts";
-import { ERRORS, GUESSES, NUISANCES, type Finding } from "./findings.ts";
+import { ERRORS, GUESSES, NUISANCES, REMOVALS, type Finding } from "./findings.ts";
 
 /** A trace has every line about the finding's items, and this many of the last lines about their field. */
 const RECENT = 14;
-const NAMES = { ...ERRORS, ...NUISANCES, ...GUESSES };
+const NAMES = { ...ERRORS, ...NUISANCES, ...GUESSES, ...REMOVALS };
 
 export function trace(finding: Finding, history: readonly Event[], where: string): string {
   const { kind, job, topic, step, expected, read } = finding;
@@ -46,6 +46,8 @@ class Story {
       this.say(`${event.user} retries #${save.id}`, [save]);
     } else if (event.type === "keep" && event.conflicts.some(this.isNear)) {
       this.say(`${event.user} keeps "${event.side}" where ${this.sides(event.conflicts)}`);
+    } else if (event.type === "dismiss" && this.isNear(event.conflict)) {
+      this.say(`${event.user} dismisses that ${this.sides([event.conflict])}`);
     } else if (event.type === "move-job" && event.job === job && !event.refusal) {
       this.say(`${job} moves to the other space`);
     } else if (event.type === "permit" && event.job === job) {

@@ -7,7 +7,7 @@ import { LISTS, VERBS } from "../history.ts";
 import type { Event, List, Save, ShownConflict, Verb } from "../history.ts";
 import { STYLES, SWITCHES, type IsOn } from "../switches.ts";
 import { Composer, type Markers } from "./compose.ts";
-import { EXTRACTED_IN, pagesOf, shownConflict, shownJob, type Page } from "./screen.ts";
+import { EXTRACTED_IN, pagesOf, PHOTOS_IN, shownConflict, shownJob, type Page } from "./screen.ts";
 
 /** What the members of a crew share. */
 export interface Site {
@@ -167,6 +167,7 @@ export class Member {
       seen,
       actions,
       whole: style === "copy",
+      blind: this.version < PHOTOS_IN,
       // The version that extracts `steps` is rolled back, so they are never sure to merge.
       plain: LISTS.filter((list) => list === "steps" || newest < EXTRACTED_IN[list]),
       guessed:
@@ -238,10 +239,9 @@ export class Member {
   }
 
   private async dismiss(conflicts: ShownConflict[]): Promise<void> {
-    for (const { key, job, topic, lost, won } of conflicts) {
-      await this.device.dismissConflict(key);
-      const text = `${this.user} dismisses that ${lost} lost ${topic ?? "something"} to ${won}`;
-      this.site.history.push({ type: "notice", job, user: this.user, text });
+    for (const conflict of conflicts) {
+      await this.device.dismissConflict(conflict.key);
+      this.site.history.push({ type: "dismiss", user: this.user, conflict });
     }
   }
 }

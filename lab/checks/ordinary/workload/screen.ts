@@ -6,6 +6,8 @@ import type { List, ShownConflict, ShownItem, ShownJob, Topic } from "../history
 
 /** The version that makes each list a collection. */
 export const EXTRACTED_IN: Record<List, number> = { parts: 2, checks: 3, steps: 5 };
+/** The first version that shows photos. */
+export const PHOTOS_IN = 3;
 export const ADDRESS_PARTS = ["street", "city", "postcode"];
 
 export function collectionsOf(version: number): string[] {
