@@ -1,5 +1,7 @@
 # An item that one save cut and the next pasted lost its photo in silence
 
+**This fix has been replaced.** [Every removal of a hidden value is now a conflict](../removals-of-hidden-values.md), which also covers the cases that are called impossible or left out below.
+
 **Found by** a review of the fixes to forms.
 
 **How it showed.** Ana's version shows no photos. One save took Seal out of `due`, and the next put it in `done`. Nobody was told that Bo's photo had gone. The same happened between two sections or two jobs, to a list's entry that came back without its id, and to an item that came back after a week or 64 ops.
@@ -10,7 +12,7 @@
 
 One case cannot be fixed. `update(id, { due: [], done: [{ text: "Vent" }] })` may drag a copy of Seal and wholly reword it, or may remove Seal and add another check. The calls, the objects and the earlier state are the same, so no device or server can tell. To report it would make a conflict of every removal beside an addition. The removal is one that the user made and saw.
 
-A cut that is followed by a paste in another record [is still open](../../lab/bugs/copies-of-unknown-age.test.js). An extra op on the first record was tried, and an independent test showed that record's rule, or its move, refusing the user's whole edit. An edit of its own was not tried. The same goes for [a list's entry that is pasted in another field](save-is-refused-for-a-locked-field-that-it-never-touched.md).
+A cut that is followed by a paste in another record stayed open. An extra op on the first record was tried, and an independent test showed that record's rule, or its move, refusing the user's whole edit. An edit of its own was not tried. The same goes for [a list's entry that is pasted in another field](save-is-refused-for-a-locked-field-that-it-never-touched.md).
 
 Not covered, by reasoning: a map's member that one save removes and the next adds under another key, and programs over HTTP.
 

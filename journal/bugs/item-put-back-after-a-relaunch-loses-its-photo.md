@@ -1,5 +1,7 @@
 # An item that was removed and put back after a relaunch lost its photo in silence
 
+**This fix has been replaced.** [The removal itself is now the conflict](../removals-of-hidden-values.md).
+
 **Found by** a review of the fixes to forms, and again by the random test of saves.
 
 **How it showed.** Ana's version shows no photos. She removed Seal, relaunched, and added it again. The photo was gone. The random test showed the same within one launch, if a copy came back in another place or through a draft.

@@ -9,8 +9,8 @@ In a reduced story on a real node, the server opens the conflict again, and her 
 
 **Fix.** The product needs none. We first suspected the server, and weighed having devices forget their dismissals at a restore, which would list every old conflict again.
 
-The judge is unchanged, so it could raise this false alarm again, and its trace would then show the dismissal. Seven more runs of the season had no such finding. In the one that we read to its end, the retry was not applied again, since its permit did not return. We do not know why the first run differed.
+The judge now keeps dismissals across a restore, and excuses such a loss only if nobody has worked on the value since. Seven more runs of the season had no such finding. In the one that we read to its end, the retry was not applied again, since its permit did not return. We do not know why the first run differed.
 
-**Test.** `lab/bugs/held-after-a-restore.test.js` has the story with and without the dismissal. It passed from the start.
+**Test.** `lab/bugs/held-after-a-restore.test.js` has the story with and without the dismissal. It passed from the start. `lab/checks/ordinary/returns.test.ts` tests the judge.
 
 **Cost.** None.
