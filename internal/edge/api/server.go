@@ -213,7 +213,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/feed", operator, s.opened(s.feed)},
 		{get, "/v1/admin/export", operator, s.opened(s.export)},
 		{get, "/v1/admin/backup", operator, s.formed(s.backupInfo)},
-		{get, "/v1/admin/backup/{shard}", operator, s.formed(s.backupShard)},
+		{get, "/v1/admin/backup/{shard}", operator, s.opened(s.backupShard)},
 		{post, "/v1/admin/moves/hold", operator, s.formed(s.holdMoves)},
 		{get, "/v1/admin/restore/lists", operator, s.restoreLists},
 		{post, "/v1/admin/restore/begin", operator, s.formed(s.beginRestore)},

@@ -106,7 +106,7 @@ func (s *site) serves(spaces []string, records func(space string) int) {
 
 func (s *site) isClosed() {
 	s.t.Helper()
-	for _, path := range []string{"/v1/spaces/" + crew + "/records/inspections?version=1", "/v1/admin/export?version=1"} {
+	for _, path := range []string{"/v1/spaces/" + crew + "/records/inspections?version=1", "/v1/admin/export?version=1", "/v1/admin/backup/0"} {
 		if _, err := admin.Get[any](s.ctx, admin.New(s.URLs[0], s.Token), path); !admin.Is(err, model.Unavailable) {
 			s.t.Fatalf("%s gives %v", path, err)
 		}
@@ -224,4 +224,19 @@ func TestEditsStayAsideInAShardThatIsFilledAgain(t *testing.T) {
 	s.abandon(false, "To refill from backup")
 	s.run(true, "Filled shard 0 again", "restore", dir)
 	s.setsAside(s.tablet(clones(storages, 0)[0]), "Dover")
+}
+
+// The shards had been repaired while they were empty.
+func TestARestoreIntoAnAbandonedClusterRepairsItsMoves(t *testing.T) {
+	t.Parallel()
+	spaces := oneOnEachShard(2, "crew")
+	old := start(t, local.Config{Shards: 2, Migrations: migrations})
+	old.write(spaces[0], "office", edit(1, "create", "x", fields{"title": "Pump", "photos": []any{fields{"url": "u"}}}))
+	before := old.backUpTo()
+	must.Get(old.Move(old.ctx, spaces[0], "inspections", "x", 1, spaces[1]))
+	s := start(t, local.Config{Shards: 1})
+	s.abandon(true, "No space was found in shard 0")
+	s.restoreTorn(before, old.backUpTo())
+	s.write(spaces[0], "ana", edit(1, "update", "x", fields{"notes": "late"}))
+	s.hasJobOnlyIn(spaces[1], spaces, "Pump")
 }
