@@ -11,3 +11,5 @@
 **Test.** `TestDamageThatWasMadeOfflineStaysAsideWhenAnOlderBackupIsRestored` in `internal/ops/backup/lasting_test.go`, which failed without the fix.
 
 **Cost.** `restore --set-aside` reads the backup once more, and an order takes 26 bytes for each space. A cluster's orders have room for about 40,000 spaces in all. Beyond that, and for an order of release 0.2, the date alone still decides. By reasoning, an edit that had followed its record to another space is compared with the wrong log, and can be set aside needlessly.
+
+**Since release 0.4,** [an order covers whole epochs](../set-aside-covers-whole-epochs.md). This fix is deleted, damage cannot return, and the tests demand that the good edits are handed back.

@@ -8,6 +8,6 @@
 
 **Fix.** None is possible. A history with the erasure and one without it [leave the same backup](../outliving-a-restore.md#what-no-design-can-do), so a restore does the same in both. The command says up to what time its list is complete, and at a terminal it asks first.
 
-**Test.** It is in [known_test.go](../../internal/ops/backup/known_test.go), and is expected to fail.
+**Test.** [only_backup_test.go](../../internal/ops/backup/only_backup_test.go) checks what the command says.
 
 **Cost.** None so far.

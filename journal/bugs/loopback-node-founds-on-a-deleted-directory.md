@@ -10,6 +10,8 @@
 
 So the only fix is that no node founds a cluster unasked, which a release that may break those scripts can do. [Three other designs](empty-disk-behind-a-proxy-founds-a-cluster.md) were weighed.
 
-**Test.** It is in [settings_known_test.go](../../internal/ops/cli/settings_known_test.go), and is expected to fail.
+Release 0.4 [refuses if the file store shows an earlier cluster](../former-stores-and-founding.md#founding-a-cluster-unasked), and otherwise warns that it has founded one.
+
+**Test.** It is in [found.txtar](../../internal/ops/cli/testdata/found.txtar).
 
 **Cost.** None so far.

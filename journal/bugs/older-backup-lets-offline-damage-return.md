@@ -11,3 +11,5 @@
 **Test.** It is in [lasting_test.go](../../internal/ops/backup/lasting_test.go).
 
 **Cost.** None so far.
+
+**Since release 0.4,** [an order covers whole epochs](../set-aside-covers-whole-epochs.md). This fix is deleted, damage cannot return, and the tests demand that the good edits are handed back.

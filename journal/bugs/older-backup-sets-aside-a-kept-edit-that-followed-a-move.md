@@ -11,3 +11,5 @@
 **Test.** `TestAnOlderBackupSetsAsideAnEditThatFollowedItsJobOnlyIfTheNewerDid` in [lasting_test.go](../../internal/ops/backup/lasting_test.go). Both of its cases fail without the fix.
 
 **Cost.** An order takes 26 bytes more for each moved record. It lists at most 10,000, and none if it would then take over half of the room that orders have left. The bug remains for a record that is not listed.
+
+**Since release 0.4,** [an order covers whole epochs](../set-aside-covers-whole-epochs.md). This fix is deleted, damage cannot return, and the tests demand that the good edits are handed back.

@@ -8,6 +8,6 @@
 
 **Fix.** Orders are a set, and none is ever changed. A restore takes one over only if its backup descends neither from that nor from a copy of it, and a copy holds only in its own lineage.
 
-**Test.** `TestALaterRestoreSetsAsideOnlyWhatTheFirstDid` in [lasting_test.go](../../internal/ops/backup/lasting_test.go).
+**Test.** `TestAnOrderCoversTheEpochsBeforeItAndNoLaterOne` in [lasting_test.go](../../internal/ops/backup/lasting_test.go).
 
 **Cost.** None.
