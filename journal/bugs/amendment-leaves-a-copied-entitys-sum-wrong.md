@@ -10,6 +10,6 @@
 
 **The copy is listed, and not repaired.** That would need the original's history. We reasoned that its claims would then have positions of another log, which devices in the new space would seem to have read, and did not try it.
 
-**Test.** "the copy of an entity is listed if a wrong lens had merged its values" in `lab/bugs/amendments.test.js`, which failed without the fix. The test after it asks for the repair, and is expected to fail. No test copies an entity whose repair is due.
+**Test.** "the copy of an entity is listed if a wrong lens had merged its values" in `lab/bugs/amendments.test.js`, which failed without the fix. The test after it checks that since 0.4 [such an amendment is refused](../refusing-amendments.md) unless it is forced. No test copies an entity whose repair is due.
 
 **Cost.** A move reads the history of each entity that it copies. A parcel has one more later field.

@@ -10,6 +10,6 @@
 
 **The values are still not carried over.** We reasoned about that, and did not build it. An amendment can split one entity into several or join several into one, and offline devices go on writing to the former id. So a copy would not do, and ops would have to follow an alias.
 
-**Test.** "an entity from which an amendment parts its records is listed" in `lab/bugs/amendments.test.js`, which failed without the fix. The test after it asks for the values, and is expected to fail.
+**Test.** "an entity from which an amendment parts its records is listed" in `lab/bugs/amendments.test.js`, which failed without the fix. The test after it checks that since 0.4 [such an amendment is refused](../refusing-amendments.md) unless it is forced.
 
 **Cost.** The list translates each such reference twice for each amendment of the version.

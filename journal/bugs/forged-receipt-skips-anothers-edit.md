@@ -12,4 +12,4 @@ Three designs lost, by reasoning. To remove inheritance brings the double applic
 
 **Test.** `inherited_test.go` in [decide](../../internal/shard/decide/inherited_test.go) and [routing](../../internal/shard/routing/inherited_test.go). Both fail without the fix.
 
-**Cost.** The second user of a restored tablet is told `writer_forgotten` for an edit that was applied, if the log has been trimmed, if the edit was late and its record has moved again, or if the server had rewritten it. A retry then applies it again. A forger who arranges one of those cases can have a launch's edits rejected, but they are kept, and the next launch has a new writer. The log is read only for a number that another subject has used.
+**Cost.** The second user of a restored tablet is told `writer_forgotten` for an edit that was applied, if the log has been trimmed, if the edit was late and its record has moved again, or if the server had rewritten it. A retry then applies it again, as the rejection has said since 0.4. A forger who arranges one of those cases can have a launch's edits rejected, but they are kept, and the next launch has a new writer. The log is read only for a number that another subject has used.

@@ -6,8 +6,8 @@
 
 **Cause.** Each space releases the edits that it holds, and does not wait for the spaces that the record has left.
 
-**Fix.** None yet, and none was built. A seat notes only programs' held edits, and not devices'. It would have to note both, and the new space ask those holders before each release.
+**Fix.** Since 0.4, [a move is refused](../refusing-moves.md) while a rule holds an edit to any of its records.
 
-**Test.** It is expected to fail in `lab/bugs/late-and-returning-still-open.test.js`.
+**Test.** `lab/bugs/moves-and-held-edits.test.js`.
 
-**Cost.** None.
+**Cost.** A move reads the edits that its space holds.

@@ -6,8 +6,8 @@
 
 **Cause.** An arrival was cut into entries of 256 KB, counting histories that no device is sent, and a device installs each entry by itself.
 
-**Fix.** An arrival is one entry, up to 32 MiB of what devices are sent. (Our first bounds, 32,768 records and an estimated 16 MiB, were lower than they had to be.) That also mends released SDKs. A larger arrival is still cut, since a frame must stay under 64 MiB.
+**Fix.** An arrival is one entry, up to 32 MiB of what devices are sent. (Our first bounds, 32,768 records and an estimated 16 MiB, were lower than they had to be.) That also mends released SDKs. A frame must stay under 64 MiB, so since 0.4 [a larger move is refused](../refusing-moves.md).
 
-**Test.** `lab/bugs/moves-and-repeats.test.js` and `lab/bugs/large-moves.test.js`. The largest case there is expected to fail.
+**Test.** `lab/bugs/moves-and-repeats.test.js` and `lab/bugs/large-moves.test.js`.
 
 **Cost.** A device must receive a large arrival whole before it installs any of it. The effect on very brief connections was not measured.

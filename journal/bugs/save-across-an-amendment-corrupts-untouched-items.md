@@ -10,4 +10,4 @@
 
 **Test.** "a save of an array that was read before an amendment" and the same for a list, in `lab/bugs/amendments.test.js`. Both failed without the fix.
 
-**Cost.** Such a save is translated once more for each amendment. The first fix [dropped real changes](save-after-an-amendment-is-silently-dropped.md), and was narrowed. A lone figure, a text or a boolean that is sent back is still written, and the review lists it.
+**Cost.** Such a save is translated once more for each amendment. The first fix [dropped real changes](save-after-an-amendment-is-silently-dropped.md), and was narrowed. A lone figure, a text or a boolean that was sent back was still written, until 0.4 put [the revision in the cursor](../revision-in-cursors.md).

@@ -55,7 +55,7 @@ func (s *Server) changes(c *call) error {
 		return model.BadRequest.With("follow must be true or false")
 	}
 	f := &follower{Server: s, call: c, question: q, format: ndjson, left: cmp.Or(q.Limit, -1), woken: make(chan struct{}, 1)}
-	f.last = model.Cursor{Position: q.After, Epoch: q.Epoch, Time: q.AfterTime}
+	f.last = model.Cursor{Position: q.After, Epoch: q.Epoch, Time: q.AfterTime, Catalog: q.AfterRevision}
 	if strings.Contains(c.r.Header.Get("Accept"), eventStream) {
 		f.format = eventStream
 	}
@@ -162,6 +162,7 @@ func (f *follower) catchUp() error {
 		f.question.AfterTime, f.revision = 0, answer.Revision // only the caller's cursor needs checking
 		if n := len(answer.Body.Cursors); n > 0 {
 			f.last = answer.Body.Cursors[n-1]
+			f.question.AfterRevision = answer.Revision
 			f.putOffBeat()
 		}
 		if end = cmp.Or(end, answer.Head.Position); f.question.After >= end {

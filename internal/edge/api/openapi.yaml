@@ -112,6 +112,7 @@ paths:
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
         - { name: children, in: query, description: Adds what happened to the record's children in other collections., schema: { type: boolean } }
+        - { name: departed, in: query, description: "If the record has left the space, answers with what happened to it here, and not with 404.", schema: { type: boolean } }
       responses:
         "200":
           description: A page of the history.
@@ -1646,7 +1647,7 @@ components:
           description: The other spaces that the record has been in, oldest first. Ask each for its part of the history.
           type: array
           items: { type: string }
-        movedTo: { type: string, description: "The space for which the record has left this one. The history is then of its stay here." }
+        movedTo: { type: string, description: "With `departed`, the space for which the record has left this one." }
         earlier: { $ref: "#/components/schemas/Written" }
         untranslated: { $ref: "#/components/schemas/Untranslated" }
 

@@ -23,7 +23,12 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		return stretch, problem
 	}
 	late, room := s.timer(changesShare), s.budget()
+	// A line's cursor has the present lenses. A reader whose copy was made through others must not take that cursor for the copy's.
+	isOutdated := s.AfterRevision != 0 && !ShowAlike(s.t.Catalog(), s.AfterRevision, s.t.Catalog().Revision())
 	stretch.Through = s.eachChange(&room, late, s.t.Dependencies(s.Version), func(change *model.Change) int {
+		if isOutdated {
+			change.Stale, isOutdated = s.everyCollection(), false
+		}
 		stretch.Cursors = append(stretch.Cursors, change.Cursor)
 		return s.writeChange(change)
 	})
@@ -32,6 +37,13 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 	}
 	return stretch, nil
 })
+
+func (s *scene) everyCollection() (places []lens.Place) {
+	for _, collection := range s.t.Catalog().Version(s.Version).Collections() {
+		places = append(places, lens.Place{Collection: collection})
+	}
+	return places
+}
 
 // eachChange passes the applied edits after After to write, which returns their sizes, until the page is full or late.
 // It returns the last position that it has read.

@@ -62,6 +62,8 @@ type Question struct {
 	Deleted, Bases bool
 	// WithChildren asks [History] for the record's children too, which the version shows in collections of their own.
 	WithChildren bool `json:",omitempty"`
+	// Departed asks [History] for the part that the space has of a record which has left it.
+	Departed bool `json:",omitempty"`
 	// Frames asks for each entry of the log as a device is sent it.
 	Frames bool
 	// Search, in lower case, limits a list of records to those that have it in their id or in any value.
@@ -77,6 +79,8 @@ type Question struct {
 	Patient bool `json:",omitempty"`
 	// AfterTime is the time that the cursor gave for the change at After, or 0.
 	AfterTime uint64
+	// AfterRevision is that of the cursor's read, or 0.
+	AfterRevision uint64 `json:",omitempty"`
 	// AfterBare says that the cursor named no epoch, and that the asker would miss edits if it were of an earlier one.
 	AfterBare bool `json:",omitempty"`
 	// End is the hash at which the asker of a list of spaces takes the shard's range to end.
@@ -254,5 +258,5 @@ func Retired(catalog *schema.Catalog, version uint32) *model.Problem {
 }
 
 func (s *scene) cursor(position uint64) *model.Cursor {
-	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position)}
+	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position), Catalog: s.t.Catalog().Revision()}
 }

@@ -53,8 +53,8 @@ func (st *staleness) note(step *lens.Step, seen translation) {
 // places returns them in order.
 func (st *staleness) places() (places []lens.Place) {
 	if st.omitting() { // the tracer has not been shown every record
-		for _, collection := range st.t.Catalog().Version(st.Version).Collections() {
-			st.add(lens.Place{Collection: collection})
+		for _, place := range st.everyCollection() {
+			st.add(place)
 		}
 	}
 	for collection, ids := range st.ids {
