@@ -185,7 +185,7 @@ func (r *Replica) Forget(space string, erased []lens.Address, isOutranked func(l
 			r.erase(a, &news)
 			continue
 		}
-		emptied := &lens.Record{Home: old.Home, Born: old.Born, Arrived: old.Arrived, Frozen: old.Frozen}
+		emptied := &lens.Record{Home: old.Home, Born: old.Born, FirstBorn: old.FirstBorn, Arrived: old.Arrived, Frozen: old.Frozen}
 		news.Erased = append(news.Erased, a)
 		r.install(&lens.Step{Key: a.Key, Effect: &lens.Effect{Kind: lens.Put, Record: a, Whole: emptied}}, &news)
 	}

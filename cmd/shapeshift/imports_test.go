@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/shard/space"},
 	{"internal/shard/lead"},
 	{"internal/shard/aging", "internal/shard/seat"},
-	{"internal/shard/erase", "internal/shard/notice", "internal/shard/quota"},
+	{"internal/shard/births", "internal/shard/erase", "internal/shard/notice", "internal/shard/quota"},
 	{"internal/shard/files"},
 	{"internal/shard/move"},
 	{"internal/shard/decide", "internal/shard/census"},

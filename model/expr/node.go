@@ -68,6 +68,19 @@ func (n *Node) KeysOf(input int) (keys []string) {
 	return slices.Compact(keys)
 }
 
+// MayReadOrderOf reports whether the tree does more with an input which is a list than to count it, add it up or find an extreme.
+func (n *Node) MayReadOrderOf(input int) bool {
+	if n == nil {
+		return false
+	} else if index, ok := n.reference(); ok && n.Op == "input" {
+		return index == input
+	}
+	ignoresOrder := slices.Contains([]string{"size", "sum", "least", "greatest"}, n.Op)
+	return slices.ContainsFunc(n.Args, func(arg *Node) bool {
+		return arg.MayReadOrderOf(input) && !(ignoresOrder && arg.Op == "input")
+	})
+}
+
 // TestsNull reports whether the tree asks anywhere if a value is null. Only such an expression has
 // something to say when all its inputs are.
 func (n *Node) TestsNull() (tests bool) {

@@ -45,7 +45,7 @@ func (r *Record) isUnwritten() bool { return r == nil || r.Born == 0 && !r.Delet
 
 // lastSet returns the position at which a field of a record was last set, or at which the record came into its space if that is later.
 func (t *Translator) lastSet(r *Record, f *field) uint64 {
-	position := max(r.Born/MaxOps, r.Arrived)
+	position := max(r.CreatedAt(), r.Arrived)
 	for i := range r.Cells {
 		if t.cellSets(&r.Cells[i], f.Slot) {
 			position = max(position, r.Cells[i].Position)

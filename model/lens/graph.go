@@ -17,6 +17,8 @@ type graph struct {
 	slots    []*Slot
 	lenses   []*Hop     // upwards and oldest first, so a lens comes after those that introduce what it consumes
 	formulas []*formula // oldest first
+	// isReadInOrder says that a formula reads the table's records as children, and may depend on their order.
+	isReadInOrder bool
 }
 
 // A Hop is a lens in one direction. Callers must not change it.

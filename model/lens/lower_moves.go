@@ -85,7 +85,7 @@ func (d *draft) movesAway(w *wholeList, id string) bool {
 // nowhere. If the list has had a copy of that entry, the author means the copy.
 func (d *draft) wasTakenAway(w *wholeList, id string) bool {
 	r := d.now().Record(w.Slot, id)
-	return r.IsLive() && !slices.Contains([]string{"", w.parent}, r.Text(w.Link.Slot)) && r.Last(w.Link.Slot).Position != r.Born/MaxOps && !d.isOwn(r.Last(w.Link.Slot)) &&
+	return r.IsLive() && !slices.Contains([]string{"", w.parent}, r.Text(w.Link.Slot)) && r.Last(w.Link.Slot).Position != r.CreatedAt() && !d.isOwn(r.Last(w.Link.Slot)) &&
 		!d.wholeLists().listed[Key{w.Slot, id}] && !d.now().Record(w.Slot, mintID(w.shape, w.parent+"/"+id, 0)).Exists()
 }
 

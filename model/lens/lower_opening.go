@@ -30,7 +30,7 @@ func (t *Translator) IsNewer(version uint32, n *NamedOp, src Space, read Cursor,
 		said, _ := lookUp(n.Base, list.List.Path)
 		entries, _ := said.([]any)
 		for _, entry := range entries {
-			if r := present.Record(list.Slot, text(members(entry)["id"])); r.Exists() && r.Born/MaxOps > read.Position && r.Born/MaxOps < PendingPosition {
+			if r := present.Record(list.Slot, text(members(entry)["id"])); r.Exists() && r.CreatedAt() > read.Position && r.CreatedAt() < PendingPosition {
 				return true
 			}
 		}
@@ -39,7 +39,7 @@ func (t *Translator) IsNewer(version uint32, n *NamedOp, src Space, read Cursor,
 	rewritten := map[schema.Slot]bool{}
 	for _, c := range r.Cells {
 		for set := range c.All {
-			rewritten[set.Slot] = rewritten[set.Slot] || c.Position != r.Born/MaxOps
+			rewritten[set.Slot] = rewritten[set.Slot] || c.Position != r.CreatedAt()
 		}
 	}
 	for _, f := range sh.fields {
@@ -63,8 +63,8 @@ func (d *draft) date(op *Op) {
 		for root.List != nil && r.Exists() {
 			root, r = root.parent, d.now().Record(root.parent.Slot, r.Text(root.Link.Slot))
 		}
-		if r.Exists() && r.Born/MaxOps < PendingPosition {
-			a.since.Position = r.Born / MaxOps
+		if r.Exists() && r.CreatedAt() < PendingPosition {
+			a.since.Position = r.CreatedAt()
 		}
 	}
 	switch {

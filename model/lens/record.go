@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -73,9 +74,11 @@ type Failure struct {
 type Record struct {
 	// Home is that of the record's [Address].
 	Home string
-	// Born is the position of the edit that created the record, times MaxOps, plus the index of the op.
-	// It orders the entries of a list that nobody has placed. It is 0 while the record is missing.
+	// Born orders the children that a formula reads, and the entries of a list that nobody has placed. It is 0 while the record is missing.
+	// It starts as the position of the edit that created the record, times MaxOps, plus the index of the op.
 	Born uint64
+	// FirstBorn is 0 unless the leader has raised Born, to let another record come before this one. It is then what Born started as.
+	FirstBorn uint64
 	// Arrived is the position at which the record last moved into its space, or 0 if it has never moved.
 	Arrived uint64
 	// Frozen is the position at which it began to move out, or 0. A frozen copy is current only up to there.
@@ -92,6 +95,12 @@ type Record struct {
 
 // Exists reports whether r has been created. It may be nil.
 func (r *Record) Exists() bool { return r != nil && r.Born != 0 }
+
+// Birth returns what Born started as, which says which op created the record.
+func (r *Record) Birth() uint64 { return cmp.Or(r.FirstBorn, r.Born) }
+
+// CreatedAt returns the position of the edit that created the record.
+func (r *Record) CreatedAt() uint64 { return r.Birth() / MaxOps }
 
 // Deleted reports whether r itself is deleted, whatever has become of its ancestors. It may be nil.
 func (r *Record) Deleted() bool {

@@ -81,7 +81,7 @@ func (sh *shape) fillsIn(set Set) bool {
 // The record's own create is no such write.
 func (t *Translator) mayHaveLeft(sh *shape, r *Record, saw func(*Stamp) bool) bool {
 	return slices.ContainsFunc(r.Cells, func(c Cell) bool {
-		return c.Position > r.Born/MaxOps && !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
+		return c.Position > r.CreatedAt() && !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
 			return t.formulaOf(condition.Slot).watches(func(s *Slot) bool { return t.cellSets(&c, s) })
 		})
 	})

@@ -103,7 +103,7 @@ func (tr *Tracer) TraceBeyond(step *Step) {
 	k, sets, replaces := step.Key, step.writes, step.kind() != Resolve
 	isBirth := func() bool {
 		r := tr.src.Record(k.Table, k.ID)
-		return r != nil && step.Op != nil && r.Born == step.Stamp.Position*MaxOps+uint64(step.Index)
+		return r != nil && step.Op != nil && r.Birth() == step.Stamp.Position*MaxOps+uint64(step.Index)
 	}
 	for _, link := range tr.parents[k.Table] {
 		if (replaces || sets(link.Slot)) && !isBirth() {

@@ -41,9 +41,9 @@ func (res *Resolver) Known(key lens.Key, r *Record, cursor lens.Cursor, edit len
 			firstMissed = len(steps)
 		}
 	}
-	then := &lens.Record{Home: r.Home, Born: r.Born, Arrived: r.Arrived, Cells: r.start()}
+	then := &lens.Record{Home: r.Home, Born: r.Born, FirstBorn: r.FirstBorn, Arrived: r.Arrived, Cells: r.start()}
 	if slices.ContainsFunc(then.Cells, func(c lens.Cell) bool { return !knows(&c.Stamp) }) {
-		if r.Born/lens.MaxOps > cursor.Position && !slices.ContainsFunc(then.Cells, func(c lens.Cell) bool { return knows(&c.Stamp) }) {
+		if r.CreatedAt() > cursor.Position && !slices.ContainsFunc(then.Cells, func(c lens.Cell) bool { return knows(&c.Stamp) }) {
 			return nil, true
 		}
 		return r.Public(), false

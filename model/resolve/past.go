@@ -12,10 +12,10 @@ import (
 // arrive. prune is given the cells from time to time. exact is false if the history no longer reaches back to that position.
 // After a repair, the past is as it would have been with the right lenses.
 func (r *Record) At(position uint64, prune func([]lens.Cell) []lens.Cell) (then lens.Record, exact bool) {
-	if !r.Exists() || r.Born/lens.MaxOps > position || r.Arrived > position {
+	if !r.Exists() || r.CreatedAt() > position || r.Arrived > position {
 		return lens.Record{}, true
 	}
-	then = lens.Record{Home: r.Home, Born: r.Born, Arrived: r.Arrived, Cells: slices.Clone(r.Cells)}
+	then = lens.Record{Home: r.Home, Born: r.Born, FirstBorn: r.FirstBorn, Arrived: r.Arrived, Cells: slices.Clone(r.Cells)}
 	if position >= r.last {
 		return then, true
 	}

@@ -13,6 +13,7 @@ const (
 	recordArrived
 	recordFrozen
 	recordWriters
+	recordFirstBorn
 )
 
 // AppendRecord appends the body of a record. That leaves out its conflicts, which rest and travel apart.
@@ -20,7 +21,7 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 	b, start := begin(AppendUint(b, record.Born))
 	b = appendTextField(b, recordHome, record.Home)
 	b = appendNumberField(appendNumberField(b, recordArrived, record.Arrived), recordFrozen, record.Frozen)
-	b = appendTextField(b, recordWriters, string(record.Writers))
+	b = appendNumberField(appendTextField(b, recordWriters, string(record.Writers)), recordFirstBorn, record.FirstBorn)
 	return AppendCells(end(b, start), record.Cells)
 }
 
@@ -47,6 +48,8 @@ func readRecordDetails(record *lens.Record, details string) bool {
 			record.Frozen = r.Uint()
 		case recordWriters:
 			record.Writers = lens.Writers(r.Rest())
+		case recordFirstBorn:
+			record.FirstBorn = r.Uint()
 		}
 		return true
 	})

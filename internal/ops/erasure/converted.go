@@ -39,7 +39,7 @@ func isUnmoved(v *space.View, key lens.Key) bool {
 		return false
 	}
 	record := v.Record(key.Table, key.ID)
-	return seat.Read(v, key).Of("").Left > head || record.Exists() && record.Home == "" && record.Born/lens.MaxOps <= head
+	return seat.Read(v, key).Of("").Left > head || record.Exists() && record.Home == "" && record.CreatedAt() <= head
 }
 
 var readUnmoved = query.Read[lens.Key, []unmoved]{Name: "unmoved records", Run: func(r *space.Reader, key lens.Key) (found []unmoved, _ error) {

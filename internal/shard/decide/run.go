@@ -31,6 +31,8 @@ type work struct {
 	// today is how many bytes the subject had written today before this work, and written how many it adds.
 	today, written uint64
 	hasUnblocked   bool
+	hasLateCreates bool
+	ordering       Ordering
 	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.
 	conflicted map[lens.Key]uint64
 	hasNotices bool // for other spaces
@@ -84,6 +86,10 @@ func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
 	}
 	if w.tellLosers(); w.standing != began {
 		w.standing.save(w.tx, w.request.Subject)
+	}
+	if w.hasLateCreates {
+		w.ordering = OrderBirths(w.tx)
+		w.marks.CatchUp()
 	}
 	if w.marks != nil {
 		w.marks.Done()

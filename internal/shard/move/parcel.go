@@ -30,6 +30,19 @@ type Parcel struct {
 	Bytes int
 }
 
+// Keys returns those of the records that it brings, with the copies of entities.
+func (p *Parcel) Keys() (keys []lens.Key) {
+	for _, t := range p.Travellers {
+		if t.Record.Exists() {
+			keys = append(keys, t.Key)
+		}
+	}
+	for _, put := range p.Entities {
+		keys = append(keys, put.Record.Key)
+	}
+	return keys
+}
+
 // A Traveller is one seat on its way.
 type Traveller struct {
 	lens.Address

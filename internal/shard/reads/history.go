@@ -89,7 +89,7 @@ func (h *chronicle) read() model.History {
 	page.Complete = true
 	var openings []space.Opening
 	for key, now := range h.wanted {
-		born := now.Born / lens.MaxOps
+		born := now.CreatedAt()
 		if now.Arrived != 0 {
 			born = min(born, now.Arrived) // it may have been here before
 		}

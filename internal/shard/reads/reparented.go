@@ -15,7 +15,7 @@ import (
 
 // nameOfEntry is the same in every space.
 func nameOfEntry(table schema.Slot, id string, r *lens.Record) string {
-	return fmt.Sprint(r.Born, " ", uint32(table), " ", id)
+	return fmt.Sprint(r.Birth(), " ", uint32(table), " ", id)
 }
 
 // noteEntries adds to the answer those that a record is being shown with, if the question has a moment.
@@ -58,7 +58,7 @@ type ReparentedPage struct {
 var Reparented = define("reparented", func(s *scene) (page ReparentedPage, _ *model.Problem) {
 	room := s.budget()
 	for id, r := range s.Scan(s.table.Slot, s.AfterKey) {
-		link, born := r.Last(s.table.Link.Slot), r.Born/lens.MaxOps
+		link, born := r.Last(s.table.Link.Slot), r.CreatedAt()
 		if link != nil && link.Position > born && max(link.Position, r.Arrived) > s.After && s.t.Visible(s.Version, s.table.Identity(), id, r, s) {
 			a := lens.Address{Key: lens.Key{Table: s.table.Slot, ID: id}, Home: r.Home}
 			page.Entries = append(page.Entries, ReparentedEntry{

@@ -276,6 +276,7 @@ func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (d
 
 func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (answer acceptance, _ error) {
 	var arrived *move.Parcel
+	var ordering decide.Ordering
 	err := m.leader.DoRegardless(ctx, shard, d.To, func(tx *lead.Tx) error {
 		parcel, err := move.DecodeParcel(d.Parcel)
 		if answer, arrived = (acceptance{IsBehind: parcel.Epoch != tx.Epoch() || parcel.Revision > tx.Facts().Revision()}), nil; err != nil || answer.IsBehind {
@@ -288,12 +289,13 @@ func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (answer ac
 			objection = move.OverQuota
 		}
 		if answer.Reply, isNew = move.Accept(tx, parcel, objection); isNew {
-			arrived = parcel
+			arrived, ordering = parcel, m.decider.Welcome(tx, parcel.Keys())
 		}
 		return nil
 	})
 	if err == nil && arrived != nil {
 		m.decider.Charge(shard, arrived.Subject, len(arrived.Travellers), arrived.Bytes)
+		m.decider.FollowUp(shard, ordering)
 	}
 	return answer, err
 }

@@ -49,7 +49,7 @@ func (p *Planner) damageRead(sum *lens.Slot) []span {
 	work := p.Work
 	for table := range tables {
 		for id, now := range p.view.Scan(table, "") {
-			mayBeOrHideDamage := func(c lens.Cell) bool { return counts(c) && (p.selects(&c.Stamp) || c.Position > now.Born/lens.MaxOps) }
+			mayBeOrHideDamage := func(c lens.Cell) bool { return counts(c) && (p.selects(&c.Stamp) || c.Position > now.CreatedAt()) }
 			if slices.ContainsFunc(now.Cells, mayBeOrHideDamage) {
 				all = append(all, p.damageIn(p.read(lens.Key{Table: table, ID: id}), counts)...)
 			}

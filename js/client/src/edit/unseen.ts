@@ -2,7 +2,7 @@
 // an item's photo or a finer figure. So where a save destroys such a value, it claims only what the device had when the form was opened.
 
 import { entry } from "../base/data.js";
-import { isSameCursor, kindOf, MAX_OPS, nameOfKey, setsOf } from "../lens/index.js";
+import { createdAt, isSameCursor, kindOf, nameOfKey, setsOf } from "../lens/index.js";
 import type { Cell, Cursor, Key, Shape, Slot, SlotWrite, View } from "../lens/index.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import type { SightBuilder } from "../replica/sight.js";
@@ -30,11 +30,11 @@ export interface Age extends Opening {
 }
 
 /** Even a copy with no date is no older than its record. */
-export const ageOf = (view: SpaceView, { born }: View, opening: Opening): Age => ({
+export const ageOf = (view: SpaceView, record: View, opening: Opening): Age => ({
   ...opening,
   since: opening.cursor ?? {
     epoch: view.cursor.epoch,
-    position: Math.min(Math.floor(born / MAX_OPS), view.cursor.position),
+    position: Math.min(createdAt(record), view.cursor.position),
   },
 });
 

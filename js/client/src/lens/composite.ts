@@ -5,8 +5,8 @@
 import { entry, valueAt } from "../base/data.js";
 import type { Slot, Type } from "./catalog.js";
 import { at, idsOf, isLocal, listOf, rowId } from "./items/index.js";
-import { DELETED, MAX_OPS } from "./op.js";
-import { isDeleted, lastCell, missingRecord, type Cell, type Fields } from "./record.js";
+import { DELETED } from "./op.js";
+import { createdAt, isDeleted, lastCell, missingRecord, type Cell, type Fields } from "./record.js";
 import type { StoredRecord, View } from "./record.js";
 import type { Shape, ShapeField } from "./shape.js";
 
@@ -99,7 +99,7 @@ function implied(space: Documents, source: Shape, id: string, by: StoredRecord, 
   const isLater = (position: number) => position > (deletion ?? Infinity);
   const shows =
     (!entity.born && deletion === undefined) ||
-    isLater(Math.max(Math.floor(by.born / MAX_OPS), by.arrived)) ||
+    isLater(Math.max(createdAt(by), by.arrived)) ||
     by.cells.some((cell) => isLater(cell.stamp.position) && space.sets(cell, slot));
   // Even a missing one may have pending writes, on which the next would be based.
   const cells = entity.cells.filter((cell) => cell.slot !== DELETED);

@@ -2,7 +2,7 @@
 
 import { BASE_62_DIGITS } from "fractional-indexing";
 import type { Slot, Value } from "./catalog.js";
-import { DELETED, nameOfOp } from "./op.js";
+import { DELETED, MAX_OPS, nameOfOp } from "./op.js";
 import type { Address, ConflictId, Key, OpKey, SlotValue } from "./op.js";
 
 /** Says which op made a write, and where that was applied. */
@@ -64,8 +64,10 @@ export const makeCell = (
 export interface StoredRecord {
   /** That of its address, or "" for the space that holds it. */
   home: string;
-  /** The position of its create times MAX_OPS, plus that op's index. It is 0 while the record is missing. */
+  /** It orders records, and starts as the position of the create times MAX_OPS, plus that op's index. It is 0 while the record is missing. */
   born: number;
+  /** What `born` started as, if the server has raised that to let another record come first. Otherwise it is 0. */
+  firstBorn: number;
   /** The position at which it last moved into its space, or 0. */
   arrived: number;
   /** The position at which it began to move out, or 0. A frozen copy is current only up to there. */
@@ -82,11 +84,16 @@ export interface StoredRecord {
 export const missingRecord = (): StoredRecord => ({
   home: "",
   born: 0,
+  firstBorn: 0,
   arrived: 0,
   frozen: 0,
   writers: undefined,
   cells: [],
 });
+
+/** Returns the position of the edit that created a record. */
+export const createdAt = ({ born, firstBorn }: { born: number; firstBorn?: number }): number =>
+  Math.floor((firstBorn || born) / MAX_OPS);
 
 type WithCells<T> = { cells: readonly T[] } | undefined;
 
@@ -203,8 +210,9 @@ export interface View {
   lists?: View[][];
   /** In a list, the entry's position, or "" if nobody has placed it. */
   placed?: string;
-  /** These two are the record's. */
+  /** These three are the record's. */
   born: number;
+  firstBorn?: number;
   basis?: object;
 }
 

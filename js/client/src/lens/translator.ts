@@ -112,10 +112,11 @@ export class Translator {
   }
 
   /** Returns the fields of one record, with its id but without its lists. */
-  view(shape: Shape, id: string, { cells, born, basis }: StoredRecord, source = NO_RECORDS): View {
+  view(shape: Shape, id: string, record: StoredRecord, source = NO_RECORDS): View {
+    const { cells, born, firstBorn, basis } = record;
     const fields: Fields = {}; // `{ id }` would not grow into the layout of shape.blank
     fields.id = id;
-    const view: View = { id, fields, untranslated: [], born, basis };
+    const view: View = { id, fields, untranslated: [], born, firstBorn, basis };
     this.read(view, shape.fields, shape.reading.started(id, cells, source), cells);
     if (shape.part?.owner) fields[shape.part.owner] = id;
     const position = shape.position && shape.bySlot.get(shape.position)!;

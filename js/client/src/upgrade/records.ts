@@ -50,7 +50,7 @@ export function convertRecord(store: OldStore, record: OldRecord): StoredRecord 
   const { born, arrived = 0, deleted, deletion, identity } = record;
   if (deleted) cells.push(makeCell(deletion ? stampOf(deletion) : NOBODY, DELETED, true));
   const home = store.arrived(record, identity) ? homeOf(identity) : "";
-  return { home, born, arrived, frozen: 0, cells };
+  return { home, born, firstBorn: 0, arrived, frozen: 0, cells };
 }
 
 /** Returns a cell that gives the slots of a field what release 0.1 reads in them. */

@@ -2,7 +2,7 @@
 // So a form is as old as the first. A copy may be older than all that the device remembers, and then has no date.
 
 import { valueAt } from "../base/data.js";
-import { MAX_OPS, setsOf } from "../lens/index.js";
+import { createdAt, setsOf } from "../lens/index.js";
 import type {
   Cursor,
   Numbered,
@@ -35,9 +35,9 @@ export interface Dated extends View {
   opening?: Opening;
 }
 
-export const rewrittenIn = ({ born, cells }: StoredRecord): Slot[] =>
-  cells.flatMap((cell) =>
-    cell.stamp.position === Math.floor(born / MAX_OPS) ? [] : setsOf(cell).map(({ slot }) => slot),
+export const rewrittenIn = (record: StoredRecord): Slot[] =>
+  record.cells.flatMap((cell) =>
+    cell.stamp.position === createdAt(record) ? [] : setsOf(cell).map(({ slot }) => slot),
   );
 
 const ownEdits = ({ basis, lists = [] }: View): Numbered[] => [

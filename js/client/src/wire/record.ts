@@ -7,7 +7,7 @@ import { decoded, Reader, Writer } from "./codec.js";
 import { readAddress, readKey, readOpKey, writeOpKey } from "./names.js";
 
 /** The tags of the details of a record, of a cell, and of a conflict. */
-const [HOME, ARRIVED, FROZEN, WRITERS] = [1, 2, 3, 4];
+const [HOME, ARRIVED, FROZEN, WRITERS, FIRST_BORN] = [1, 2, 3, 4, 5];
 const [FILL, SET, FAILURE] = [1, 2, 3];
 const [ITEM, BELOW, UNAPPLIED, LEFT_FOR, SETTLED, DIGEST] = [1, 2, 3, 4, 5, 6];
 
@@ -15,13 +15,14 @@ const [ITEM, BELOW, UNAPPLIED, LEFT_FOR, SETTLED, DIGEST] = [1, 2, 3, 4, 5, 6];
 const recordWriter = new Writer();
 
 export function encodeRecord(record: StoredRecord): Uint8Array {
-  const { born, home, arrived, frozen, writers, cells } = record;
+  const { born, firstBorn, home, arrived, frozen, writers, cells } = record;
   const w = recordWriter.clear().number(born);
   w.sized(() => {
     if (home) w.number(HOME).text(home);
     if (arrived) w.field(ARRIVED, () => w.number(arrived));
     if (frozen) w.field(FROZEN, () => w.number(frozen));
     if (writers) w.number(WRITERS).bytes(writers);
+    if (firstBorn) w.field(FIRST_BORN, () => w.number(firstBorn));
   });
   for (let start = 0, end = 1; start < cells.length; start = end++) {
     while (cells[end]?.stamp === cells[start].stamp) end++;
@@ -55,6 +56,7 @@ function readHead(r: Reader): StoredRecord {
     else if (tag === ARRIVED) record.arrived = field.number();
     else if (tag === FROZEN) record.frozen = field.number();
     else if (tag === WRITERS) record.writers = field.rest();
+    else if (tag === FIRST_BORN) record.firstBorn = field.number();
   });
   return record;
 }
