@@ -70,7 +70,7 @@ export class Conflicts {
     this.described = new Map();
     const itemsBeside = ({ space, table, id }: StoredConflict) => {
       const name = `${space} ${table} ${id}`;
-      const anew = () => {
+      const anew = (): Described => {
         const record = this.recordOf({ space, table, id });
         return { space, table, id, record, items: new WeakMap() };
       };

@@ -4,7 +4,7 @@ import { DELETED, nameOfKey, type Address, type Side, type SlotValue } from "../
 import { MAX_ERASED_RECORDS, type Erased } from "../wire/frames.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
-import { changeHistory, type DecidedEdit } from "./history.js";
+import { blankNote, changeHistory, type DecidedEdit } from "./history.js";
 import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
 import { DOUBTED, SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
@@ -30,12 +30,17 @@ const asked = ({ provisional, seen }: OwnOp, { table, id, home }: Address): Addr
 const nameIn = (space: string, address: Address) =>
   `${space} ${nameOfAddress({ home: space, ...address })}`;
 
-/** Yields each value, with its record, in the conflicts and in the edits that are rejected or set aside. */
+/** Returns the edits that are rejected or set aside. */
+const keptEdits = (rows: Readable) =>
+  [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)].map(
+    ([, edit]) => edit,
+  );
+
+/** Yields each value, with its record, in those and in the conflicts. */
 function* keptValues(
   rows: Readable,
 ): Iterable<[space: string, record: Address, set: SlotValue, mayBeErased?: boolean]> {
-  const edits = [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)];
-  for (const [, edit] of edits)
+  for (const edit of keptEdits(rows))
     for (const op of flagged(rows, edit))
       for (const set of [...valuesOf(op), ...(op.carries ?? [])])
         yield [edit.space, asked(op, op), set, "code" in edit && edit.code === "record_erased"];
@@ -75,6 +80,9 @@ export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boo
 export function erasuresIn(rows: Readable, { space, records }: Erased): Erasure[] {
   const all = records.map((address) => ({ ...address, space }));
   if (records.some((address) => rows.get(DOUBTED, nameIn(space, address)))) return all;
+  const hasDigests = (edit: WrittenEdit) =>
+    edit.space === space && edit.ops.some(({ note }) => note?.from);
+  if (keptEdits(rows).some(hasDigests)) return all;
   const erased = new Set(records.map(nameOfKey));
   const { finds } = redactor(rows);
   const isErased = (record: Address, set: SlotValue) =>
@@ -103,7 +111,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   const redact = <T extends DecidedEdit>(edit: T): T => {
     const { space } = edit;
     const asSent = flagged(tx, edit);
-    const ops = edit.ops.map((op, i): OwnOp => {
+    const blanked = edit.ops.map((op) => (op.note ? { ...op, note: blankNote(op.note) } : op));
+    const ops = blanked.map((op, i): OwnOp => {
       const isErased = (address: Address) => {
         if (names.has(nameOfAddress({ ...address, home: address.home ?? space }))) return true;
         if (!asSent[i].provisional) return false;
@@ -122,7 +131,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
         [op, ...(op.move ? [op.move.to] : [])].some(isErased) ||
         (op.move && !stays(op.move));
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
-      if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };
+      if (goes && !op.places)
+        return { ...withoutValues(op), parents: parentsOf(op), note: op.note, erased: true };
       if (fields.size === 0) return op;
       const writes = op.writes.filter(stays);
       const shows = op.shows?.filter(stays);

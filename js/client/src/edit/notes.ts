@@ -1,0 +1,93 @@
+// What a device remembers of its forms' saves across launches. Each save leaves a note of digests in its edit, so the note is stored,
+// shared between tabs and rejected with that. It is never sent.
+
+import { entry, sharedEnds } from "../base/data.js";
+import { hashText } from "../base/hash.js";
+import { keptNotes, type FieldNote, type NotedEdit, type SaveNote } from "../store/history.js";
+import { REJECTED, SPACES } from "../store/layout.js";
+import { isOwn } from "../store/queue.js";
+import type { SpaceView } from "../view/space-view.js";
+import { goesOn, itemsOf } from "./overlap.js";
+
+/** Deeper than any valid value, so a cycle ends here. */
+const MAX_DEPTH = 40;
+/** A note names at most so many items of one field. */
+const MAX_ITEMS = 32;
+
+const digests = new WeakMap<object, string>();
+
+/** Those of the parts that the SDK has given out are remembered, so that a keystroke does not read all of a long record. */
+export function digestOf(value: unknown, depth = 0): string {
+  const hash = (text: string) => hashText(text).toString(36);
+  if (typeof value !== "object" || !value || depth > MAX_DEPTH)
+    return hash(`${typeof value} ${value}`);
+  const make = () => {
+    const members = Object.entries(value).filter(([, each]) => each !== undefined);
+    return hash(`${members.map(([key, each]) => `${key}:${digestOf(each, depth + 1)}`).sort()}`);
+  };
+  return Object.isFrozen(value) ? entry(digests, value, make) : make();
+}
+
+/** Returns the note of a field that a save has given a value, and after which the record held `left`. */
+export function noteField(shown: unknown, given: unknown, left: unknown): FieldNote {
+  const note = { left: digestOf(left), given: digestOf(given) };
+  if (!Array.isArray(given)) return note;
+  const [start, end] = sharedEnds(itemsOf(shown), given);
+  const middle = given.slice(start, given.length - end);
+  if (middle.length > MAX_ITEMS) return note;
+  return { ...note, items: [start, end, middle.map((item) => digestOf(item))] };
+}
+
+/**
+ * Returns the value that a noted save gave a field, if the values at hand have all its parts. The record must still have that change,
+ * since it may have returned to the values that were shown, and another form may have been opened on those.
+ */
+export function givenBy(
+  note: FieldNote,
+  shown: unknown,
+  later: unknown,
+  present: unknown,
+): unknown {
+  const candidates = [later, present, shown];
+  if (note.items) {
+    const [start, end, middle] = note.items;
+    const was = itemsOf(shown);
+    const known = new Map([present, later, was].flatMap(itemsOf).map((i) => [digestOf(i), i]));
+    const items = middle.map((digest) => known.get(digest));
+    candidates.push([...was.slice(0, start), ...items, ...was.slice(was.length - end)]);
+  }
+  const given = candidates.find((each) => digestOf(each) === note.given);
+  const stands = given !== undefined && goesOn(shown, given, present, { mayChangeNew: true });
+  return stands ? given : undefined;
+}
+
+/** Returns the user's edits that have notes and that the device still keeps, oldest first. */
+export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
+  const decided = [...rows.all(SPACES).keys()].flatMap((space) => keptNotes(rows, space));
+  const reapplied = [...rows.all(REJECTED).values()].flatMap((edit) =>
+    edit.ops.flatMap(({ note }) => (edit.reapplied && note ? { ...edit, note, stands: true } : [])),
+  );
+  const pending = [...replica.pending.all()]
+    .filter(({ op }) => op.note)
+    .sort((a, b) => a.stamp.position - b.stamp.position)
+    .map(({ layer, op }) => ({ ...layer, user: replica.user, note: op.note!, stands: true }));
+  return [...decided, ...reapplied, ...pending].filter((edit) => isOwn(edit, replica.user));
+}
+
+/** Returns, by path, the last note of the saves from some values, and of those that have gone on from them. */
+export function notesFrom(edits: NotedEdit[], shown: string): Map<string, [FieldNote, SaveNote]> {
+  const found = new Map<string, [FieldNote, SaveNote]>();
+  let names = new Set([shown]);
+  for (const { note, stands } of edits) {
+    if (!stands || !note.from) continue;
+    // A form that has saved its way back to these values has the right to go on from them.
+    if (note.saved === shown) {
+      found.clear();
+      names = new Set([shown]);
+    } else if (names.has(note.from)) {
+      names.add(note.saved!);
+      for (const [path, field] of note.fields!) found.set(path, [field!, note]);
+    }
+  }
+  return found;
+}

@@ -1,0 +1,98 @@
+// A restored form whose earlier save has no note is judged by who has written the record.
+
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, expect, onTestFinished, test } from "vitest";
+import { places } from "../src/api/collection.js";
+import { erase, erasuresIn } from "../src/store/erase.js";
+import { blankNote, changeHistory, dropHistory, keptNotes } from "../src/store/history.js";
+import { REJECTED } from "../src/store/layout.js";
+import type { Transaction } from "../src/store/rows.js";
+import { memory } from "../src/storage/memory.js";
+import { startCluster } from "./support/cluster.js";
+import { launch, scratchDir, SPACE } from "./support/device.js";
+import { generate } from "./support/schemas.js";
+
+const PART = "{name: string}";
+const JOBS = `{create: jobs, fields: {notes: string, status: string, isolated: bool, list: {type: list, of: ${PART}},
+  array: {type: array, of: ${PART}}}}`;
+
+/** Ana's form has saved some changes. Her device then loses something, and she relaunches. */
+async function restored(changes: object, lose: (tx: Transaction) => void) {
+  const dir = scratchDir();
+  writeFileSync(join(dir, "1.yaml"), `{version: 1, steps: [${JOBS}]}`);
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  const online = { url, schema: generate(1, dir) };
+  const storage = memory();
+  const [first, bo] = [await launch(1, { ...online, storage }), await launch(1, online)];
+  await bo.jobs.create({ id: "j", isolated: false, array: [] });
+  for (const { db } of [bo, first]) await db.synced();
+  const shown = structuredClone(first.jobs.get("j"));
+  await first.jobs.update(shown, { ...shown, ...changes });
+  for (const { db } of [first, bo]) await db.synced();
+  const { store } = places.get(first.jobs)!;
+  await store.transact(lose);
+  const notes = keptNotes(store.rows, SPACE).map(({ note }) => note);
+  await first.db.close();
+  const ana = await launch(1, { ...online, storage });
+  const boWrites = async (change: (job: any) => unknown) => {
+    await bo.jobs.update("j", (job: any) => void change(job));
+    for (const { db } of [bo, ana]) await db.synced();
+  };
+  return { ana, boWrites, shown, notes };
+}
+
+const eraseAField = (tx: Transaction) => erase(tx, [{ space: SPACE, table: 9999, id: "" }]);
+
+const LOSSES = {
+  "the history is dropped": dropHistory,
+  "a field is erased": eraseAField,
+  "release 0.3 made the save": (tx: Transaction) =>
+    changeHistory(tx, (edit) => ({ ...edit, ops: edit.ops.map(({ note: _, ...op }) => op) })),
+};
+
+describe.each(Object.entries(LOSSES))("if %s", (_, lose) => {
+  test.each(["list", "array"])("a restored form adds its item to the %s once", async (field) => {
+    const values = { [field]: [{ name: "Valve" }] };
+    const { ana, boWrites, shown } = await restored(values, lose);
+    await ana.jobs.update(shown, values);
+    expect(ana.db.pending).toEqual([]);
+    await boWrites((job) => job[field].push({ name: "Pump" }));
+    await expect(ana.jobs.update(shown, values)).rejects.toMatchObject({ code: "invalid" });
+    expect(ana.jobs.get("j")[field]).toHaveLength(2);
+  });
+
+  test("what it takes back is listed, and a colleague's change is not", async () => {
+    const { ana, boWrites, shown } = await restored({ isolated: true }, lose);
+    await boWrites((job) => (job.status = "urgent"));
+    await ana.jobs.update(shown, { ...shown, notes: "Still live" });
+    expect(ana.db.rejected).toMatchObject([{ ops: [{ set: { isolated: false } }] }]);
+  });
+
+  test("a copy that this launch has made lists nothing", async () => {
+    const { ana, boWrites } = await restored({ array: [{ name: "Valve" }] }, lose);
+    const shown = structuredClone(ana.jobs.get("j"));
+    await boWrites((job) => job.array.push({ name: "Pump" }));
+    await ana.jobs.update(shown, { ...shown, notes: "Gate" });
+    expect([ana.jobs.get("j").array.length, ana.db.rejected]).toEqual([2, []]);
+  });
+});
+
+test("an erased field is asked about for a rejected edit that has only a digest of it", () => {
+  const note = { id: "j", from: "digest", saved: "digest", fields: [] };
+  const edit = { space: SPACE, ops: [{ table: 1, id: "j", writes: [], note }] };
+  const rows: any = {
+    get() {},
+    all: (bucket: string) => (bucket === REJECTED ? [["1", edit]] : []),
+  };
+  const answer: any = { space: SPACE, records: [{ table: 2, id: "" }] };
+  expect(erasuresIn(rows, answer)).toHaveLength(1);
+  Object.assign(edit.ops[0], { note: blankNote(note) });
+  expect(erasuresIn(rows, answer)).toEqual([]);
+});
+
+test("an erasure leaves no digest in a note", async () => {
+  const { notes } = await restored({ notes: "Gate code 1234" }, eraseAField);
+  expect(notes).toEqual([{ id: "j", fields: [["notes"]] }]);
+});
