@@ -1,9 +1,9 @@
 // Promised (docs/erasure.md): a record's children go with it, and so does their history.
 //
-// A photo of an extracted array is given to a second job, which is then erased. The feed still has the photo's values.
-// The erasure answers 422 for that reason, and is carried out only with `reserve`.
+// A photo of an extracted array is given to a second job. The first job's history still has its values, as a part of that job's array.
+// So an erasure of the second is refused, and with `reserve` says what it has left.
 import assert from "node:assert";
-import { knownBug, show, World } from "./world.js";
+import { show, story, World } from "./world.js";
 
 async function play(meanwhile) {
   const w = await World.start([
@@ -22,18 +22,26 @@ async function play(meanwhile) {
   ]);
   await meanwhile?.(w);
   await w.post(2, { op: "update", collection: "photos", id: "p", set: { job: "second" } });
-  await w.http("records/jobs/second/erase?version=2", { reserve: true });
-  const log = show((await w.http("log")).edits.map((edit) => edit.ops));
-  assert.ok(!log.includes("secret"), `the log has ${log}`);
+  const erase = (id, how = {}) => w.http(`records/jobs/${id}/erase?version=2`, how);
+  const refusal = await erase("second");
+  assert.equal(refusal.status, 422);
+  assert.match(refusal.detail, /cannot be erased.*"first"/);
+  assert.equal((await w.get(2, "photos", "p")).caption, "secret");
+
+  const notice = await erase("second", { reserve: true });
+  assert.equal(notice.status, 422);
+  assert.match(notice.detail, /has been erased, but.*"first"/);
+  assert.equal(await w.get(2, "photos", "p"), undefined);
+
+  assert.ok((await erase("first")).spaces);
+  assert.doesNotMatch(show(await w.http("log")), /secret/);
 }
 
-knownBug(
-  "an erased record's item leaves no value where it was before",
-  /^the log has .*secret/,
-  () => play(),
+story("an erasure names the record whose history keeps an item, and erasing that ends it", () =>
+  play(),
 );
 
-knownBug("nor does it in an old app's write, which has no ids", /^the log has .*secret/, () =>
+story("so it does if an old app's write, which has no ids, had the item", () =>
   play(async (w) => {
     const old = await w.device(1);
     await old.s.jobs.update("first", (job) => void job.photos.push({ url: "b.jpg" }));

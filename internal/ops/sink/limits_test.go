@@ -39,7 +39,7 @@ func (o *office) selects(query string) (text string) {
 }
 
 // fallsShort runs the sink at version 2 once. That must fail, name north:a, and leave as_of where it was.
-func (o *office) fallsShort() {
+func (o *office) fallsShort() string {
 	o.Helper()
 	s, said, before := o.sink(2), "", o.selects("SELECT as_of FROM v2._shapeshift")
 	s.Once, s.Trouble = true, func(err error) { said += err.Error() }
@@ -49,6 +49,7 @@ func (o *office) fallsShort() {
 	if after := o.selects("SELECT as_of FROM v2._shapeshift"); after != before {
 		o.Errorf("as_of went from %s to %s", before, after)
 	}
+	return said
 }
 
 func (o *office) copyOnce() {

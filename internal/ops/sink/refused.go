@@ -211,7 +211,11 @@ func (db *database) lacking() (all []error) {
 			if first.id == "" {
 				what = "removals from " + first.collection + " that PostgreSQL refuses"
 			}
-			all = append(all, fmt.Errorf("%s lacks %s: %v", space, what, names[first]))
+			why := fmt.Sprint(names[first])
+			if slices.ContainsFunc(slices.Collect(maps.Values(names)), isFromTrigger) {
+				why += "; the rows that a trigger keeps as they were still have any values that have been erased since"
+			}
+			all = append(all, fmt.Errorf("%s lacks %s: %s", space, what, why))
 		}
 	}
 	return all

@@ -98,8 +98,8 @@ func TestATriggerThatRefusesForAWhileCostsNoRow(t *testing.T) {
 	o.agree("", 2)
 }
 
-// keepsErasedItem reports whether an erased item stays in its row, if a trigger raises an exception for the row without it.
-func keepsErasedItem(t *testing.T, exception string) bool {
+// withRefusedErasure erases an item of an order, whose row a trigger then refuses with an exception.
+func withRefusedErasure(t *testing.T, exception string) *office {
 	t.Parallel()
 	o := newOfficeWith(t, fmt.Sprintf(orders, ", contacts: {type: list, of: {name: string}}"), customers)
 	o.write("north:a", 1, create("orders", "o", fields{"contacts": []any{fields{"id": "c", "name": "Ana"}}}))
@@ -107,12 +107,29 @@ func keepsErasedItem(t *testing.T, exception string) bool {
 	o.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE " + exception + "; END $$;" +
 		"CREATE TRIGGER writes BEFORE INSERT ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
 	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders.contacts", "c", 1, model.Erase{}))
-	o.fallsShort()
+	return o
+}
+
+func (o *office) hasErasedItem() bool {
 	return strings.Contains(o.selects("SELECT contacts FROM v2.orders"), "Ana")
 }
 
 func TestARecordThatATriggerCallsBadDataLosesItsOldRow(t *testing.T) {
-	if keepsErasedItem(t, "data_exception") {
+	o := withRefusedErasure(t, "data_exception")
+	if said := o.fallsShort(); o.hasErasedItem() || strings.Contains(said, "erased") {
+		t.Errorf("the erased item is still there, or is said to be: %s", said)
+	}
+}
+
+func TestARowThatATriggerKeepsIsNamedUntilItsErasedItemHasGone(t *testing.T) {
+	o := withRefusedErasure(t, "'no contact'")
+	for range 2 {
+		if said := o.fallsShort(); !strings.Contains(said, `orders "o"`) || !strings.Contains(said, "values that have been erased") {
+			t.Errorf("the sink said %q", said)
+		}
+	}
+	o.execute("DROP FUNCTION refuse CASCADE")
+	if o.copyOrders(); o.hasErasedItem() {
 		t.Error("the erased item is still there")
 	}
 }
