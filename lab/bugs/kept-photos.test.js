@@ -3,7 +3,8 @@
 // Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
-import { knownBug, show, SPACE, story, World } from "./world.js";
+import fs from "node:fs";
+import { show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
@@ -69,7 +70,7 @@ async function whileHeld(erase) {
   assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
 }
 
-knownBug("a held photo goes with its erased field", /can still be downloaded/, () =>
+story("a held photo goes with its erased field", () =>
   whileHeld(async (w, set) => {
     await w.post(1, job("create", "1", set));
     w.cli("migrate", "retire", 1);
@@ -78,10 +79,26 @@ knownBug("a held photo goes with its erased field", /can still be downloaded/, (
   }),
 );
 
-knownBug("a held photo goes with a late edit to an erased job", /can still be downloaded/, () =>
+story("a held photo goes with a late edit to an erased job", () =>
   whileHeld(async (w, set) => {
     await w.post(1, job("create", "1", {}));
     await w.http("records/jobs/1/erase?version=1", {});
     await w.post(1, job("update", "1", set));
   }),
 );
+
+// The first erasure kept the photo for an edit that a restore has lost, and that has yet to return.
+story("`erase again` keeps a photo that the first erasure of a field kept", async () => {
+  const w = await World.start([`{create: jobs, fields: {photo: file}}`, `{remove: jobs.photo}`]);
+  await w.post(1, job("create", "1", await upload(w)));
+  w.cli("migrate", "retire", 1);
+  const list = [
+    { version: 1, field: "jobs.photo" },
+    { space: SPACE, file: HASH, kept: true },
+  ];
+  fs.writeFileSync(`${w.dir}/list`, list.map(show).join("\n"));
+  w.cli("erase", "again", `${w.dir}/list`);
+  await w.http("records/jobs/none/erase?version=2", { reserve: true });
+  assert.ok(!show(await w.http("log")).includes(HASH), "the field is not erased");
+  assert.ok((await fetch(photoAt(w))).ok, "the photo is gone");
+});

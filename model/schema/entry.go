@@ -25,7 +25,7 @@ type Entry struct {
 	ItemFields []ItemField `json:"itemFields,omitempty"`
 	// Cluster is set only in the first entry: see [Catalog.Cluster].
 	Cluster uint64 `json:"cluster,omitempty"`
-	// Epoch is set only in the first entry: see [Catalog.FirstEpoch].
+	// Epoch is set only in the first entry, for [Catalog.FirstEpoch], and in the erasure of a field that repeats no earlier one.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Replaced is set if the version was published together with a later one that replaces it. Its rollback is then
 	// decided already, and anybody who publishes those files may finish it. It is not sent to devices.

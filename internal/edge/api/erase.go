@@ -70,8 +70,17 @@ func (s *Server) eraseField(c *call) error {
 	if err := c.decode(&in); err != nil {
 		return err
 	}
+	var epoch uint64
+	if !in.Again {
+		if err := s.Eraser.AwaitCopies(c.ctx); err != nil {
+			return err
+		}
+		epoch = s.Cluster.Identity().Epoch
+	}
 	return s.evolveOne(c, in.Version, "erased", func(catalog *schema.Catalog) (schema.Entry, bool, error) {
-		return migration.Erase(catalog, in.Version, in.Field)
+		entry, changed, err := migration.Erase(catalog, in.Version, in.Field)
+		entry.Epoch = epoch
+		return entry, changed, err
 	})
 }
 
@@ -107,7 +116,7 @@ func (s *Server) fileAgain(c *call) error {
 		return err
 	} else if wire.CheckSpace(in.Space) != nil || !schema.IsHash(in.File) || !slices.Contains([]string{model.HoldFile, model.ReleaseFile, model.EraseFile}, in.Step) {
 		return model.BadRequest.With("give a space, the hash of a file, and a step, which is hold, release or erase")
-	} else if err := s.Files.Repeat(c.ctx, in); err != nil {
+	} else if err := s.Eraser.RepeatFile(c.ctx, in); err != nil {
 		return err
 	}
 	return c.reply(struct{}{})

@@ -47,6 +47,15 @@ func TestAnErasureReachesALenderThatAChoreHasToldFirst(t *testing.T) {
 	s.reads(crew, f, "erased")
 }
 
+// A leader that fails, or a call that is made again, loses all word of the lenders that have been told.
+func TestAnErasureReachesALenderThatNobodyRemembersTelling(t *testing.T) {
+	s, f := startLending(t)
+	s.eraseByChore(f)
+	s.nodes[0].Files.TakeSentenced(other)
+	s.erase(other, "z")
+	s.reads(crew, f, "erased")
+}
+
 func TestALenderThatIsToldAsItSparesAFileJudgesItAgain(t *testing.T) {
 	s, f := startLending(t)
 	s.store.beforePut.Store(new(func() { s.eraseByChore(f) })) // the lender notes the file's fate once it has asked the borrower

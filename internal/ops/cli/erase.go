@@ -151,7 +151,7 @@ func eraseAgain(ctx context.Context, client *admin.Client, all []model.Erasure) 
 	file := func(again model.FileAgain) error { return client.FileAgain(ctx, again) }
 	erase := func(e model.Erasure, how model.Erase) (err error) {
 		if e.Field != "" {
-			_, err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
+			_, err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field, Again: true})
 		} else {
 			_, err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
 		}

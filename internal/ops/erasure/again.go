@@ -100,7 +100,7 @@ func (e *Eraser) Repeat(ctx context.Context, wanted []model.Erasure) error {
 		}
 		wanted, from = model.Due(page, wanted), next
 	}
-	file := func(again model.FileAgain) error { return e.Files.Repeat(ctx, again) }
+	file := func(again model.FileAgain) error { return e.RepeatFile(ctx, again) }
 	erase := func(listed model.Erasure, how model.Erase) error {
 		if listed.Field != "" {
 			return e.Shards.Evolve(ctx, func(catalog *schema.Catalog) (schema.Entry, bool, error) {
@@ -120,6 +120,17 @@ func (e *Eraser) Repeat(ctx context.Context, wanted []model.Erasure) error {
 		return err
 	}
 	return errors.Join(Repeater{erase, file}.Again(wanted)...)
+}
+
+// RepeatFile takes one step for a file. A space takes a field's erasure in its own time, so it must do that before the file is released.
+func (e *Eraser) RepeatFile(ctx context.Context, again model.FileAgain) error {
+	if again.Step == model.ReleaseFile && len(e.Shards.Translator().Catalog().Erased()) > 0 {
+		_, err := routing.Call(ctx, e.Shards, again.Space, finishMethod, again.Space)
+		if err != nil && !space.Is(err, space.ErrQuarantined) {
+			return err
+		}
+	}
+	return e.Files.Repeat(ctx, again)
 }
 
 // readUnclean returns the spaces that may show erased values. A quarantined one shows nothing.

@@ -27,6 +27,24 @@ func newFields(v *space.View) []schema.Slot {
 	return erased[min(erase.ReadState(v).Fields, uint64(len(erased))):]
 }
 
+// nextFields returns the first few of the [newFields], of which either all or none are erased anew, and not again after a restore.
+func nextFields(v *space.View) (fields []schema.Slot, isNew bool) {
+	var areNew []bool // of each erased slot
+	for _, e := range v.Translator().Catalog().Entries() {
+		if e.Kind == schema.Erase { // that of a field of items erases one slot, which is their table's
+			areNew = append(areNew, slices.Repeat([]bool{e.Epoch == v.Epoch()}, max(len(e.Slots), 1))...)
+		}
+	}
+	if fields = newFields(v); len(fields) == 0 {
+		return nil, false
+	}
+	areNew = areNew[len(areNew)-len(fields):]
+	if other := slices.Index(areNew, !areNew[0]); other >= 0 {
+		fields = fields[:other]
+	}
+	return fields, areNew[0]
+}
+
 // isYoung reports whether a space's log shows that it began after the last erasure of a field.
 func isYoung(v *space.View) bool {
 	for first := range v.Log(v.Floor()) {
@@ -42,11 +60,11 @@ func (s *site) clean() error {
 		var fields []schema.Slot
 		var due erase.Due
 		var head uint64
+		var doom files.Doom // for the files of those fields
 		err := s.do(func(tx *lead.Tx) {
-			if fields = newFields(tx.View); len(fields) > 0 && isYoung(tx.View) {
-				erase.SearchEdits(tx)
-			} else if len(fields) > 0 {
-				erase.Search(tx, 0)
+			fields, doom.IsNew = nextFields(tx.View)
+			if len(fields) > 0 {
+				erase.SearchFor(tx, doom.IsNew, isYoung(tx.View))
 			}
 			due, head = erase.Searches(tx.View), tx.Head()
 		})
@@ -59,8 +77,8 @@ func (s *site) clean() error {
 			continue
 		}
 		if len(fields) > 0 {
-			if head, err = s.revisePages(fields); err == nil { // no history that is trimmed after that has their files
-				err = s.condemnFormer(fields)
+			if head, err = s.revisePages(fields, doom); err == nil { // no history that is trimmed after that has their files
+				err = s.condemnFormer(fields, doom)
 			}
 		}
 		if err == nil && due.After == 0 { // the pages lose the erased records, and the log no longer needs its notes
@@ -72,23 +90,29 @@ func (s *site) clean() error {
 		if err != nil {
 			return err
 		}
-		return s.do(func(tx *lead.Tx) {
-			if now := newFields(tx.View); len(now) >= len(fields) && slices.Equal(now[:len(fields)], fields) { // or else it has been done
-				announceFields(tx, fields)
+		var hasMore bool
+		err = s.do(func(tx *lead.Tx) {
+			now := newFields(tx.View)
+			if len(now) >= len(fields) && slices.Equal(now[:len(fields)], fields) { // or else it has been done
+				announceFields(tx, fields, doom)
 			}
+			hasMore = len(now) > len(fields)
 			if due.Done(tx); due.IsOfRecords {
 				erase.NoteRewrite(tx)
 			}
 		})
+		if err != nil || !hasMore {
+			return err
+		}
 	}
 }
 
 // announceFields comes last, so that nothing after it in the log or in a page has their values.
-func announceFields(tx *lead.Tx, fields []schema.Slot) {
+func announceFields(tx *lead.Tx, fields []schema.Slot, doom files.Doom) {
 	if len(fields) == 0 {
 		return
 	}
-	move.EraseSlots(tx, fields)
+	doom.Put(tx, move.EraseSlots(tx, fields))
 	var erased []erase.Erasure
 	for _, slot := range fields {
 		erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: slot}}})
@@ -137,7 +161,7 @@ func (s *site) fold(through uint64) error {
 
 // revisePages takes some fields out of the records. A repair may meanwhile copy their values into the log, so it goes on until it
 // has found a moment at which no record has any. It returns the head at that moment.
-func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
+func (s *site) revisePages(fields []schema.Slot, doom files.Doom) (head uint64, _ error) {
 	for {
 		found, named := false, files.Mentions{}
 		err := s.read(func(v *space.View) {
@@ -150,8 +174,9 @@ func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
 			return head, err
 		}
 		err = s.do(func(tx *lead.Tx) {
-			if files.Condemn(tx, named, "", ""); isYoung(tx.View) { // a move has brought the values
-				erase.Search(tx, 0)
+			doom.Put(tx, named)
+			if isYoung(tx.View) { // a move has brought the values
+				erase.SearchFor(tx, doom.IsNew, false)
 			}
 		})
 		if err != nil {

@@ -8,7 +8,8 @@
 //  2. Every other space that has a row for the address marks it too (tell.go).
 //  3. Each space that has marked something searches its log and its kept edits, and blanks what it finds (clean.go, blank.go, drafts.go).
 //     A field starts here, since the catalog is its mark.
-//  4. Each node compacts its tables (compact.go).
+//  4. The call returns once no shard has any of that left to do (confirm.go).
+//  5. Each node compacts its tables (compact.go).
 //
 // Each step leaves a row that says what is still to do, so the next leader goes on from there.
 package erasure
@@ -73,6 +74,9 @@ func New(config Config) *Eraser {
 	e := &Eraser{Config: config}
 	orderMethod.Handle(e.Leader, e.takeOrder)
 	markMethod.Handle(e.Leader, e.takeNotice)
+	holdsBackMethod.Handle(e.Leader, func(_ context.Context, shard uint32, _ struct{}) (bool, error) {
+		return e.Cluster.HoldsBack(shard), nil
+	})
 	finishMethod.Handle(e.Leader, func(ctx context.Context, shard uint32, name string) (progress, error) {
 		marked, err := e.finish(ctx, shard, name)
 		return progress{marked, e.Files.TakeSentenced(name)}, err // which has those of the background work too
@@ -125,6 +129,11 @@ func (r *Refusal) Error() string { return r.Reason }
 // Erase returns once no record, log or kept edit has the values, and their files are deleted. It gives the spaces in which it has
 // taken effect. After any error but [ErrUnknown] and a [*Refusal], the erasure may yet be finished. To ask again is safe.
 func (e *Eraser) Erase(ctx context.Context, order Order) (spaces []string, _ error) {
+	if !order.Childless { // a repeat's hour has begun
+		if err := e.AwaitCopies(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if home, err := e.formerHome(ctx, &order); err != nil {
 		return nil, err
 	} else if home != "" {
@@ -193,10 +202,12 @@ func (e *Eraser) finishAll(ctx context.Context, order Order, family []byte) (mar
 	if slices.Sort(due); family != nil {
 		marked = appendNew([]string{order.Space}, due...)
 	}
-	for ; err == nil; due = due[1:] {
-		if marked, due = appendNew(marked, done.Marked...), appendNew(due, slices.Concat(done.Marked, done.Sources)...); len(due) == 0 {
-			return marked, nil
+	for finished := []string{order.Space}; err == nil; due = due[1:] {
+		marked, due = appendNew(marked, done.Marked...), appendNew(due, slices.Concat(done.Marked, done.Sources)...)
+		if len(due) == 0 {
+			return marked, e.confirm(ctx, finished, family == nil)
 		}
+		finished = appendNew(finished, due[0])
 		done, err = routing.Call(ctx, e.Shards, due[0], finishMethod, due[0])
 	}
 	return nil, err

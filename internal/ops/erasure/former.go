@@ -13,7 +13,7 @@ import (
 )
 
 // condemnFormer condemns the files that some newly erased fields named in values which have since expired.
-func (s *site) condemnFormer(fields []schema.Slot) error {
+func (s *site) condemnFormer(fields []schema.Slot, doom files.Doom) error {
 	var former []erase.FormerFile
 	err := s.read(func(v *space.View) {
 		catalog := v.Translator().Catalog()
@@ -29,7 +29,7 @@ func (s *site) condemnFormer(fields []schema.Slot) error {
 		}
 		err = s.do(func(tx *lead.Tx) {
 			for _, f := range some {
-				files.Condemn(tx, files.Mentions{f.Hash: false}, f.Sender, "")
+				files.Doom{Sender: f.Sender, IsNew: doom.IsNew}.Put(tx, files.Mentions{f.Hash: false})
 			}
 		})
 	}

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -35,9 +33,6 @@ type orderAnswer struct {
 
 func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answer orderAnswer, _ error) {
 	s := &site{e, ctx, shard, order.Space}
-	if !order.OnlyUnborn && !order.Childless { // those finish or repeat an erasure, whose hour has begun
-		s.yieldToEdits()
-	}
 	var hasTrace, needsTrace, needsDevices bool
 	work := func(tx *lead.Tx) {
 		if order.From != "" {
@@ -89,20 +84,6 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 	order.Patient = false
 	err = s.do(work)
 	return answer, err
-}
-
-// editsTurn is long enough for the edits that were held back to be sent again.
-const editsTurn = time.Second
-
-// yieldToEdits waits while a copy of the shard has its edits held back, and then lets them go first. What an erasure writes is never
-// held back, and yet counts against the copy, so one erasure after another would leave them no turn.
-func (s *site) yieldToEdits() {
-	if !s.Cluster.HoldsBack(s.shard) {
-		return
-	}
-	for pause.For(s.ctx, rest) && s.Cluster.HoldsBack(s.shard) {
-	}
-	pause.For(s.ctx, editsTurn)
 }
 
 // findTrace gives an order the home of a record that has expired, or that only rejected edits have named.

@@ -278,7 +278,7 @@ func (w *work) condemnFiles(before, after string) {
 		via = w.run.Space
 	}
 	if lost.AddLost(before, after); !w.run.Forbidden {
-		files.Condemn(w.tx, lost, cmp.Or(w.request.Subject, files.Nobody), via)
+		files.Doom{Sender: cmp.Or(w.request.Subject, files.Nobody), Via: via, IsNew: true}.Put(w.tx, lost)
 		w.written += uint64(len(lost) * quota.OpBytes)
 	}
 }

@@ -32,7 +32,7 @@ const (
 // These may follow the head in the name of a search, in this order.
 const (
 	forNew    = "new"   // it is for an erasure that [Origin.IsNew]
-	onlyEdits = "edits" // see [SearchEdits]
+	onlyEdits = "edits" // see [SearchFor]
 )
 
 // StateRows is the kind of row that a space has once anything has been erased there.
@@ -148,10 +148,8 @@ func Search(tx *lead.Tx, after uint64) {
 	tx.Put(DueRows, row, wire.Freeze(wire.AppendUint(nil, after)))
 }
 
-// SearchEdits is like a [Search] from 0, for values that no record of the space has ever had.
-func SearchEdits(tx *lead.Tx) { SearchFor(tx, false, true) }
-
-// SearchFor asks for a [Search] from 0 or for [SearchEdits], on behalf of the erasure that has just been announced.
+// SearchFor asks for a [Search] from 0, on behalf of the erasure that has just been announced, or of some fields.
+// isOnlyEdits says that no record of the space has ever had the values.
 func SearchFor(tx *lead.Tx, isNew, isOnlyEdits bool) {
 	row := searchRow + space.Number(tx.Head())
 	if isNew {
@@ -200,7 +198,7 @@ func Searches(v *space.View) Due {
 			last = stage
 		}
 	}
-	due.Stages = append(due.Stages, Stage{math.MaxUint64, last.IsNew})
+	due.Stages = append(due.Stages, Stage{math.MaxUint64, last.IsNew || last.Through == 0}) // a search for late edits alone repeats nothing
 	return due
 }
 

@@ -103,8 +103,8 @@ func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
 	}
 }
 
-// EraseSlots takes the values of some fields out of all such copies, and condemns their files.
-func EraseSlots(tx *lead.Tx, slots []schema.Slot) {
+// EraseSlots takes the values of some fields out of all such copies, and returns the files that those named.
+func EraseSlots(tx *lead.Tx, slots []schema.Slot) files.Mentions {
 	lost := files.Mentions{}
 	for row, stored := range tx.Rows(departedRows, copyRow, "") {
 		var t Traveller
@@ -115,7 +115,7 @@ func EraseSlots(tx *lead.Tx, slots []schema.Slot) {
 			tx.Put(departedRows, row, wire.Freeze(t.append(nil)))
 		}
 	}
-	files.Condemn(tx, lost, "", "")
+	return lost
 }
 
 // CutOff keeps those who may write only to this space from editing the records that left it at a position.

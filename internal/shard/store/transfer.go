@@ -8,6 +8,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -103,6 +104,7 @@ type transfer struct {
 	earlier moment // what the last pass was of, until the changes since have been sent
 	from    key    // the first key that no pass has reached
 	hurried int    // how many passes have hurried
+	warning sync.Once
 
 	pace atomic.Pointer[pace] // nil unless the pass is paced
 }
@@ -167,6 +169,11 @@ func (t *transfer) WriteTo(w io.Writer) (int64, error) {
 		p.allowed.Store(p.changed.Load())
 		t.pace.Store(p)
 		w = p
+	}
+	if t.hurried >= maxHurriedPasses {
+		t.warning.Do(func() {
+			t.shard.store.config.Logger.Warn("a shard is rewritten as fast as it is copied, so both nodes may keep erased values until the copy ends", "shard", t.shard.id)
+		})
 	}
 	t.out, t.written = bufio.NewWriterSize(w, transferBufferBytes), 0
 	err := t.writePass()

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,9 +171,9 @@ func TestTheReceiverOfACopyDropsAnErasedValueBeforeTheCopyEnds(t *testing.T) {
 
 // everyRowKeepsChanging copies a shard whose rows all change, and are erased, faster than they are sent. It returns the most
 // writes that the copy has made with erased values.
-func everyRowKeepsChanging(t *testing.T) (longest int) {
+func everyRowKeepsChanging(t *testing.T, config Config) (longest int) {
 	const rows, rowBytes = 256, 16 << 10
-	r, writes := startRig(t, Config{}), 0
+	r, writes := startRig(t, config), 0
 	rewrite := func() {
 		for row := range rows {
 			r.setRow(row, bytes.Repeat([]byte{byte(writes)}, rowBytes))
@@ -195,7 +197,14 @@ func everyRowKeepsChanging(t *testing.T) (longest int) {
 	return 0
 }
 
-func TestAShardIsCopiedThoughErasuresGoOn(t *testing.T) { everyRowKeepsChanging(t) }
+// Each write of the copy takes a quarter of an hour, in which all that has been sent changes. No copy can both end and stay within the hour.
+func TestAShardIsCopiedThoughErasuresGoOnAndSaysThatItKeepsTheirValues(t *testing.T) {
+	var log bytes.Buffer
+	longest := everyRowKeepsChanging(t, Config{Logger: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))})
+	if count := strings.Count(log.String(), "may keep erased values"); count != 1 {
+		t.Errorf("a pass took %d quarters of an hour, and the log has %q", longest, &log)
+	}
+}
 
 // Writers would change rows 16 times as fast as the link carries them, and each write to the link takes five minutes.
 // Something is erased all the time, or else only after a lull in which a pass could pile changes up.

@@ -1,0 +1,126 @@
+package erasure
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+)
+
+// A space that finishes an erasure says which others it has given work to. That word is lost if its leader changes, or if a call fails
+// and is made again. So before an erasure returns, it looks in every shard for the rows of any work that is left.
+
+var confirmGate = cluster.Gate{Name: "the search for what an erasure has left", Protocol: 21}
+
+const (
+	// shardsAtOnce bounds the calls that are open while every shard is asked.
+	shardsAtOnce = 16
+	// cleanSearches is how many searches in a row must find nothing. The shards are not read at one moment, so a single search can
+	// miss a file's doom as background work passes it from one to another.
+	cleanSearches = 2
+)
+
+// A leftover is a space with work to do for some erasure.
+type leftover struct {
+	Space string
+	// Doomed has the hashes of the files whose fate it has yet to decide.
+	Doomed []string
+	// HasValues says that its log may still have the values of a record that it has marked.
+	HasValues bool
+}
+
+// readLeftovers leaves out the quarantined spaces, which serve nothing.
+var readLeftovers = query.Read[struct{}, []leftover]{Name: "leftovers of erasures", Run: func(r *space.Reader, _ struct{}) (all []leftover, _ error) {
+	names := appendNew(slices.Collect(r.SpacesWith(files.ChoreRows)), slices.Collect(r.SpacesWith(erase.DueRows))...)
+	for _, name := range names {
+		v := r.Space(name)
+		left := leftover{Space: name, HasValues: erase.Searches(v).IsOfRecords && len(newFields(v)) == 0}
+		for doom := range files.Dooms(v) {
+			left.Doomed = append(left.Doomed, strings.Clone(doom.Hash))
+		}
+		if hasWork := left.HasValues || len(left.Doomed) > 0; hasWork && !v.Quarantined() {
+			all = append(all, left)
+		}
+	}
+	return all, r.Err()
+}}
+
+// readHasErased reports whether a space has erased any of the files that another has doomed.
+var readHasErased = query.Read[leftover, bool]{
+	Name: "has erased a file",
+	Only: func(q leftover) string { return q.Space },
+	Run: func(r *space.Reader, q leftover) (bool, error) {
+		v := r.Space(q.Space)
+		return slices.ContainsFunc(q.Doomed, func(hash string) bool { return files.Read(v, hash).Erased }), nil
+	},
+}
+
+// confirm returns once no space has work left of an erasure that has been finished in some. A repeat no longer knows the record's
+// children, or where they have been, so it also finishes each space that has any record's values to remove.
+func (e *Eraser) confirm(ctx context.Context, finished []string, isRepeat bool) error {
+	for clean := 0; clean < cleanSearches && e.Cluster.Require(confirmGate) == nil; isRepeat = false {
+		due, err := e.spacesWithWork(ctx, finished, isRepeat)
+		if err != nil {
+			return err
+		} else if len(due) == 0 {
+			clean++
+			continue
+		}
+		for _, name := range due {
+			if _, err := routing.Call(ctx, e.Shards, name, finishMethod, name); err != nil {
+				return fmt.Errorf("%s has yet to confirm the erasure: %w", name, err)
+			}
+		}
+		if clean, finished = 0, appendNew(finished, due...); !pause.For(ctx, rest) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// spacesWithWork passes over the files of other erasures, so that their troubles fail no call but their own.
+func (e *Eraser) spacesWithWork(ctx context.Context, finished []string, isRepeat bool) (due []string, _ error) {
+	all, err := askEveryShard(ctx, e.Shards, func(ctx context.Context, shard uint32) ([]leftover, error) {
+		return routing.Ask(ctx, e.Shards, shard, readLeftovers, struct{}{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, left := range slices.Concat(all...) {
+		isOurs := isRepeat && left.HasValues || len(left.Doomed) > 0 && slices.Contains(finished, left.Space)
+		for i := 0; i < len(finished) && !isOurs && len(left.Doomed) > 0; i++ {
+			isOurs, err = routing.AskAbout(ctx, e.Shards, finished[i], readHasErased, leftover{Space: finished[i], Doomed: left.Doomed})
+			if err != nil {
+				return nil, err
+			}
+		}
+		if isOurs {
+			due = append(due, left.Space)
+		}
+	}
+	return due, e.Shards.AwaitSplit(ctx)
+}
+
+// askEveryShard returns the answer of each, and the first failure. One that fails holds up no other.
+func askEveryShard[A any](ctx context.Context, shards *routing.Client, ask func(context.Context, uint32) (A, error)) ([]A, error) {
+	var asking errgroup.Group
+	asking.SetLimit(shardsAtOnce)
+	answers := make([]A, shards.Count())
+	for shard := range answers {
+		asking.Go(func() (err error) {
+			answers[shard], err = ask(ctx, uint32(shard))
+			return err
+		})
+	}
+	return answers, asking.Wait()
+}
