@@ -72,6 +72,10 @@ type progress struct{ Marked, Sources []string }
 // New returns an eraser that answers other nodes at once. It needs [Eraser.Run] and [Eraser.Compact], and every store needs [Reads].
 func New(config Config) *Eraser {
 	e := &Eraser{Config: config}
+	e.Shards.LearnErasures = e.learnErasures
+	askSeatsMethod.Handle(e.Leader, func(ctx context.Context, shard uint32, name string) (struct{}, error) {
+		return struct{}{}, (&site{e, ctx, shard, name}).askSeats()
+	})
 	orderMethod.Handle(e.Leader, e.takeOrder)
 	markMethod.Handle(e.Leader, e.takeNotice)
 	holdsBackMethod.Handle(e.Leader, func(_ context.Context, shard uint32, _ struct{}) (bool, error) {

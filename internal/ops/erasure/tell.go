@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
@@ -176,6 +177,20 @@ func (s *site) tellOthers() (others []string, _ error) {
 		}
 	}
 	return others, nil
+}
+
+var (
+	askSeatsMethod = lead.Method[string, struct{}]{Name: "ask the seats of watched records"}
+	askSeatsGate   = cluster.Gate{Name: "asking the seats of watched records at once", Protocol: 21}
+)
+
+// learnErasures has a space take the step [site.askSeats] now. An edit waits for that, so a failure is left to the background work.
+func (e *Eraser) learnErasures(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout/2)
+	defer cancel()
+	if e.Cluster.Require(askSeatsGate) == nil {
+		_, _ = routing.Call(ctx, e.Shards, name, askSeatsMethod, name)
+	}
 }
 
 // askSeats watches the addresses of the edits that were sent to this space and decided in others.

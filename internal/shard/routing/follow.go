@@ -185,6 +185,9 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 		// Its author may have had the record, in a history that a restore has lost.
 		if v := reply.Outcomes[0].Verdicts[0]; v.Code == lens.Forbidden && v.At.Position == 0 {
 			found.Space = run.Space
+			if len(found.erased) > 0 && k.LearnErasures != nil { // this verdict will not tell the device, so the log must
+				k.LearnErasures(ctx, run.Space)
+			}
 			reply, err = k.send(ctx, run.Space, []Run{run}, &decide.Visit{Space: run.Space, IsTurnedAway: true, Erased: found.erased})
 		}
 	}
