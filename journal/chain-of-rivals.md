@@ -1,0 +1,51 @@
+# A crowd that corrects one word has a chain of conflicts
+
+## The problem
+
+`hot-crew-merging.yaml` has 150 devices return at once, with racing corrections to notes that merge as text. Release 0.3 rejected 9,000 to 14,000 of its 225,000 valid edits as `quota_exceeded`, and a node took 24 to 26 GB.
+
+A write that replaced a word opened a conflict with every earlier rival for that word. Each conflict holds the whole text twice, and the text grows with each rival. So the log grew with the cube of the crew, and the unfolded log counts against the space's quota.
+Forty rivals for one word had 780 conflicts.
+
+The conflicts of one write were all alike. Each offered the text with and without the newcomer's words, and only the loser's name differed.
+
+## The options
+
+| Option | Result |
+|---|---|
+| One conflict that names all the rivals | This was the proposed design, and we did not build it. A conflict has two sides on the wire, and an SDK lists it only if its device is one of them. The SDKs of 0.2 and 0.3 would skip a list of further losers, so those would not be told. Each write would also log a stamp for every rival, which is still quadratic |
+| Report only one rival | A trial gave a p99 of 8.0 s against 37.5 s. But if two people agree on a word and a third differs, one of the two is never told |
+| Skip a rival who has an open conflict with another rival | Built first. Nothing was rejected, but see below |
+| Infer from the claims who must have been told | Reasoned only. Somebody who cuts a word in one save and types in the next looks like a rival, but opened no conflict. The rival before her would be skipped, and never told |
+| **Mark a claim once it has lost** | Chosen |
+| Count only cells against the quota | It would hide the rejections, and leave the memory and the traffic |
+
+**Open conflicts were the wrong place to look.** The leader decides most racing writes on a field's *head*, which has its cells and claims, and no conflicts. So every contested write was decided twice, the second time on the whole record.
+On a busy machine that version took 120 s, where the chosen one took about 16 s. Its first form also skipped a rival only for a *later* winner. After a restore, the order of arrival is not the order of turns, and 40 rivals still had 402 to 565 conflicts.
+
+## The rule
+
+A replacement loses to a rival once. The mark is a spare bit of the claim's flags, which a node of release 0.3 ignores and drops. The loser is then told once more, so it needs no gate.
+If every rival in the place has lost before, the newest loses again, so that the writer always has a conflict.
+
+That is how a plain value behaves: Ana loses to Bo, and Bo to Cy. No word is removed by any of it, and for each replacement one open conflict offers the text without it.
+
+**What it costs.** Ana hears of Bo's word, and not of Cy's. If she keeps her side, Cy's word stays until Bo or Cy settles theirs.
+Replicas now look for rivals too when they derive claims, which was 22% of a node's CPU in one profile of that scenario's folding.
+
+## Measured
+
+`shapeshift fleet run lab/scenarios/hot-crew-merging.yaml` on a quiet machine of 32 cores, three runs of each commit in turn. The later commit also has the first changes to removals and restores.
+
+| | 722a8743 | 7b5dc84c |
+|---|---|---|
+| Valid edits rejected | 9,187; 13,192; 14,425 | 0; 0; 0 |
+| Time to synced, p99 | 73.7; 39.8; 45.1 s | 10.1; 9.5; 10.5 s |
+| Conflicts | 453,000 to 462,000 | 116,000 |
+| Servers' CPU | 345 to 501 s | 62 to 67 s |
+| The largest process | 24 to 26 GB | 2.5 to 2.8 GB |
+| Down to each device | 34 to 41 MB | 16 MB |
+
+The target for that scenario is 3 s, so it is still missed. Each conflict and each merged text is still logged whole.
+
+The tests are in [`rival_words_test.go`](../model/resolve/rival_words_test.go).
