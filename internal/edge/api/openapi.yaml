@@ -515,7 +515,10 @@ paths:
             schema:
               type: object
               required: [version, field]
-              properties: { version: *version, field: { type: string, example: customers.birthday } }
+              properties:
+                version: *version
+                field: { type: string, example: customers.birthday }
+                again: { type: boolean, description: It repeats an erasure from the list. It then spares the files that are held. }
       responses: *evolved
 
   /v1/admin/erasures:
