@@ -6,8 +6,8 @@
 
 **Cause.** A history is read from one space's log. A move carries cells and open conflicts, and no entries of the log.
 
-**Fix.** None, and none was built. Carrying the entries needs a new format for moves, and another copy for erasure to reach. Reading the old space's log for the new space's reader would show one crew what another had overwritten. The guides now say where the events are, which is no fix. Nothing is lost, and the answer says that it is incomplete.
+**Fix.** Since 0.4, [each space serves its own part](../history-across-spaces.md), and the present one names the others.
 
-**Test.** [history-of-a-moved-record.test.js](../../lab/bugs/history-of-a-moved-record.test.js) is expected to fail.
+**Test.** [history-of-a-moved-record.test.js](../../lab/bugs/history-of-a-moved-record.test.js).
 
-**Cost.** None.
+**Cost.** A former space rebuilds the record from its log.

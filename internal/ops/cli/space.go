@@ -15,8 +15,8 @@ import (
 
 func newSpaceCommand() *cobra.Command {
 	var r remote
-	group := newGroup("space", "Move a record, recover rejected edits, or quarantine a space",
-		newMoveCommand(&r), newRejectionsCommand(&r), newReapplyCommand(&r),
+	group := newGroup("space", "Move a record or show its history, recover rejected edits, or quarantine a space",
+		newMoveCommand(&r), newHistoryCommand(&r), newRejectionsCommand(&r), newReapplyCommand(&r),
 		newQuarantineCommand(&r, true, "quarantine SPACE", "Stop all work on one space, while the rest of its shard goes on",
 			"%s is quarantined. Its devices keep their edits, and only admins can read it.\n"),
 		newQuarantineCommand(&r, false, "release SPACE", "End a quarantine", "%s is released.\n"),

@@ -12,32 +12,36 @@ import (
 )
 
 // History reads what edits after After did to the record ID of Collection, and to the items now in
-// its lists. A deleted record has a history too.
+// its lists. A deleted record has a history too, and if asked so has one that has left the space.
 var History = define("history", func(s *scene) (model.History, *model.Problem) {
 	item := ""
 	if s.table == nil { // the history of a composite's record is that of the one in which it is stored
 		row, problem := s.row()
 		if problem != nil {
-			var isDeleted bool
+			var isFound bool
 			s.Deleted = true
-			if row, isDeleted = s.t.DeletedRow(s.Version, s.Collection, s.ID, s); !isDeleted {
+			if row, isFound = s.t.DeletedRow(s.Version, s.Collection, s.ID, s); !isFound {
+				row, isFound = s.departedRow()
+			}
+			if !isFound {
 				return model.History{}, problem
 			}
 		}
 		if s.table, s.ID = row.Table, row.Record; row.Table.Source.Kind == schema.Items {
 			item = row.ID
-		} else if s.Record(s.table.Slot, s.ID) == nil { // an entity may be only implied
+		} else if problem == nil && s.Record(s.table.Slot, s.ID) == nil { // an entity may be only implied
 			return model.History{History: []model.Event{}, Conflicts: []model.Conflict{}, Complete: true}, nil
 		}
 	}
 	record := s.Record(s.table.Slot, s.ID)
 	if record == nil {
-		return model.History{}, s.noRecord(record)
+		return s.departedHistory(item)
 	}
-	h := &chronicle{pasts: s.newPasts(), item: item, wanted: map[lens.Key]*lens.Record{}, apart: map[lens.Key]bool{}}
+	h := s.newChronicle(item, s)
 	h.gather(s.table, s.ID, record, false)
 	s.worked = 0 // the same records are loaded again
 	_, h.page.Untranslated = s.document(s.ID, record)
+	h.page.FormerSpaces = s.formerSpaces(lens.Key{Table: s.table.Slot, ID: s.ID}, record)
 	return h.read(), nil
 })
 
@@ -46,6 +50,8 @@ type chronicle struct {
 	*pasts
 	// item is the id that was asked for, if it is that of an array's item.
 	item string
+	// family has the record's children.
+	family lens.Space
 	// wanted has the records that the history is about, as they are now.
 	wanted map[lens.Key]*lens.Record
 	// apart says which of those the reader shows in other collections, and not within the record.
@@ -53,6 +59,10 @@ type chronicle struct {
 	page  model.History
 	// arrivals have the writes that records brought from other spaces.
 	arrivals []arrival
+}
+
+func (s *scene) newChronicle(item string, family lens.Space) *chronicle {
+	return &chronicle{pasts: s.newPasts(), item: item, family: family, wanted: map[lens.Key]*lens.Record{}, apart: map[lens.Key]bool{}}
 }
 
 type arrival struct {
@@ -68,7 +78,7 @@ func (h *chronicle) gather(table *schema.Table, id string, record *lens.Record, 
 	}
 	h.wanted[key], h.apart[key] = record, isApart
 	for _, list := range version.ListsOf(table) {
-		for itemID, item := range h.Children(list.Slot, list.Link.Slot, id) {
+		for itemID, item := range h.family.Children(list.Slot, list.Link.Slot, id) {
 			h.gather(list, itemID, item, isApart)
 		}
 	}
@@ -77,7 +87,7 @@ func (h *chronicle) gather(table *schema.Table, id string, record *lens.Record, 
 	}
 	for i := range version.Tables {
 		if below := &version.Tables[i]; below.List == nil && below.Link != nil && below.Link.Table == table.Slot {
-			for childID, child := range h.Children(below.Slot, below.Link.Slot, id) {
+			for childID, child := range h.family.Children(below.Slot, below.Link.Slot, id) {
 				h.gather(below, childID, child, true)
 			}
 		}
@@ -96,6 +106,7 @@ func (h *chronicle) read() model.History {
 		if from = min(from, born-1); born <= h.Floor() || now.Arrived != 0 {
 			page.Complete = false
 		}
+		page.Trimmed = page.Trimmed || h.isTrimmed(key, now, born)
 		if born <= h.Floor() && h.After == 0 {
 			then, _ := h.RecordAt(key, h.Floor())
 			page.Earlier = append(page.Earlier, h.describe(key, h.withoutErased(then.Clone()).Cells)...)
