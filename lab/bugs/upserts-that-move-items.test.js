@@ -4,27 +4,31 @@ import fs from "node:fs";
 import { join } from "node:path";
 import { show, SPACE, story, World } from "./world.js";
 
+function load(w, rows) {
+  const file = join(w.dir, "jobs.ndjson");
+  fs.writeFileSync(file, rows.map(show).join("\n"));
+  w.cli("import", file, "--version", 1, "--collection", "jobs", "--space", SPACE, "--upsert");
+}
+
 async function start() {
   const w = await World.start([
     `{create: jobs, fields: {hours: int, visits: {type: list, of: {who: string}}}}`,
   ]);
-  await w.post(1, [
-    { op: "create", collection: "jobs", id: "1", set: { visits: [{ id: "a", who: "Ana" }] } },
-    { op: "create", collection: "jobs", id: "2", set: { visits: [{ id: "b", who: "Bo" }] } },
+  load(w, [
+    { id: "1", visits: [{ id: "a", who: "Ana" }] },
+    { id: "2", visits: [{ id: "b", who: "Bo" }] },
   ]);
   return w;
 }
 
 /** Imports a file that gives Ana's visit to job 2, and returns whether that succeeded. */
 function upsert(w, second) {
-  const file = join(w.dir, "jobs.ndjson");
   const rows = [
     { id: "1", visits: [] },
     { id: "2", visits: [{ id: "b" }, { id: "a" }], ...second },
   ];
-  fs.writeFileSync(file, rows.map(show).join("\n"));
   try {
-    w.cli("import", file, "--version", 1, "--collection", "jobs", "--space", SPACE, "--upsert");
+    load(w, rows);
     return true;
   } catch (error) {
     assert.match(error.stderr, /could not be imported/);

@@ -195,6 +195,44 @@ paths:
         "200": { description: Those of the ids that are taken., content: *ids }
         default: *problem
 
+  /v1/spaces/{space}/imported/{collection}:
+    post:
+      operationId: importedRecords
+      summary: Read some records as the writes of imports alone would leave them
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: { type: array, maxItems: 1000, items: { type: string } }
+      responses:
+        "200":
+          description: The records, by id. One may be left out if nobody else has written to it, or the space lacks it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records:
+                    type: object
+                    additionalProperties:
+                      type: object
+                      required: [values]
+                      properties:
+                        values: { type: object, nullable: true, description: Null if no import has written to the record. }
+                        displaced: { type: boolean, description: Somebody else has deleted the record or given it another parent. }
+                  gone: { type: integer, description: "With no ids, how many records with ids of 32 hexadecimal digits have moved away or been erased." }
+        default: *problem
+
   /v1/spaces/{space}/records/{collection}/{id}/erase:
     post:
       operationId: eraseRecord

@@ -179,6 +179,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/move", reader, s.opened(s.move)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/erase", operator, s.formed(s.erase)},
 		{post, "/v1/spaces/{space}/known/{collection}", reader, s.opened(s.known)},
+		{post, "/v1/spaces/{space}/imported/{collection}", reader, s.opened(s.imported)},
 		{get, "/v1/spaces/{space}/changes", reader, s.opened(s.changes)},
 		{get, "/v1/spaces/{space}/conflicts", reader, s.opened(s.conflicts)},
 		{get, "/v1/spaces/{space}/rejections", reader, s.opened(s.rejections)},

@@ -84,6 +84,12 @@ func (c *Client) Records(
 	return page, momentOf(header), err
 }
 
+// HasRecords reports whether a version may show any record of a collection.
+func (c *Client) HasRecords(ctx context.Context, space, collection string, version uint32) (bool, error) {
+	page, err := Get[model.Records](ctx, c, fmt.Sprintf("%s?version=%d&limit=1", spacePath(space, "records", collection), version))
+	return len(page.Records) > 0 || page.Next != nil, err
+}
+
 // AllRecords reads every page of a collection. Each page is a read of its own.
 func (c *Client) AllRecords(
 	ctx context.Context, space, collection string, version uint32,
@@ -174,11 +180,12 @@ func (c *Client) Known(ctx context.Context, space, collection string, version ui
 
 // Marked returns the ids with any of some marks whose records have moved or been erased.
 func (c *Client) Marked(ctx context.Context, space, collection string, version uint32, marks []string) ([]string, error) {
-	ids, err := c.askKnown(ctx, space, collection, version, model.IDs{IDs: []string{}, Marks: marks})
-	if Is(err, model.BadRequest) { // a node of release 0.2 cannot tell
-		return nil, nil
-	}
-	return ids, err
+	return c.askKnown(ctx, space, collection, version, model.IDs{IDs: []string{}, Marks: marks})
+}
+
+// Imported returns what imports have written to those of some records that others have written to.
+func (c *Client) Imported(ctx context.Context, space, collection string, version uint32, ids []string) (model.Imported, error) {
+	return Post[model.Imported](ctx, c, fmt.Sprintf("%s?version=%d", spacePath(space, "imported", collection), version), model.IDs{IDs: ids})
 }
 
 func (c *Client) askKnown(ctx context.Context, space, collection string, version uint32, question model.IDs) ([]string, error) {

@@ -97,9 +97,10 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&im.DateOrder, "date-order", "", "dmy or mdy, for a date such as 01/02/2027 (default by each column's values)")
 	flags.StringVar(&zone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/London")
 	flags.StringArrayVar(&im.Nulls, "null", nil, "a `text` that stands for no value even in a column of text; '' if there is none")
+	flags.BoolVar(&im.NullIsDefault, "null-is-default", false, "have a null leave its field to its default or its formula, as an empty cell does")
 	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import rows that look like totals, a footer or a different header")
-	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")
-	flags.StringVar(&im.Twins, "twins", "", "same or new: the record that a row with no id is, if only ignored columns tell it from an earlier import's")
+	flags.BoolVar(&im.Upsert, "upsert", false, "also write what each row has changed since the last import")
+	flags.StringVar(&im.Twins, "twins", "", "same or new: the record that a row with no id is, if only ignored columns tell it from an earlier import's; new also allows an id that another space has")
 	flags.BoolVar(&keep, "keep-existing", false, "succeed even if changed rows are left out because their records exist")
 	flags.StringVar(&in.from, "from", "", "the `URL` of a PostgreSQL database, instead of a file")
 	flags.StringVar(&in.query, "query", "", "the `SELECT` to run there")
@@ -167,7 +168,13 @@ func runImport(cmd *cobra.Command, r *remote, im *importer.Import, source import
 			when(im.Upsert, fmt.Sprint(counts.Updated, " updated, ")), counts.Existing, counts.Bad)
 	})
 	if counts.Differing > 0 {
-		im.Notice(plural(counts.Differing, "row") + " not written, although the records differ: give --upsert to write the rows over them")
+		im.Notice(plural(counts.Differing, "row") + " not written, although the records differ: give --upsert to write what the rows have changed")
+	}
+	if counts.Kept > 0 {
+		im.Notice("what others have written stays in " + plural(counts.Kept, "record") + ", where the source has not changed")
+	}
+	if counts.Contested > 0 {
+		im.Notice("both the source and others have changed a value of " + plural(counts.Contested, "record") + ": what does not merge is a conflict")
 	}
 	if err == nil && counts.Bad > 0 {
 		return fmt.Errorf("%s could not be imported", plural(counts.Bad, "row"))

@@ -22,7 +22,7 @@ import (
 func TestASecondImportFailsOnlyIfItsRowsHaveChanged(t *testing.T) {
 	atDesk(t, func(d importDesk) {
 		d.collection = "kits"
-		const row = `{"id":"k","title":"K","price":"1.50","stock":null,"site":{"city":"York"},"steps":[{"id":"1","label":"cut"}]}`
+		const row = `{"id":"k","title":"K","price":"1.50","stock":"","site":{"city":"York"},"steps":[{"id":"1","label":"cut"}]}`
 		d.succeed("a.ndjson", row, "1 record imported")
 		d.edit(lens.NamedOp{Op: "update", ID: "k", Set: map[string]any{"price": "2", "site.city": "Hull", "stock": 6}})
 		d.edit(lens.NamedOp{Op: "create", ID: "theirs", Set: map[string]any{"title": "From an app"}})
@@ -38,7 +38,7 @@ func TestASecondImportFailsOnlyIfItsRowsHaveChanged(t *testing.T) {
 
 		d.succeed("a.ndjson", row, "1 already there")
 		d.succeed("a.ndjson", strings.Replace(row, "York", "Hull", 1), "1 already there")
-		for from, to := range map[string]string{`"K"`: `"L"`, "1.50": "1.75", "York": "Leeds", "null": "9", "cut": "weld", `"k"`: `"theirs"`} {
+		for from, to := range map[string]string{`"K"`: `"L"`, "1.50": "1.75", "York": "Leeds", `""`: "9", "cut": "weld", `"k"`: `"theirs"`} {
 			changed := strings.Replace(row, from, to, 1)
 			fails(changed)
 			fails(changed, "--dry-run")
@@ -153,16 +153,6 @@ func TestAnUpsertRemovesAKeyInsideAnItem(t *testing.T) {
 		d.succeed("a.ndjson", row, "1 record imported")
 		d.succeed("a.ndjson", strings.ReplaceAll(row, `,"york":2`, ""), "1 updated", "--upsert")
 		d.holds("{shelves:[{name:s,stock:{leeds:1}}],visits:[{id:v,permits:{leeds:1}}]}")
-	})
-}
-
-func TestANullInAnItemLeavesItsFieldToItsDefault(t *testing.T) {
-	atDesk(t, func(d importDesk) {
-		d.collection = "kits"
-		for _, says := range []string{"1 record imported", "1 already there"} {
-			d.succeed("a.ndjson", `{"id":"k","title":"K","steps":[{"id":"1","label":null,"done":null}]}`, says)
-		}
-		d.holds("{site:{city:null,street:null},steps:[{done:false,id:1,label:null}],stock:5,title:K}")
 	})
 }
 

@@ -237,7 +237,7 @@ func TestAnUpsertChangesWhatDiffersAndNothingElse(t *testing.T) {
 		d.succeed("a.csv", "id,title,price,stock,site_city\na,A,1.50,7,York\nb,B,2,7,York\nc,C,3,7,York\ngone,G,4,7,York\n", "4 records imported")
 		d.edit(lens.NamedOp{Op: "update", ID: "a", Set: map[string]any{"notes": "mine", "site.street": "High St"}})
 		d.edit(lens.NamedOp{Op: "delete", ID: "gone"})
-		const changed = "id,title,price,stock,site_city\na,A,1.75,9,York\nb,B,2.00,7,York\nc,C,,,Hull\ngone,G,5,7,York\nd,D,6,7,York\n"
+		const changed = "id,title,price,stock,site_city\na,A,1.75,9,York\nb,B,2.00,7,York\nc,C,,,Hull\ngone,G,4,7,York\nd,D,6,7,York\n"
 		before := d.records()
 		if d.succeed("a.csv", changed, "1 record would be imported, 2 updated, 2 already there", "--upsert", "--dry-run"); d.records() != before {
 			d.Errorf("a dry run gave %s", d.records())

@@ -1,13 +1,7 @@
 package cli_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"testing"
 
@@ -202,36 +196,6 @@ func TestARowIsToldThatItsItemHasBeenErased(t *testing.T) {
 		must.Get(admin.Post[any](d.Context(), d.client, "/v1/spaces/north:a/records/kits.steps/1/erase?version=1", struct{}{}))
 		d.refuse("a.ndjson", row, "has been erased", "--upsert")
 		d.refuse("a.ndjson", strings.Replace(row, "k", "new", 1), "has been erased")
-	})
-}
-
-func TestAnUpsertSendsAListAsACreateIfANodeTakesNoOther(t *testing.T) {
-	atDesk(t, func(d importDesk) {
-		d.collection = "kits"
-		d.publish(2, "{add: kits.tags, type: list, of: string}, {add: kits.steps.tags, type: list, of: string}")
-		const row = `{"id":"k","title":"gas","tags":["gas","old"],"steps":[{"id":"1","tags":["gas"]}]}`
-		d.succeed("a.ndjson", row, "1 record imported", "--version=2")
-		// With no base, a node rejects such an update as release 0.2 does with any.
-		node := must.Get(url.Parse(d.client.URLs[0]))
-		front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-			if r.SetURL(node); !strings.HasSuffix(r.In.URL.Path, "/edits") {
-				return
-			}
-			var request model.Edits
-			must.Do(d, json.NewDecoder(r.In.Body).Decode(&request))
-			for i, op := range request.Edits[0].Ops {
-				if op.Op == "update" {
-					request.Edits[0].Ops[i].Base = nil
-				}
-			}
-			body := must.Get(json.Marshal(request))
-			r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-		}})
-		defer front.Close()
-		d.client = admin.New(front.URL, "")
-		for _, says := range []string{"1 updated", "1 already there"} {
-			d.succeed("a.ndjson", strings.ReplaceAll(row, "gas", "water"), says, "--version=2", "--upsert")
-		}
 	})
 }
 

@@ -16,29 +16,7 @@ import (
 
 // This file asks a record's history what the record itself does not show.
 
-// writerPrefix begins the name under which each run writes, so a record's history shows what imports have given it.
-const writerPrefix = "import-"
-
-func isByImport(event *model.Event) bool { return strings.HasPrefix(event.Author, writerPrefix) }
-
-// judgeDifference notes whether a row that differs from its record brings values that no import has stored.
-// One such row decides the run, so no further history is read.
-func (r *run) judgeDifference(ctx context.Context, it *item) error {
-	if len(it.differs) == 0 || r.hasUnwritten.Load() {
-		return nil
-	}
-	imports := r.newReplay()
-	err := r.eachEvent(ctx, it.space, it.row.key(), func(event *model.Event) {
-		if isByImport(event) {
-			imports.apply(event)
-		}
-	})
-	imported := imports.record(it.row.key())
-	if imported == nil || slices.ContainsFunc(it.row.differences(imported), func(path string) bool { return slices.Contains(it.differs, path) }) {
-		r.hasUnwritten.Store(true)
-	}
-	return err
-}
+func isByImport(event *model.Event) bool { return strings.HasPrefix(event.Author, lens.ImportPrefix) }
 
 // judgeAbsence decides on a row whose id is taken by a record that the collection does not show. Whoever has deleted, moved or
 // erased that, or made it leave the collection, meant it to be gone. Otherwise the row is bad, unless the record has its values.
@@ -69,10 +47,10 @@ func (r *run) judgeAbsence(ctx context.Context, it *item) error {
 	return err
 }
 
-// isWritten reports whether anybody has given a value to a slot of a record or an item, at any version.
+// isWritten reports whether an import has given a value to a slot of a record or an item, at any version.
 func (r *run) isWritten(ctx context.Context, space string, key recordID, slot *lens.Slot) (isWritten bool, err error) {
 	err = r.eachEvent(ctx, space, key, func(event *model.Event) {
-		if table := r.tableOf(event); table != nil && event.Written.ID == key.id {
+		if table := r.tableOf(event); table != nil && event.Written.ID == key.id && isByImport(event) {
 			isWritten = isWritten || slices.ContainsFunc(table.Fields, func(f schema.Field) bool {
 				return valueAt(event.Written.Set, f.Path) != nil && r.t.Slot(f.Slot).Sets(slot)
 			})

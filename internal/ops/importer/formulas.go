@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// followsFormula reports whether a field has a formula, and has never been written.
+// followsFormula reports whether a field has a formula, and no import has written it.
 func (p *plan) followsFormula(stored *node, f *field) bool {
 	if !f.isComputed() {
 		return false
@@ -30,7 +30,7 @@ func (r *run) fillItem(it *item) {
 	}
 	create, space := lens.NamedOp{Op: lens.Create.String(), Collection: r.Collection, ID: "new", Set: it.record.filled()}, lens.NewState(r.t)
 	maps.Copy(create.Set, it.row.values)
-	maps.DeleteFunc(create.Set, func(_ string, v any) bool { return v == nil })
+	maps.DeleteFunc(create.Set, func(path string, v any) bool { return v == nil && !it.row.nulls[path] })
 	create.Set[source.Parent] = "holder"
 	space.Put(lens.Key{Table: r.version.Sources(r.Collection)[0].Slot, ID: "holder"}, &lens.Record{Born: 1})
 	ops, _, err := r.t.Lower(&lens.Author{Version: r.Version, Space: space}, []lens.NamedOp{create})
@@ -39,7 +39,7 @@ func (r *run) fillItem(it *item) {
 	}
 	made := membersOf(ops[0].Writes[0].Value.Decode().([]any)[0])
 	for path, given := range it.row.values {
-		if given == nil {
+		if given == nil && !it.row.nulls[path] {
 			it.row.values[path] = items.Strip(r.shape.fields[path].Type, made[path])
 		}
 	}

@@ -128,9 +128,18 @@ func (r *run) release(it *item, takers map[int]*item) {
 		case r.firstUnread != 0:
 			it.err = cmp.Or(it.err, fmt.Errorf("it would delete the item %.60q of %s, which a bad row may list: correct line %d first", item.id, item.name, r.firstUnread))
 		case slices.Contains(it.dropped, item):
-			it.ops = append(it.ops, item.op(lens.Delete))
+			it.ops = append(it.ops, item.deletion())
 		}
 	}
+}
+
+// deletion returns the op that deletes a stored item. Its base is all that imports have written to it, if others have written too.
+func (n *node) deletion() lens.NamedOp {
+	op := n.op(lens.Delete)
+	if n.base != nil {
+		op.Base = n.base.whole()
+	}
+	return op
 }
 
 // nextWave parts some rows into those whose items have been taken, and the rest. Rows that wait for each other go together.

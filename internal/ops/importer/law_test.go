@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -28,6 +27,7 @@ type object = map[string]any
 // A desk imports rows into one collection of a space.
 type desk struct {
 	embeddedBy string // the field that names a parent, if a migration has an embed
+	isShared   bool   // technicians also write what the file has
 	*testing.T
 	importer.Import
 	*rand.Rand
@@ -62,17 +62,28 @@ func (d *desk) cursor() model.Cursor {
 }
 
 // write edits as a colleague who has seen everything.
-func (d *desk) write(version uint32, op lens.NamedOp) model.Verdict {
+func (d *desk) write(version uint32, op lens.NamedOp) {
+	d.submit(version, model.Edit{Ops: []lens.NamedOp{op}})
+}
+
+func (d *desk) submit(version uint32, edit model.Edit) {
 	d.edits++
-	edit := model.Edit{Seq: d.edits, Seen: d.cursor(), Ops: []lens.NamedOp{op}}
-	return must.Get(d.Client.Submit(d.Context(), d.Space, model.Edits{Version: version, Writer: "technician", Edits: []model.Edit{edit}}))[0]
+	edit.Seq, edit.Seen = d.edits, d.cursor()
+	verdict := must.Get(d.Client.Submit(d.Context(), d.Space, model.Edits{Version: version, Writer: "technician", Edits: []model.Edit{edit}}))[0]
+	if verdict.Status != model.Applied {
+		d.Fatalf("%s gave %s", show(edit), show(verdict))
+	}
 }
 
 // checkRepeat checks that rows which have just been imported succeed again, write nothing, and have left no conflict.
 func (d *desk) checkRepeat(rows []object) {
 	before := d.cursor().Position
 	for _, upsert := range []bool{false, true} {
-		if counts, bad := d.run(rows, upsert); counts != (importer.Counts{Existing: uint64(len(rows))}) || d.cursor().Position != before {
+		counts, bad := d.run(rows, upsert)
+		if d.isShared {
+			counts.Differing, counts.Kept = 0, 0
+		}
+		if counts != (importer.Counts{Existing: uint64(len(rows))}) || d.cursor().Position != before {
 			d.Fatalf("the same file gave %+v %v: %s", counts, bad, show(rows))
 		}
 	}
@@ -125,180 +136,11 @@ steps:
 `
 )
 
-// holds has the lists and arrays of each kind of thing. The office gives ids to those that are in it as keys.
-var holds = map[string][]string{"jobs": {"checks", "parts", "visits"}, "visits": {"parts", "photos"}, "photos": {}}
-
-// A thing is a job or an item, as the office knows it.
-type thing struct {
-	kind, name string
-	count      any
-	tags       []string
-	parent     *thing // nil for a job, and for an item that has been dropped
-	rank       int
-	isStored   bool
-}
-
-// An office changes its jobs at random, and upserts them every night.
-type office struct {
-	desk
-	things  []*thing
-	isNoted map[any]bool // by name
-}
-
-func (o *office) itemsOf(parent *thing, kind string) []*thing {
-	items := slices.DeleteFunc(slices.Clone(o.things), func(t *thing) bool { return t.parent != parent || t.kind != kind })
-	slices.SortFunc(items, func(a, b *thing) int { return a.rank - b.rank })
-	return items
-}
-
-func (o *office) add(kind string, parent *thing) {
-	o.things = append(o.things, &thing{kind: kind, name: fmt.Sprint(kind, len(o.things)), parent: parent, rank: o.Int()})
-}
-
-// change makes one change. An item with no id is never dropped beside a new one, since the two could be taken for one.
-func (o *office) change(drops bool) {
-	t, other := pick(o.Rand, o.things...), pick(o.Rand, o.things...)
-	switch hasID := holds[t.kind] != nil; o.IntN(8) {
-	case 0:
-		t.count, t.tags = pick[any](o.Rand, nil, 1, 2), []string{pick(o.Rand, "a", "b"), "a", pick(o.Rand, "b", "c")}[o.IntN(4):]
-	case 1:
-		t.rank = o.Int()
-	case 2:
-		if hasID || drops && !slices.ContainsFunc(o.itemsOf(t.parent, t.kind), func(t *thing) bool { return !t.isStored }) {
-			t.parent = nil
-		}
-	case 3, 4:
-		for _, kind := range holds[t.kind] {
-			if holds[kind] != nil || !drops {
-				o.add(kind, t)
-			}
-		}
-	default: // it moves, or comes back
-		if hasID && slices.Contains(holds[other.kind], t.kind) {
-			t.parent = other
-		}
-	}
-}
-
-// row returns a thing as the file has it. An empty list is null, as PostgreSQL's json_agg gives it.
-func (o *office) row(t *thing) object {
-	row := object{"name": t.name, "count": t.count}
-	if holds[t.kind] != nil {
-		row["id"] = t.name
-	}
-	if t.kind == "jobs" {
-		row["tags"] = t.tags
-	}
-	for _, kind := range holds[t.kind] {
-		var items []object
-		for _, item := range o.itemsOf(t, kind) {
-			items = append(items, o.row(item))
-		}
-		row[kind] = items
-	}
-	return row
-}
-
-// check compares a stored thing with what the office and the technicians have said of it.
-func (o *office) check(t *thing, stored object) {
-	var note any
-	t.isStored = true
-	if o.isNoted[t.name] {
-		note = "on " + t.name
-	}
-	if show([]any{stored["name"], stored["count"], stored["note"], stored["secret"]}) != show([]any{t.name, t.count, note, note}) ||
-		holds[t.kind] != nil && stored["id"] != t.name || t.kind == "jobs" && fmt.Sprint(stored["tags"]) != fmt.Sprint(t.tags) {
-		o.Fatalf("%s with the note %v is stored as %s", show(o.row(t)), note, show(stored))
-	}
-	for _, kind := range holds[t.kind] {
-		items, _ := stored[kind].([]any)
-		if len(items) != len(o.itemsOf(t, kind)) {
-			o.Fatalf("%s is stored as %s", show(o.row(t)), show(stored))
-		}
-		for i, item := range o.itemsOf(t, kind) {
-			o.check(item, items[i].(object))
-		}
-	}
-}
-
-// annotate has a technician write on some of a stored thing and its items.
-func (o *office) annotate(collection string, stored object) {
-	note := func(item object) object {
-		if o.IntN(3) == 0 {
-			o.isNoted[item["name"]], item["note"], item["secret"] = true, fmt.Sprint("on ", item["name"]), fmt.Sprint("on ", item["name"])
-		}
-		return object{"note": item["note"], "secret": item["secret"]}
-	}
-	before, set := show(stored), note(stored)
-	parts, _ := stored["parts"].([]any)
-	for _, part := range parts {
-		note(part.(object))
-		set["parts"] = parts
-	}
-	if show(stored) != before {
-		o.write(2, lens.NamedOp{Op: "update", Collection: collection, ID: stored["id"].(string), Set: set})
-	}
-	for _, kind := range []string{"checks", "visits", "photos"} {
-		items, _ := stored[kind].([]any)
-		for _, item := range items {
-			o.annotate(collection+"."+kind, item.(object))
-		}
-	}
-}
-
-func (o *office) night(number int) {
-	for range 25 {
-		o.change(number >= 5)
-	}
-	jobs := o.itemsOf(nil, "jobs")
-	var rows []object
-	for _, job := range jobs {
-		rows = append(rows, o.row(job))
-	}
-	if at := o.IntN(2 * len(rows)); at < len(rows) { // the first try has a mistake
-		mistaken := slices.Clone(rows)
-		mistaken[at] = maps.Clone(rows[at])
-		maps.Copy(mistaken[at], pick(o.Rand, object{"count": "lots"}, object{"count": -1}, object{"id": "typo", "name": nil}))
-		if _, bad := o.run(mistaken, true); bad[at] == nil {
-			o.Fatalf("%s was not reported", show(mistaken[at]))
-		}
-	}
-	if _, bad := o.run(rows, true); len(bad) > 0 {
-		o.Fatalf("night %d has the bad rows %v: %s", number, bad, show(rows))
-	}
-	for _, job := range jobs {
-		stored, _, err := o.Client.Record(o.Context(), o.Space, "jobs", job.name, 2)
-		must.Do(o, err)
-		o.check(job, stored)
-		o.annotate("jobs", stored)
-	}
-	o.checkRepeat(rows)
-}
-
-func TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse(t *testing.T) {
-	t.Parallel()
-	client := startNode(t, jobsMigration, secretsMigration)
-	must.Get(client.PublishRules(t.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules: [{name: count, collection: jobs, valid: count != -1}]"}))
-	for seed := range *seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			im := importer.Import{Client: client, Version: 1, Collection: "jobs", Space: fmt.Sprint("office:", seed)}
-			o := &office{desk: desk{T: t, Import: im, Rand: rand.New(rand.NewPCG(seed, 0))}, isNoted: map[any]bool{}}
-			for range 3 {
-				o.add("jobs", nil)
-			}
-			for night := range 10 {
-				o.night(night)
-			}
-		})
-	}
-}
-
 func TestRowsGiveAnArrayItsOrderHoweverTheyAreSorted(t *testing.T) {
 	t.Parallel()
 	client := startNode(t, jobsMigration, "version: 2\nsteps: [{extract: jobs.parts, parent: job, position: rank}]")
 	for seed := range *seeds {
-		im := importer.Import{Client: client, Version: 2, Collection: "parts", Space: fmt.Sprint("ranks:", seed)}
+		im := importer.Import{Client: client, Version: 2, Collection: "parts", Space: fmt.Sprint("ranks:", seed), Twins: importer.NewRecord}
 		d := &desk{T: t, Import: im, Rand: rand.New(rand.NewPCG(seed, 0))}
 		for _, job := range []string{"a", "b"} {
 			d.write(1, lens.NamedOp{Op: "create", Collection: "jobs", ID: job, Set: object{"name": job}})

@@ -47,6 +47,9 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 			continue
 		} else if r.isNull(t, v) {
 			_ = it.row.take(t.Path, nil) // any column may be empty
+			if text, isText := textOf(v); !isText && row.has(column) || strings.TrimSpace(text) != "" {
+				it.row.noteNull(t.Path)
+			}
 		} else if _, twice := set[t.Path]; twice {
 			return fmt.Errorf("two columns fill %s", t.Path)
 		} else if set[t.Path], err = r.convert(t, v); err != nil {
@@ -64,6 +67,9 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 		r.addFormerIDs(it, row, encoded)
 	} else if it.row.id == "" {
 		return errors.New("it has no id")
+	}
+	if err := r.settleNulls(it.row); err != nil {
+		return err
 	}
 	it.row.leaveOutEmpty(r.shape.implied...)
 	create := it.row.op(lens.Create)

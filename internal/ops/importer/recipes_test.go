@@ -13,6 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/importer"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -145,7 +146,7 @@ func TestEveryRecipeStoresARowOrReportsIt(t *testing.T) {
 			if embed := regexp.MustCompile(`embed: .*parent: (\w+)`).FindStringSubmatch(block[1]); embed != nil {
 				c.embeddedBy = embed[1]
 			}
-			c.T, c.Client = t, startNode(t, migrations...)
+			c.T, c.Client, c.Twins, c.NullIsDefault = t, startNode(t, migrations...), importer.NewRecord, true
 			c.catalog = must.Get(schema.Replay(must.Get(c.Client.Catalog(t.Context())).Entries))
 			for seed := range *seeds / 3 {
 				c.Space, c.Rand = fmt.Sprint("recipe:", seed), rand.New(rand.NewPCG(seed, 0))

@@ -50,6 +50,12 @@ type Row struct {
 	isBare bool
 }
 
+// has reports whether a row has a value or a null in a column. An empty cell is neither.
+func (row Row) has(column string) bool {
+	_, has := row.Values[column]
+	return has
+}
+
 // A Column has a kind if the source knows it.
 type Column struct {
 	Name string

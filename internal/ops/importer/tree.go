@@ -129,6 +129,11 @@ type node struct {
 	id     string
 	values map[string]any     // by path
 	items  map[string][]*node // by the path of their list
+	// nulls has the paths at which nil stands for a null, where an empty cell would give a default or a formula's value.
+	nulls map[string]bool
+	// change is set in a merged row, and base in a stored item that such a row does not list where imports had put it.
+	change
+	base *node
 }
 
 func (s *shape) newNode(id string) *node {
@@ -147,6 +152,8 @@ func (n *node) takeAll(prefix string, object map[string]any) error {
 	for _, key := range slices.Sorted(maps.Keys(object)) {
 		if err := n.take(prefix+key, object[key]); err != nil {
 			return err
+		} else if object[key] == nil {
+			n.noteNull(prefix + key)
 		}
 	}
 	return nil
@@ -236,13 +243,13 @@ func (n *node) speaksOf(path string) bool {
 
 // leaveOutEmpty has a row say nothing of those of some fields whose cells are empty.
 func (n *node) leaveOutEmpty(paths ...string) {
-	maps.DeleteFunc(n.values, func(path string, v any) bool { return v == nil && slices.Contains(paths, path) })
+	maps.DeleteFunc(n.values, func(path string, v any) bool { return v == nil && !n.nulls[path] && slices.Contains(paths, path) })
 }
 
-// filled returns the values that are not null. A create leaves the others to their defaults and formulas.
+// filled returns the values but for those of empty cells. A create leaves those to their defaults and formulas.
 func (n *node) filled() map[string]any {
 	set := maps.Clone(n.values)
-	maps.DeleteFunc(set, func(_ string, v any) bool { return v == nil })
+	maps.DeleteFunc(set, func(path string, v any) bool { return v == nil && !n.nulls[path] })
 	return set
 }
 
@@ -270,7 +277,7 @@ func (n *node) whole() map[string]any {
 func (n *node) content(withIDs bool) map[string]any {
 	content := map[string]any{}
 	for path, v := range n.filled() {
-		if f := n.fields[path]; !same(f.Type, v, f.fallback) {
+		if f := n.fields[path]; v != nil && !same(f.Type, v, f.fallback) {
 			content[path] = respell(f.Type, v)
 		}
 	}
@@ -287,22 +294,28 @@ func (n *node) content(withIDs bool) map[string]any {
 
 // wanted returns what a field is to hold, given what it has and what a row says. doubt is that of an [overlay].
 func (f *field) wanted(have, given any, doubt *error) any {
-	o := overlay{doubt: doubt}
 	if given == nil {
 		return f.fallback
-	} else if f.slot != nil && f.slot.HasItems() {
+	}
+	return f.overlay(doubt).value(f.Type, have, given)
+}
+
+func (f *field) overlay(doubt *error) overlay {
+	o := overlay{doubt: doubt}
+	if f.slot != nil && f.slot.HasItems() {
 		o.keys = f.slot.Keys()
 	}
-	return o.value(f.Type, have, given)
+	return o
 }
 
 // differences returns the paths at which a stored record or item lacks what a row says of it.
 func (n *node) differences(stored *node) (paths []string) {
 	for path, given := range n.values {
-		if f, have := n.fields[path], stored.values[path]; !same(f.Type, have, f.wanted(have, given, nil)) {
+		if !n.fields[path].has(stored.values[path], given) {
 			paths = append(paths, path)
 		}
 	}
+	paths = slices.AppendSeq(paths, maps.Keys(n.rebased))
 	for path, items := range n.items {
 		if !slices.EqualFunc(items, stored.items[path], (*node).agrees) {
 			paths = append(paths, path)

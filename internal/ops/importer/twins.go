@@ -3,7 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
-	"regexp"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -21,8 +21,6 @@ const (
 	SameRecord = "same"
 	NewRecord  = "new"
 )
-
-var isMadeID = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // mark is what twins share. It begins their made ids, so it outlasts any edit.
 func (n *node) mark() string {
@@ -42,6 +40,17 @@ type twins struct {
 	hasRow map[string]bool
 	// isSought has the marks for which a record has been found that had moved or been erased.
 	isSought map[string]bool
+	// isKnown has those that the space lists, or that a row has found. unknown is how many others have moved or been erased.
+	// Release 0.2 began no id with a mark, so any new row may be the twin of one of those.
+	isKnown map[string]bool
+	unknown int
+}
+
+// noteGone notes that a row has found a record, in case that has moved or been erased.
+func (t *twins) noteGone(id string) {
+	if !t.isKnown[id] {
+		t.isKnown[id], t.unknown = true, t.unknown-1
+	}
 }
 
 // ignoresColumns reports whether the source has an ignored column with a heading.
@@ -61,8 +70,9 @@ func (r *run) noteTwins(space *spaceState, it *item) {
 	}
 	if r.mayHaveTwins(it) && it.exists {
 		space.hasRow[it.row.id] = true
+		space.noteGone(it.row.id)
 	} else if r.mayHaveTwins(it) {
-		it.hasTwins = space.byMark[it.row.mark()] != nil
+		it.hasTwins = space.byMark[it.row.mark()] != nil || space.unknown > 0
 	}
 }
 
@@ -79,7 +89,7 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 		}
 	}
 	if marks != nil && space.byMark == nil {
-		space.twins = twins{map[string][]string{}, map[string]bool{}, map[string]bool{}}
+		space.twins = twins{byMark: map[string][]string{}, hasRow: map[string]bool{}, isSought: map[string]bool{}, isKnown: map[string]bool{}}
 		if err := r.loadTwins(ctx, space); err != nil {
 			return err
 		}
@@ -91,7 +101,8 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 			return err
 		}
 		for _, id := range ids {
-			if isMadeID.MatchString(id) {
+			if model.IsMadeID(id) {
+				space.noteGone(id)
 				mark := id[:model.MarkDigits]
 				space.byMark[mark], space.isSought[mark] = append(space.byMark[mark], id), true
 			}
@@ -101,18 +112,33 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 }
 
 func (r *run) loadTwins(ctx context.Context, space *spaceState) error {
+	marks := map[string]string{} // of the values that each record was imported with
 	for record, err := range r.Client.LiveAndDeleted(ctx, space.name, r.Collection, r.Version) {
 		id, _ := record["id"].(string)
 		if err != nil {
 			return err
-		} else if stored, _ := r.shape.read(id, record); isMadeID.MatchString(id) {
+		} else if stored, _ := r.shape.read(id, record); model.IsMadeID(id) {
+			marks[id], space.isKnown[id] = stored.mark(), true
+		}
+	}
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(marks)), model.MaxIDs) {
+		bases, err := r.askBases(ctx, space.name, r.shape, ids)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if imported := bases[recordID{r.Collection, id}].node; imported != nil {
+				marks[id] = imported.mark()
+			}
 			// An id lacks the mark if an earlier release made it, or its row had no ignored value.
-			for _, mark := range slices.Compact([]string{id[:model.MarkDigits], stored.mark()}) {
+			for _, mark := range slices.Compact([]string{id[:model.MarkDigits], marks[id]}) {
 				space.byMark[mark] = append(space.byMark[mark], id)
 			}
 		}
 	}
-	return nil
+	answer, err := r.askImported(ctx, space.name, r.Collection, []string{})
+	space.unknown = answer.Gone
+	return err
 }
 
 // settleTwins decides on each new row that has an earlier twin for which the whole source has no row.
@@ -125,6 +151,7 @@ func (r *run) settleTwins(space *spaceState, rows []*item) {
 		free := slices.IndexFunc(space.byMark[mark], func(id string) bool { return !space.hasRow[id] })
 		if free < 0 {
 			delete(space.byMark, mark)
+			r.judgeUnknownTwins(space, it)
 			continue
 		}
 		space.byMark[mark] = space.byMark[mark][free:]
@@ -134,5 +161,18 @@ func (r *run) settleTwins(space *spaceState, rows []*item) {
 			it.err = fmt.Errorf("only an ignored column tells it from the row that made the record %q: give --twins %s if they are one record, or --twins %s",
 				id, SameRecord, NewRecord)
 		}
+	}
+}
+
+// judgeUnknownTwins decides on a new row that has no twin, unless that is among the records whose values the space no longer has.
+func (r *run) judgeUnknownTwins(space *spaceState, it *item) {
+	if space.unknown <= 0 {
+		return
+	}
+	why := fmt.Sprintf("%s no longer has the values of %d of its imported records, which have moved or been erased", space.name, space.unknown)
+	if r.Twins != SameRecord {
+		it.err = fmt.Errorf("%s, and only an ignored column may tell it from one of those: take it out of the source, or give --twins %s", why, NewRecord)
+	} else {
+		it.doubt = why + ". If release 0.2 imported them, a row of theirs becomes a new record"
 	}
 }

@@ -21,7 +21,8 @@ type plan struct {
 	it  *item
 	// listed has each item that the row names, as it is stored. That is nil for a new one.
 	listed map[recordID]*node
-	ops    []lens.NamedOp
+	// restating are the ops that write arrays as they are stored. They come before the others.
+	ops, restating []lens.NamedOp
 	// dropped are the items that leave the record's lists.
 	dropped []*node
 	// refusal makes the row bad, and failure ends the import.
@@ -30,8 +31,17 @@ type plan struct {
 
 // compare finds how a record differs from its row, and the ops that change just that. It leaves the dropped items to the caller.
 func (r *run) compare(ctx context.Context, it *item) error {
+	p := r.makePlan(ctx, it)
+	if it.ops, it.dropped = append(p.restating, p.ops...), p.dropped; r.Upsert {
+		it.err = cmp.Or(p.refusal, r.check(it.ops...))
+	}
+	return p.failure
+}
+
+func (r *run) makePlan(ctx context.Context, it *item) *plan {
 	r.fillItem(it)
 	p := &plan{run: r, ctx: ctx, it: it, listed: map[recordID]*node{}}
+	p.merge()
 	for item := range it.row.below() {
 		p.listed[item.key()] = it.brought[item.key()].node
 	}
@@ -41,25 +51,24 @@ func (r *run) compare(ctx context.Context, it *item) error {
 		}
 	}
 	it.differs = p.change(it.row, it.record, lens.NamedOp{})
-	if it.ops, it.dropped = p.ops, p.dropped; r.Upsert && len(it.differs) > 0 {
-		it.err = cmp.Or(p.refusal, r.check(p.ops...))
-	}
-	return p.failure
+	return p
 }
 
 // change adds the ops that make a stored record or item as a row has it, and returns the paths at which they differ.
 // op has the item's new parent and position, if any.
 func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 	op.Op, op.Collection, op.ID, op.Set = lens.Update.String(), stored.name, stored.id, map[string]any{}
-	first := len(p.ops)
-	for _, path := range row.differences(stored) {
+	first, differences := len(p.ops), row.differences(stored)
+	paths := slices.AppendSeq(slices.Clone(differences), maps.Keys(row.restated))
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
 		before := len(p.ops) + len(p.dropped) + len(op.Set)
 		if list := row.lists[path]; list != nil {
-			p.changeList(list, stored.key(), row.items[path], stored.items[path])
+			p.changeList(list, stored.key(), row.items[path], stored.items[path], row.isOrdered[path])
 		} else {
 			p.changeField(path, row, stored, &op)
 		}
-		if len(p.ops)+len(p.dropped)+len(op.Set) > before {
+		if len(p.ops)+len(p.dropped)+len(op.Set) > before && slices.Contains(differences, path) {
 			differs = append(differs, path)
 		}
 	}
@@ -74,59 +83,56 @@ func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 
 func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 	f, have, given := row.fields[path], stored.values[path], row.values[path]
+	base, hasBase := row.bases[path]
+	if !hasBase {
+		base = have
+	}
+	rebased, isRebased := row.rebased[path]
+	agreed, isAgreed := row.agreed[path]
+	if isAgreed {
+		restating := stored.op(lens.Update)
+		restating.Set, restating.Base = map[string]any{path: have}, map[string]any{path: agreed}
+		p.restating = append(p.restating, restating)
+	}
 	switch {
+	case isRebased:
+		op.Set[path] = rebased
+	case isAgreed:
 	case given == nil && f.list != nil && showsFirst(f.list):
 		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.key(), have) {
 			p.checkDrop(f.list, stored.key())
 		}
-	case given == nil && p.followsFormula(stored, f):
+	case given == nil && !row.nulls[path] && p.followsFormula(stored, f):
 		row.leaveOutEmpty(path) // as for a new record
 	case f.list != nil && !showsFirst(f.list): // an update replaces such a list only if it says what it replaces
 		whole := *op
-		whole.Parent, whole.Position, whole.Set, whole.Base = "", "", map[string]any{path: f.wanted(have, given, nil)}, map[string]any{path: have}
+		whole.Parent, whole.Position, whole.Set, whole.Base = "", "", map[string]any{path: f.wanted(base, given, nil)}, map[string]any{path: base}
 		p.ops = append(p.ops, whole)
 	default:
-		op.Set[path] = f.wanted(have, given, &p.refusal)
+		op.Set[path] = f.wanted(base, given, &p.refusal)
+	}
+	if _, isSet := op.Set[path]; isSet && hasBase {
+		op.Base = with(op.Base, path, base)
 	}
 }
 
-// wholeListRefused is part of the reason with which a node of release 0.2 rejects any update that has a whole list.
-const wholeListRefused = "is a list, and replacing it"
-
-// createLists turns a row's updates of whole lists into creates, which such a node takes. It reports whether there were any.
-// A create needs the required fields, but does not write those that equal their bases.
-func (it *item) createLists() (hasAny bool) {
-	nodes, parents := map[recordID]*node{}, map[*node]string{}
-	for _, n := range append(slices.Collect(it.record.below()), it.record) {
-		nodes[n.key()] = n
-		for _, item := range slices.Concat(slices.Collect(maps.Values(n.items))...) {
-			parents[item] = n.id
-		}
+// with sets one entry of an object, which may be nil, and returns the object.
+func with(object map[string]any, key string, v any) map[string]any {
+	if object == nil {
+		object = map[string]any{}
 	}
-	for i, op := range it.ops {
-		stored := nodes[recordID{op.Collection, op.ID}]
-		parents[stored] = cmp.Or(op.Parent, parents[stored])
-		if op.Base == nil || stored == nil || op.Op != lens.Update.String() {
-			continue
-		}
-		it.ops[i].Op, it.ops[i].Parent, hasAny = lens.Create.String(), parents[stored], true
-		for path, f := range stored.fields {
-			if f.slot != nil && !f.slot.Def.Nullable() {
-				op.Set[path], op.Base[path] = stored.values[path], stored.values[path]
-			}
-		}
-	}
-	return hasAny
+	object[key] = v
+	return object
 }
 
-// changeList adds the ops that give a parent the items that a row lists, in their order.
-func (p *plan) changeList(list *shape, parent recordID, given, stored []*node) {
+// changeList adds the ops that give a parent the items that a row lists, in their order. isOrdered has it write that order even if it is stored.
+func (p *plan) changeList(list *shape, parent recordID, given, stored []*node, isOrdered bool) {
 	found, places := p.find(list, given, stored), map[*node]int{}
 	for i, item := range stored {
 		places[item] = i
 	}
 	// New items stand last. One that comes from elsewhere has its old position.
-	isInOrder, last := true, 0
+	isInOrder, last := !isOrdered, 0
 	for _, item := range found {
 		place, stays := places[item]
 		if item == nil {
@@ -136,7 +142,7 @@ func (p *plan) changeList(list *shape, parent recordID, given, stored []*node) {
 	}
 	for i, item := range given {
 		var op lens.NamedOp
-		if _, stays := places[found[i]]; !stays {
+		if _, stays := places[found[i]]; !stays || item.isPlaced {
 			op.Parent = parent.id
 		}
 		if !isInOrder {
@@ -224,7 +230,7 @@ func (p *plan) create(item *node, op lens.NamedOp) {
 	op.Op, op.Collection, op.ID, op.Set = lens.Create.String(), item.name, cmp.Or(item.id, rand.Text()), item.filled()
 	p.ops = append(p.ops, op)
 	for _, path := range slices.Sorted(maps.Keys(item.items)) {
-		p.changeList(item.lists[path], recordID{op.Collection, op.ID}, item.items[path], nil)
+		p.changeList(item.lists[path], recordID{op.Collection, op.ID}, item.items[path], nil, false)
 	}
 }
 

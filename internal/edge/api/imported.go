@@ -1,0 +1,33 @@
+package api
+
+import (
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
+)
+
+var importedGate = cluster.Gate{Name: "reading what imports have written", Protocol: 21}
+
+// imported tells an importer what imports have written to some records.
+func (s *Server) imported(c *call) error {
+	q, err := s.question(c, atVersion)
+	if err != nil {
+		return err
+	}
+	var in struct {
+		IDs []string `json:"ids"`
+	}
+	if err := c.decode(&in); err != nil {
+		return err
+	} else if err := s.Cluster.Require(importedGate); err != nil {
+		return refused(err)
+	} else if len(in.IDs) > model.MaxIDs {
+		return model.TooLarge.With("a request may ask about %d ids", model.MaxIDs)
+	}
+	q.IDs = in.IDs
+	answer, err := askSpace(s, c, reads.Imported, q)
+	if err != nil {
+		return err
+	}
+	return c.reply(answer.Body)
+}

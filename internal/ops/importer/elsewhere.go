@@ -1,0 +1,175 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+)
+
+// A row and its record can come to be in different spaces. If the record has moved, its row follows it. If the source has given
+// the row another space, a new record there would be a twin, and would keep the first from ever moving there.
+
+// maxMoves is how many moves of one record its row follows.
+const maxMoves = 64
+
+// seekAbsent decides on a row whose record its space does not show. An upsert's change follows a moved record, and is bad for a deleted one.
+func (r *run) seekAbsent(ctx context.Context, it *item, taken map[recordID]bool) error {
+	if it.hasMadeID() {
+		return r.judgeAbsence(ctx, it)
+	}
+	deleted, err := r.Client.DeletedRecord(ctx, it.space, r.Collection, it.row.id, r.Version)
+	problem, _ := errors.AsType[*model.Problem](err)
+	switch {
+	case err != nil && !admin.Is(err, model.NoRecord):
+		return err
+	case err != nil && problem.MovedTo != "":
+		it.movedTo = problem.MovedTo
+		return nil
+	}
+	if err := r.judgeAbsence(ctx, it); err != nil || it.err != nil || !r.Upsert {
+		return err
+	}
+	hasChanged := it.baseOfRecord() != nil && !it.row.agrees(it.baseOfRecord())
+	if restored := *it; deleted != nil {
+		if restored.record, err = r.shape.read(it.row.id, deleted); err != nil {
+			return err
+		} else if hasChanged, err = r.hasChanged(ctx, restored, taken); err != nil {
+			return err
+		}
+	}
+	if hasChanged {
+		it.err = errGone(it.row.key())
+	}
+	return nil
+}
+
+func errGone(key recordID) error {
+	return fmt.Errorf("it changes the record %.60q, which somebody has deleted or hidden: bring that back, or take the row out of the source", key.id)
+}
+
+// lookUpEverywhere finds what the cluster has of some rows, and gives each the space that its record is in now.
+func (r *run) lookUpEverywhere(ctx context.Context, rows []*item) error {
+	for moves := 0; len(rows) > 0; moves++ {
+		if err := r.inEachSpace(ctx, rows, r.lookUp); err != nil {
+			return err
+		}
+		rows = slices.DeleteFunc(slices.Clone(rows), func(it *item) bool { return it.movedTo == "" })
+		for _, it := range rows {
+			it.space, it.movedTo, it.hasFollowed, it.exists, it.bases, it.newcomers = it.movedTo, "", true, false, nil, nil
+			if err := r.claim(it); err != nil {
+				it.err = fmt.Errorf("its record has moved to %s, where %w", it.space, err)
+			} else if moves == maxMoves {
+				it.err = fmt.Errorf("its record has moved over %d times: give its row the space that it is in now", maxMoves)
+			}
+		}
+	}
+	return nil
+}
+
+// findNeighbours returns the spaces in which the source may have had a row before: those that its rows could name, or else those of the
+// group of an upsert's one space. It leaves out those that have no record of the collection, or that the token may not read.
+func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
+	pattern := r.Space
+	if group, _, _ := strings.Cut(r.Space, ":"); !placeholder.MatchString(pattern) {
+		pattern = group + ":{name}"
+	}
+	parts := placeholder.Split(pattern, -1)
+	for i := range parts {
+		parts[i] = regexp.QuoteMeta(parts[i])
+	}
+	isNeighbour := regexp.MustCompile("^" + strings.Join(parts, ".+") + "$")
+	var probes []*item
+	for event, err := range r.Client.Events(ctx, model.Follow{Feed: model.Feed{Version: r.Version}, Heads: true}) {
+		if err != nil {
+			return nil, err
+		} else if event.Cursor != "" && event.Space != r.Space && isNeighbour.MatchString(event.Space) {
+			probes = append(probes, &item{space: event.Space})
+		}
+	}
+	err := r.inEachSpace(ctx, probes, func(ctx context.Context, space *spaceState, probe []*item) (err error) {
+		probe[0].exists, err = r.Client.HasRecords(ctx, space.name, r.Collection, r.Version)
+		return err
+	})
+	var spaces []string
+	for _, probe := range probes {
+		if probe.exists {
+			spaces = append(spaces, probe.space)
+		}
+	}
+	return spaces, err
+}
+
+// findNamesakes gives each new row the other spaces that show a record with its id.
+func (r *run) findNamesakes(ctx context.Context, rows []*item) error {
+	mayHaveMoved := r.Twins != NewRecord && (r.Upsert || placeholder.MatchString(r.Space))
+	byID := map[string][]*item{}
+	for _, it := range rows {
+		if mayHaveMoved && it.err == nil && !it.exists && !it.hasMadeID() {
+			byID[it.row.id] = append(byID[it.row.id], it)
+		}
+	}
+	if len(byID) == 0 {
+		return nil
+	}
+	spaces, err := r.neighbours()
+	if err != nil {
+		return err
+	}
+	shown, err := r.shownIn(ctx, spaces, slices.Collect(maps.Keys(byID)))
+	for i, ids := range shown {
+		for _, id := range ids {
+			for _, it := range byID[id] {
+				it.namesakes = append(it.namesakes, spaces[i])
+			}
+		}
+	}
+	return err
+}
+
+// shownIn returns, for each space, those of some ids whose records it shows, and for which the source has yet to have a row.
+func (r *run) shownIn(ctx context.Context, spaces, ids []string) ([][]string, error) {
+	shown := make([][]string, len(spaces))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(Requests)
+	for i, space := range spaces {
+		group.Go(func() error {
+			taken, err := r.known(ctx, space, r.Collection, ids)
+			for _, id := range taken {
+				var record model.Document
+				if err == nil && !r.hasRow(space, id) {
+					record, _, err = r.Client.Record(ctx, space, r.Collection, id, r.Version)
+				}
+				if record != nil {
+					shown[i] = append(shown[i], id)
+				}
+			}
+			return err
+		})
+	}
+	return shown, group.Wait()
+}
+
+func (r *run) hasRow(space, id string) bool {
+	return r.lines[keyOf(space, recordID{r.Collection, id})] != 0
+}
+
+// refuseNamesakes makes a new row bad if another space has a record with its id, for which the whole source has no row.
+func (r *run) refuseNamesakes() {
+	for _, it := range r.later {
+		for _, space := range it.namesakes {
+			if it.err == nil && !r.hasRow(space, it.row.id) {
+				it.err = fmt.Errorf("%s has a record with the id %.60q: move that to %s with `shapeshift space move`, or give --twins %s if this is another",
+					space, it.row.id, it.space, NewRecord)
+			}
+		}
+	}
+}

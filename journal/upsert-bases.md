@@ -1,0 +1,60 @@
+# Where the base of an imported row lives
+
+## The problem
+
+An upsert compared each row with its record, and sent the differences with the cursor of that read as `seen`. So it claimed to have seen all that technicians had written, although its file had not.
+A file that changed a job's title, and still said `open`, reopened the job with no conflict. That breaks P12. To tell the file's changes from everybody else's takes a third value: what the last import wrote.
+
+## Options
+
+| The base is in | Another machine or token | Trimmed log | Expired history | Move | Restore | Erasure | Records of 0.2 and 0.3 |
+|---|---|---|---|---|---|---|---|
+| A file beside the command | Lost | Holds | Holds | Holds | Wrong: it is newer than the cluster | The value survives | None |
+| The history that HTTP serves | Holds | Lost, at 16 MiB | Lost | Lost | Holds | Holds | Holds |
+| A hidden field, or a shadow space | Holds | Holds | Holds | Needs code | Holds | Needs code, and a digest can be guessed | None |
+| The record's ledger, as it was | Holds | Holds | Lost | Holds | Holds | Holds | Holds |
+| **The ledger, which keeps the imports' writes when they expire** | Holds | Holds | Holds | Holds | Holds | Holds | Holds, unless it had expired |
+
+The table is reasoned, and only the last row was built. The history over HTTP also scans the log once for each record. A hidden field would double what devices download.
+
+Every release has named its runs `import-` and something random, and the ledger has each op as it was written. So the base is the record that those ops alone would leave, and the ordinary lenses show it at any version.
+It costs no bytes until an op expires, and then only if somebody has overwritten an import's value, or that was merged. The kept writes are the cells of an entry of a kind that 0.3 already carries, moves and erases, so no format changes.
+
+We first planned to let the base expire. An unknown base cannot satisfy both demands: to write is a conflict from an unchanged file, and to leave the value drops the file's changes for good.
+Every job that the office never closes would reach that state after 90 days. The price of keeping it is that an overwritten value of an import stays on the server until the next import of that field, or an erasure.
+
+## Sending the changes
+
+A record that only imports have written takes the old path. For any other, the row is cut down to its changes, which are sent with their bases and no cursor.
+
+- **A change that the record already has is written too.** Otherwise the base stays `open` after the office has caught up with `closed`, and a later `open` looks unchanged.
+- **All runs are one author to the shard,** if the op has no cursor. We had expected bases to suffice. But a parent, an undelete and a plain entry of a list have none, and the law showed conflicts between two imports in most of its seeds.
+- **An import's base speaks only for itself.** For other writers, a base that equals what their version shows has seen what lies behind that. A test with a status that the old version reads as `true` showed an overwrite with no conflict.
+- **Arrays are merged by the import.** We wrongly thought that the shard merges every array by its items. By default an array is one value, so the first attempt took away the parts that technicians had added. The import now lays its changes on the stored array, and the ledger lays only those on the base.
+- **A sum is set, and not added to.** With a base, a file that had caught up from 10 to 7 would give 4.
+- **A change to something deleted is a bad row.** To restore it would undo the delete, and to write it out of sight would tell nobody.
+
+## Twins in another space
+
+A row whose space has changed is bad, and its record is not moved. Crews may number their jobs alike, so the file cannot say which is meant. The search asks each other space that has records of the collection about the new ids, and listing the spaces takes a quarter of a second.
+A plain import into one named space does not search, since to load one price list into every crew's space is ordinary, and 900 such runs would make 810,000 requests.
+
+## Cost
+
+A file of 100,000 rows and 8 columns went to one node that shared four cores with the command, on a busy machine. The releases took turns, with three runs of 0.3 and two of 0.4.
+
+| | 0.3 | 0.4 |
+|---|---|---|
+| The first import | 12.6 to 13.3 s | 13.1 to 13.2 s |
+| The same file as an upsert | 9.6 to 10.0 s | 11.0 to 11.7 s |
+| Technicians close 10,000 jobs, and the file changes the titles of 5,000 of those | 10.8 to 11.5 s, and all are open again | 12.2 to 12.3 s, and all stay closed |
+| That file again | 10.1 to 10.7 s | 12.1 s |
+
+So an upsert takes about 15% longer, for one more request for each 1,000 rows. A first import asks for no base.
+We also had 0.3 import 2,000 rows, closed 200 jobs, and started 0.4 on that data. The same file wrote nothing, and a changed one left the jobs closed.
+
+## What is left
+
+- An array's item that a technician added, and that a row then only repeats, gets no base, since a write would give it a new hidden id. If she changes it again, the same file overwrites that once, with a conflict. An entry of a list of plain values is added again once in the same way.
+- If both the file and a technician reorder one list, the file's order stands with no conflict.
+- Two sources that write one field share one base, so each counts the other's value as its own.
