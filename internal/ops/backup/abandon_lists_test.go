@@ -64,9 +64,11 @@ func (th *theft) putDiskBack() {
 	th.key.admit(th.site)
 }
 
-// staysUndone makes one request each, so nothing may be left to the background.
-func (th *theft) staysUndone() {
+// recoversWithBothInForce makes one request each, so nothing may be left to the background.
+func (th *theft) recoversWithBothInForce() {
 	th.t.Helper()
+	th.putDiskBack()
+	th.abandon(true, "The file store had every revocation and erasure")
 	if records := must.Get(admin.New(th.URLs[0], th.Token).AllRecords(th.ctx, crew, "inspections", 1)); len(records) != 1 {
 		th.t.Errorf("the space has %v", records)
 	}
@@ -87,9 +89,7 @@ func TestAbandonServesNobodyUntilItHasRepeatedTheErasures(t *testing.T) {
 func TestAbandonUndoesNothingAfterAChangeOfStore(t *testing.T) {
 	th := newTheft(t)
 	th.changeStore()
-	th.putDiskBack()
-	th.abandon(true, "The file store had every revocation and erasure")
-	th.staysUndone()
+	th.recoversWithBothInForce()
 }
 
 func TestAStoreOfAnEarlierReleaseIsSealedAfterTheUpgrade(t *testing.T) {
@@ -98,9 +98,7 @@ func TestAStoreOfAnEarlierReleaseIsSealedAfterTheUpgrade(t *testing.T) {
 	th.makeStoreOld()
 	must.Do(t, th.node.Start())
 	th.awaitSeal(th.store)
-	th.putDiskBack()
-	th.abandon(true, "The file store had every revocation and erasure")
-	th.staysUndone()
+	th.recoversWithBothInForce()
 }
 
 func TestAbandonDoesNotTrustAStoreThatOnlyAnEarlierReleaseHasWritten(t *testing.T) {

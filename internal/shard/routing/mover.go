@@ -78,7 +78,7 @@ type Mover struct {
 	turns      sync.Map // a space -> a channel that is closed when the node has stopped working on its move
 	unfinished sync.Map // a space -> nothing, if it may have a move that is
 	held       sync.Map // a shard -> the time until which it begins no move
-	repaired   sync.Map // a shard -> the last epoch for which it is known to have been repaired
+	repaired   sync.Map // a shard -> its repairNote
 }
 
 // NewMover returns a mover that answers calls at once. It needs [Mover.Run].
