@@ -8,6 +8,6 @@
 
 **Fix.** None yet. We had any change to the child judge the save again. That [doubled work which its user had dismissed and entered again](dismissed-save-counts-twice-once-a-child-is-mended.md), and was undone. A retry applies the save.
 
-**Test.** It is expected to fail in `lab/bugs/held-after-a-restore.test.js`.
+**Test.** `lab/bugs/held-after-a-restore.test.js` checks the notice and the retry.
 
 **Cost.** None.

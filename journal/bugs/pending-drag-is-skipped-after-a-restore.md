@@ -8,9 +8,8 @@
 
 **Fix.** A pending edit from before the restore that only reorders waits for the entry too, unless that is erased.
 
-**It is still open** for a save that also changes something else: its drag is skipped, and nobody is told. We first held those too, which [kept a report back for good](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md).
-We also weighed having the space keep the skipped position, and give it to the entry's create when that returns. That was not built, since no rule would then have judged the drag as its author's.
+A save that also changed something else still had its drag skipped, in silence. Release 0.4 [now holds it](../known-bugs/returns.md) too, although that [can keep a report back until it is retried](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md).
 
-**Test.** `lab/bugs/returning-edits.test.js`, where the open case is expected to fail.
+**Test.** `lab/bugs/returning-edits.test.js`.
 
-**Cost.** If the entry never returns, the edit stays held until it is retried. A test of that is expected to fail in `lab/bugs/held-after-a-restore.test.js`.
+**Cost.** If the entry never returns, the edit stays held until it is retried. That is tested in `lab/bugs/held-after-a-restore.test.js`.

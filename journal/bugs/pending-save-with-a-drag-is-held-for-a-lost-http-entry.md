@@ -10,4 +10,4 @@
 
 **Test.** `lab/bugs/returning-edits.test.js`.
 
-**Cost.** The earlier bug is open again for such a save: its drag of a colleague's entry is skipped if it arrives before that entry has returned. A test in the same file is expected to fail. To mend both, the server would have to apply the save and keep the position for later, which was not built.
+**Cost.** It opened the earlier bug again, which lost a drag in silence. So release 0.4 has undone this fix, and [now holds it](../known-bugs/returns.md), with a notice. A retry applies it.

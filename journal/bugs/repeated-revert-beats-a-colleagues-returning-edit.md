@@ -6,8 +6,8 @@
 
 **Cause.** By reading, an op that returns gives way to any write since the restore.
 
-**Fix.** **It is still open.** Another run of the revert gives her title back. To let a returning op beat a revert was weighed and not built: the script's own edits would then return too, if it ran on a device.
+**Fix.** She has a conflict, and another run of the revert gives her title back. To let a returning op beat a revert was weighed and not built: the script's own edits would then return too, if it ran on a device.
 
-**Test.** `lab/bugs/revert-after-a-restore.test.js` has one that is expected to fail.
+**Test.** `lab/bugs/revert-after-a-restore.test.js` checks both.
 
 **Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** A formula reads children in the order of their births, and a birth is the create's position in the restored log.
 
-**Fix.** None yet, and none was built. Devices compute both the births and the formula, and those of release 0.2 must agree with the server. By reasoning, the leader would have to log a returning child whole, with its former birth, as a move does. The resolver also finds a record's create by its birth, so that would have to change too.
+**Fix.** The leader [raises the births](../order-of-births.md) of the records that must come later.
 
-**Test.** It is expected to fail in `lab/bugs/order-of-return.test.js`.
+**Test.** `lab/bugs/order-of-return.test.js` and `lab/bugs/order-of-births.test.js`.
 
-**Cost.** None.
+**Cost.** Each such record is logged again.

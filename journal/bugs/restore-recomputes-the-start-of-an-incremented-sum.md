@@ -8,8 +8,8 @@
 
 **Fix.** A returning op evaluates it without the ops whose turns are later.
 
-**The reverse is still open.** If the hours changed first and return last, the sum starts from the backup's hours, and nobody is told. The increment's base cannot stand in, since it may hold a colleague's lost increment, which would then count twice. The late change would have to correct the sum, which was not built.
+**The reverse** stayed open until release 0.4: if the hours changed first and returned last, the sum started from the backup's hours. The server [now holds the increment](../known-bugs/returns.md) until the formula gives the figure that its author saw.
 
-**Test.** `lab/bugs/order-of-return.test.js`. The open case is expected to fail there.
+**Test.** `lab/bugs/order-of-return.test.js`.
 
 **Cost.** Such an op reads the history of each record that the formula reads.

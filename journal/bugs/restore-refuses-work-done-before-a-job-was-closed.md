@@ -6,6 +6,6 @@
 
 **Cause.** Rules judge a returning edit against the present record.
 
-**Fix.** It is still open. [The opposite order was fixed](rule-refuses-an-edit-that-returns-early.md), and that entry says what this one would take.
+**Fix.** The work is held, with a notice, until an admin applies it. [The opposite order was fixed](rule-refuses-an-edit-that-returns-early.md), and that entry says what this one would take.
 
-**Test.** "work on an open job returns after the job's closing" is expected to fail in `lab/bugs/order-of-return.test.js`.
+**Test.** `lab/bugs/order-of-return.test.js`.

@@ -12,8 +12,8 @@ In the reduced story, the note's create returns after the move, and is applied b
 - An op from before a restore is rejected if its parent's id belongs to a record with another home, which has arrived since. A retry does not change that, as it does not for an edit to the lost job itself.
 - If such an op is applied while its parent is missing, the space keeps the id for that parent. The other job's move is then refused as `id_taken`, as it would have been with no restore.
 
-**It is still open** for a job that is created anew in the same space, after the note has returned. That has the lost job's address, and may be a repeat of a lost HTTP edit. To hold the note until its job returns would stop that. We did not build it, since it would [hold whole saves for good](pending-save-with-a-drag-is-held-for-a-lost-http-entry.md) if the job never returns.
+That left a job that is created anew in the same space, after the note has returned. Release 0.4 [holds the note](../known-bugs/returns.md) until its own job returns.
 
-**Test.** `lab/bugs/namesake-that-moves-in.test.js`, with both clients. The open case is expected to fail there.
+**Test.** `lab/bugs/namesake-that-moves-in.test.js`, with both clients.
 
 **Cost.** An app may name a job that it has never had, and that is yet to move in. If a restore comes in between, the server takes that job for a lost one, and rejects the note or refuses the move. Neither happens if the device had both the note and the moved job before the restore. No format changes.

@@ -94,3 +94,22 @@ story(
     assert.equal(await order(), "b a");
   },
 );
+
+story(
+  "a restore says since when HTTP edits and moves are lost, and no device brings them back",
+  async () => {
+    const w = await World.start(VISITS);
+    await w.post(1, { op: "create", ...job, set: { most: 1 } });
+    w.backup();
+    const lost = Date.now();
+    await w.post(1, { op: "update", ...job, set: { most: 2 } });
+    const ana = await w.device(1);
+    await w.http("records/jobs/j/move?version=1", { to: "h:other" });
+    const said = await w.restore();
+    const [, time] = said.match(/acknowledged before (\S+)/);
+    assert.ok(Date.parse(time) <= lost);
+    assert.match(said, /must be repeated: HTTP edits, imports, reverts, moves/);
+    await ana.sync();
+    assert.deepEqual([ana.s.jobs.get("j").most, (await w.get(1, "jobs", "j")).most], [1, 1]);
+  },
+);

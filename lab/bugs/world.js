@@ -1,6 +1,6 @@
 // A real node and real devices, for the tests beside this file.
 import assert from "node:assert";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -80,17 +80,20 @@ export class World {
     this.cli("backup", join(this.dir, "backup"));
   }
 
-  /** Puts a new cluster in the place of this one, restores the backup into it, and points the devices at it. */
+  /** Puts a new cluster in the place of this one, restores the backup into it, and points the devices at it. Returns what the command said. */
   async restore() {
     this.node.kill();
     await this.ended;
     fs.rmSync(join(this.dir, "cluster"), { recursive: true });
     await this.serve();
-    this.cli("restore", join(this.dir, "backup"), "--keep-tokens");
+    const args = ["restore", join(this.dir, "backup"), "--keep-tokens", ...this.address()];
+    const { status, stdout, stderr } = spawnSync(BIN, args, { encoding: "utf8" });
+    assert.equal(status, 0, stderr);
     for (const device of this.devices) {
       device.options.url = this.url;
       await device.launch();
     }
+    return stdout + stderr;
   }
 
   run(...args) {
@@ -98,7 +101,11 @@ export class World {
   }
 
   cli(...args) {
-    return this.run(...args, "--url", this.url, ...(this.admin ? ["--token", this.admin] : []));
+    return this.run(...args, ...this.address());
+  }
+
+  address() {
+    return ["--url", this.url, ...(this.admin ? ["--token", this.admin] : [])];
   }
 
   /** Amends a version, and asks again for as long as the command says that its repairs are going on. */

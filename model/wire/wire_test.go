@@ -21,12 +21,13 @@ var update = flag.Bool("update", false, "rewrite spec/protocol.json")
 func TestBytesHaveNotChanged(t *testing.T) {
 	backlog := wire.MakeEdits(slices.Repeat([]string{string(edit.Append(nil)), "", string(rareEdit.Append(nil))}, 10)...).Pack()
 	golden := map[string]string{
-		"edit body":        hex.EncodeToString(edit.Append(nil)),
-		"rare edit body":   hex.EncodeToString(rareEdit.Append(nil)),
-		"page":             hex.EncodeToString(page.Append(nil)),
-		"edits in columns": hex.EncodeToString(backlog.Append(nil)),
-		"record body":      hex.EncodeToString(wire.AppendRecord(nil, &record)),
-		"server's change":  hex.EncodeToString(ownChange().AppendFrame(nil)),
+		"edit body":          hex.EncodeToString(edit.Append(nil)),
+		"rare edit body":     hex.EncodeToString(rareEdit.Append(nil)),
+		"page":               hex.EncodeToString(page.Append(nil)),
+		"edits in columns":   hex.EncodeToString(backlog.Append(nil)),
+		"record body":        hex.EncodeToString(wire.AppendRecord(nil, &record)),
+		"raised record body": hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 9*lens.MaxOps + 1, FirstBorn: 7 * lens.MaxOps})),
+		"server's change":    hex.EncodeToString(ownChange().AppendFrame(nil)),
 	}
 	for _, frame := range frames {
 		golden[reflect.TypeOf(frame).Elem().Name()] = hex.EncodeToString(wire.AppendFrame(nil, frame))

@@ -2,7 +2,16 @@
 
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { DELETED, ERASE, HIDDEN, makeDiff, MAX_OPS, PUT, SKIP } from "../src/lens/index.js";
+import {
+  createdAt,
+  DELETED,
+  ERASE,
+  HIDDEN,
+  makeDiff,
+  MAX_OPS,
+  PUT,
+  SKIP,
+} from "../src/lens/index.js";
 import { entryOf } from "../src/wire/change.js";
 import { ProtocolError, Reader } from "../src/wire/codec.js";
 import { readEdits } from "../src/wire/batch.js";
@@ -66,6 +75,7 @@ const bo = {
 const record = {
   home: "n:d",
   born: 7 * MAX_OPS,
+  firstBorn: 0,
   arrived: 20,
   frozen: 30,
   cells: [
@@ -326,6 +336,13 @@ test.each([false, true])("a record goes back to the same bytes (lazy: %s)", (laz
   const body = bytes("record body");
   expect(decodeRecord(body)).toEqual(record);
   expect(encodeRecord(decodeRecord(body, lazy))).toEqual(body);
+});
+
+test("a record whose birth has been raised is still dated by its create", () => {
+  const body = bytes("raised record body");
+  const raised = decodeRecord(body);
+  expect([raised.born, createdAt(raised)]).toEqual([9 * MAX_OPS + 1, 7]);
+  expect(encodeRecord(raised)).toEqual(body);
 });
 
 test("a page gives its records, unless a bit of it has changed", () => {
