@@ -183,6 +183,14 @@ func (c *court) deleteOf(d *deed) *deed {
 	return d
 }
 
+// isHiddenAlready reports whether another delete than one that comes again stands, and either had seen some work or has a conflict with it.
+func (c *court) isHiddenAlready(work, d *deed) bool {
+	return slices.ContainsFunc(c.judges[d.id].owners["deleted"], func(o claimant) bool {
+		hadSeen := o.screens[work.id] != nil && o.screens[work.id].any[work.key]
+		return o.key != d.key && (hadSeen || c.hid[[2]lens.OpKey{work.key, o.key}] != nil)
+	})
+}
+
 // hearDelete requires a conflict with each colleague whose work a delete hides unseen.
 func (c *court) hearDelete(d *deed) {
 	for id, j := range c.judges {
@@ -195,7 +203,7 @@ func (c *court) hearDelete(d *deed) {
 			for pair, conflict := range c.hid {
 				isTold = isTold || pair[1] == d.key && conflict.Lost.Author == work.user
 			}
-			if !isTold {
+			if !isTold && !(d.isRepeated && c.isHiddenAlready(work, d)) {
 				law(c.hasLost(work), deletesAreTold, d.key, "hides", work.key)
 				c.untold = append(c.untold, [2]*deed{d, work})
 			}

@@ -284,7 +284,8 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 		if d.isCopy {
 			book.allow(a.deed, d)
 		}
-		law(since < 0 || !book.isCalm || a.index <= since || a.user == d.user || !isLast || now == number(c.value) || book.isTold(a.deed, d), copiesAreTold, d.key, c, a.key)
+		isNewer := a.first > d.first // a held copy cannot take back what was added while it waited
+		law(since < 0 || !book.isCalm || a.index <= since || isNewer || a.user == d.user || !isLast || now == number(c.value) || book.isTold(a.deed, d), copiesAreTold, d.key, c, a.key)
 	}
 	amount := (number(c.value) - base) * unit
 	j.sums, j.total = append(j.sums, addition{d, amount, len(j.past)}), j.total+amount
