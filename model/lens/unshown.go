@@ -84,6 +84,11 @@ func (t *Translator) Unshown(version uint32, table schema.Slot, cells []Cell) []
 func (t *Translator) foldWithImplied(sh *shape, cells []Cell) (all, implied Values) {
 	all = t.Fold(sh.Slot, cells)
 	var shown []Cell
+	for _, w := range sh.fills {
+		if !w.Fill { // the table's conditions imply it
+			shown = append(shown, Cell{Set: w.Set})
+		}
+	}
 	for _, f := range sh.fields {
 		shown = append(shown, Cell{Set: Set{f.ID, encoded(all[f.Index].Value)}})
 	}

@@ -189,13 +189,16 @@ func TestToRemoveAHiddenValueIsAConflictThatBringsItBack(t *testing.T) {
 
 func TestToRemoveWhatHoldsAHiddenValueIsAConflictToo(t *testing.T) {
 	for name, h := range holders() {
-		if h.path != "x" {
-			t.Run(name, func(t *testing.T) {
+		for writes := 0; writes <= 1 && h.path != "x"; writes++ {
+			t.Run(fmt.Sprint(name, ", after writes of her own: ", writes), func(t *testing.T) {
 				g := newGallery(t, h)
 				g.set(g.bo, 2, "a", "photo", "a.jpg")
+				for range writes {
+					g.set(g.ana, 1, "b", "text", "Tap")
+				}
 				g.remove(g.ana, 1, "outer")
 				g.hasLost("bo")
-				g.comesBack(2, "a.jpg", "Seal", "Vent")
+				g.comesBack(2, "a.jpg", "Seal")
 			})
 		}
 	}

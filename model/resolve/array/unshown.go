@@ -45,7 +45,7 @@ func (r *resolution) wasUnshownTo(removal *claim, p path) bool {
 }
 
 // ownersOfUnshown returns the ops that wrote the values of an item, at any depth, which the author's form does not determine.
-// The author stands for any that are forgotten.
+// If later writes have kept the values and ended those claims, the array's last writer in another version stands in.
 func (r *resolution) ownersOfUnshown(st *site, p path) (owners []*field.Actor) {
 	if !r.remembers {
 		return nil
@@ -71,7 +71,7 @@ func (r *resolution) ownersOfUnshown(st *site, p path) (owners []*field.Actor) {
 		}
 	}
 	if owners == nil {
-		return []*field.Actor{r.by}
+		return []*field.Actor{r.LastWriter()}
 	}
 	return owners
 }
