@@ -7,6 +7,7 @@
 // The server merges an edit with the writes that its author had not seen. By default the author has seen what the device shows.
 // A form may be older than that, so it passes the record that it showed as the Base of its ops: see [Space.Edit]. What cannot
 // be merged is a [Conflict], which [Client.Keep] settles. A rejected edit is kept, and made again with [Client.Retry].
+// One that was rejected as writer_forgotten may have been applied already, and its retry would then count twice, so show its user the reason first.
 //
 // Storage always holds some state that the client was in, including every edit whose call has returned. Each event
 // changes memory, and then commits all its changes at once. If that fails, memory goes back to what storage holds, so
