@@ -75,7 +75,7 @@ func (n *Node) MayReadOrderOf(input int) bool {
 	} else if index, ok := n.reference(); ok && n.Op == "input" {
 		return index == input
 	}
-	ignoresOrder := slices.Contains([]string{"size", "sum", "least", "greatest"}, n.Op)
+	ignoresOrder := slices.Contains([]string{"isNull", "size", "sum", "least", "greatest"}, n.Op)
 	return slices.ContainsFunc(n.Args, func(arg *Node) bool {
 		return arg.MayReadOrderOf(input) && !(ignoresOrder && arg.Op == "input")
 	})
