@@ -49,7 +49,10 @@ const LOSSES = {
   "the history is dropped": dropHistory,
   "a field is erased": eraseAField,
   "release 0.3 made the save": (tx: Transaction) =>
-    changeHistory(tx, (edit) => ({ ...edit, ops: edit.ops.map(({ note: _, ...op }) => op) })),
+    changeHistory(tx, (edit) => ({
+      ...edit,
+      ops: edit.ops.map((op) => ({ ...op, note: undefined })),
+    })),
 };
 
 describe.each(Object.entries(LOSSES))("if %s", (_, lose) => {

@@ -3,8 +3,8 @@
 
 import { entry, sharedEnds } from "../base/data.js";
 import { hashText } from "../base/hash.js";
-import { keptNotes, type FieldNote, type NotedEdit, type SaveNote } from "../store/history.js";
-import { REJECTED, SPACES } from "../store/layout.js";
+import { keptNotes, type NotedEdit } from "../store/history.js";
+import { REJECTED, SPACES, type FieldNote, type SaveNote } from "../store/layout.js";
 import { isOwn } from "../store/queue.js";
 import type { SpaceView } from "../view/space-view.js";
 import { goesOn, itemsOf } from "./overlap.js";
