@@ -143,10 +143,10 @@ func (c *Client) unwatched() map[string]map[lens.Address]bool {
 	return records
 }
 
-// keepsValuesOf reports whether any edit still has a value of an erased field. An answer names every such field each time.
+// keepsValuesOf reports whether any edit still has a value of an erased field, or perhaps a digest of one. An answer names every such field each time.
 func (c *Client) keepsValuesOf(a lens.Address) bool {
 	return a.ID != "" || len(c.editsWhere(func(e *Edit) bool {
-		return slices.ContainsFunc(e.edit.Ops, func(op lens.Op) bool { return op.Find(a.Table) != nil }) ||
+		return e.edit.HasDigests() || slices.ContainsFunc(e.edit.Ops, func(op lens.Op) bool { return op.Find(a.Table) != nil }) ||
 			redactedOps(&lens.Redactor{Fields: c.catalog.ErasedItemFields()}, e) != nil
 	})) > 0
 }

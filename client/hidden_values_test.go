@@ -241,11 +241,13 @@ func TestNoPartOfASaveDoesNothingInSilence(t *testing.T) {
 	run("a second save from one base takes a value back", func(c *crew) {
 		shown := c.job()
 		c.save(shown, fields{"status": "done"})
-		if _, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"status": "working", "notes": "Live"}, Base: shown}); err == nil {
+		if _, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"status": "working"}, Base: shown}); err == nil {
 			c.Error("it was not refused")
 		}
-		c.save(shown, fields{"notes": "Live"})
-		c.ends(fields{"status": "done", "notes": "Live"})
+		c.save(shown, fields{"status": "working", "notes": "Live"})
+		c.holds(c.hers, jobs, "j", fields{"status": "done", "notes": "Live"})
+		must.Get(c.ana.Retry(c.ana.Rejected()[0]))
+		c.ends(fields{"status": "working", "notes": "Live"})
 	})
 	run("a restored form removes an entry that has moved", func(c *crew) {
 		shown := copyOf(c.job())

@@ -80,10 +80,12 @@ func (c *Client) retry(e *Edit) (last *Edit, _ error) {
 		parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
 		parts[i].edit.Ops, parts[i].notes.LastForbidden = ops, e.notes.LastForbidden
 	}
+	last = parts[len(parts)-1]
+	last.edit.Notes, last.edit.LacksNotes = e.edit.Notes, e.edit.LacksNotes
 	if err := c.enqueue(parts, e); err != nil {
 		return nil, err
 	}
-	return parts[len(parts)-1], nil
+	return last, nil
 }
 
 // SetAside takes a pending edit whose version is not published out of the line, so that the edits
@@ -159,7 +161,10 @@ func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
 		c.untrack(instead)
 	}
 	for _, e := range edits {
-		c.lastID, c.space(e.Space).seq = e.id, e.edit.Seq
+		c.lastID = e.id
+		if s := c.space(e.Space); e.edit.Writer == s.writer { // one that is withheld has a writer of its own
+			s.seq = e.edit.Seq
+		}
 		c.track(e)
 		c.show(e)
 	}

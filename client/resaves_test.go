@@ -1,12 +1,17 @@
 package client_test
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -30,7 +35,7 @@ func resavers(t *testing.T) func(name string, story func(*crew)) {
 	}
 }
 
-func TestASecondSaveFromOneBaseEndsAsItWasGivenOrIsRefused(t *testing.T) {
+func TestASecondSaveFromOneBaseEndsAsItWasGivenOnceRetriedOrIsRefused(t *testing.T) {
 	run := resavers(t)
 	for name, s := range map[string]struct {
 		first, second fields
@@ -49,6 +54,9 @@ func TestASecondSaveFromOneBaseEndsAsItWasGivenOrIsRefused(t *testing.T) {
 			shown := c.job()
 			c.save(shown, s.first)
 			_, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: s.second, Base: shown})
+			for _, listed := range c.ana.Rejected() {
+				must.Get(c.ana.Retry(listed))
+			}
 			c.sync(c.ana)
 			if job := fmt.Sprint(c.job()); err == nil && (strings.Count(job, s.once) != 1 || strings.Contains(job, s.never)) {
 				c.Errorf("the job is %s, with %d conflicts", job, len(c.ana.Conflicts()))
@@ -91,6 +99,88 @@ func TestARestoredFormSavesAnEntryThatItHasAddedBefore(t *testing.T) {
 		c.boMakes(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: steps("Loose")})
 		c.relaunch(1)
 		c.save(shown, steps("Stiff"))
-		c.boIsTold(true)
+		c.ends(steps("Loose"))
+	})
+}
+
+// rewrite changes the JSON of each edit in Ana's storage.
+func (c *crew) rewrite(change func(edit fields)) {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	for key, data := range must.Get(c.storage.Load()) {
+		if strings.HasPrefix(key, "edit/") {
+			var edit fields
+			must.Do(c.T, json.Unmarshal(data[:len(data)-crc32.Size], &edit)) // a writer fits in a float64
+			change(edit)
+			data = must.Get(json.Marshal(edit))
+			data = binary.BigEndian.AppendUint32(data, crc32.Checksum(append([]byte(key), data...), table))
+			must.Do(c.T, c.storage.Commit(map[string][]byte{key: data}))
+		}
+	}
+}
+
+func TestARestoredFormIsJudgedWithoutItsNote(t *testing.T) {
+	run := resavers(t)
+	asOfRelease03 := func(c *crew) {
+		c.rewrite(func(edit fields) { delete(edit, "forms"); delete(edit, "noted") })
+		c.relaunch(1)
+	}
+	dropHistory := func(c *crew) {
+		must.Do(c.T, c.ana.Leave(c.space))
+		c.relaunch(1)
+		c.sync(c.ana)
+	}
+	for name, lose := range map[string]func(*crew){
+		"release 0.3 made it":    asOfRelease03,
+		"the history is dropped": dropHistory,
+		"both":                   func(c *crew) { asOfRelease03(c); dropHistory(c) },
+	} {
+		restore := func(c *crew, values fields) fields {
+			shown := copyOf(c.job())
+			c.save(shown, values)
+			c.sync(c.ana, c.bo)
+			lose(c)
+			return shown
+		}
+		for _, field := range []string{"due", "steps"} {
+			run(name+": it adds its item once to "+field, func(c *crew) {
+				values := fields{field: checks("Red")}
+				shown := restore(c, values)
+				c.save(shown, values)
+				c.boWrites(jobs, "j", fields{field: checks("Red", "Blue")})
+				if _, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: values, Base: shown}); err == nil || len(c.job()[field].([]any)) != 2 {
+					c.Errorf("the job is %v, and the error %v", c.job(), err)
+				}
+			})
+		}
+		run(name+": what it takes back is listed, and a colleague's change is not", func(c *crew) {
+			shown := restore(c, fields{"site.gate": "Red"})
+			c.boWrites(jobs, "j", fields{"site.key": "Blue"})
+			c.save(shown, fields{"site": shown["site"], "tags": []any{"a"}})
+			if listed := c.ana.Rejected(); len(listed) != 1 || !strings.Contains(fmt.Sprint(listed[0].Ops()[0].Set), "gate") {
+				c.Errorf("%d edits are listed", len(listed))
+			}
+		})
+		run(name+": a copy that this launch has made lists nothing", func(c *crew) {
+			restore(c, fields{"due": checks("Red")})
+			shown := copyOf(c.job())
+			c.boWrites(jobs, "j", fields{"due": checks("Red", "Blue")})
+			c.save(shown, fields{"due": shown["due"], "tags": []any{"a"}})
+			c.ends(fields{"due": checks("Red", "Blue")})
+		})
+	}
+}
+
+func TestAnErasureLeavesNoDigestInANote(t *testing.T) {
+	resavers(t)("of another record", func(c *crew) {
+		must.Get(c.hers.Create(jobs, "k", nil))
+		c.save(c.job(), fields{"site.gate": "1234"})
+		c.sync(c.ana)
+		must.Get(admin.New(c.url, "").EraseRecord(c.ctx, c.space, jobs, "k", 1, model.Erase{}))
+		c.sync(c.ana)
+		var notes []any
+		c.rewrite(func(edit fields) { forms, _ := edit["forms"].([]any); notes = append(notes, forms...) })
+		if got := fmt.Sprint(notes); got != "[map[blank:true fields:map[site.gate:map[]] id:j]]" {
+			c.Errorf("the notes are %s", got)
+		}
 	})
 }

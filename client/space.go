@@ -74,7 +74,9 @@ func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 //
 // Pass the very map that [Space.Get] or [Space.List] returned, if you can. A copy may be from an earlier launch, so it can have a
 // conflict with any value that the app's version cannot show. For a form's next save, the Base is the values that it has saved.
-// It is an error to take back what an earlier save from that very map has changed, or to add its new items again.
+// Another save from the same Base may be that of a second form, so it repeats nothing and takes nothing back, even after a relaunch.
+// What it may have meant besides is listed in [Client.Rejected], for [Client.Retry] to write. It is an error if it has nothing else
+// to write, or if it changes a field in which it keeps only a part of the earlier save. docs/sdk.md has the rule.
 func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
 	return s.write(func(e *pending.Edit) error {
 		_, err := s.shown().Save(e, named)
@@ -96,7 +98,7 @@ func (s *Space) write(build func(*pending.Edit) error, named ...lens.NamedOp) (e
 		}
 		e.repeats = s.repeatsOf(e.edit.Ops, named)
 		s.flagProvisional(e.edit.Ops)
-		if err := c.enqueue([]*Edit{e}, nil); err != nil {
+		if err := c.enqueue(s.withWithheld(e), nil); err != nil {
 			return err
 		}
 		edit = e

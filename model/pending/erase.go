@@ -26,6 +26,10 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 		erased[a] = true
 	}
 	for _, e := range edits {
+		if e.HasDigests() {
+			e.blankNotes()
+			changed = append(changed, e)
+		}
 		ops, isChanged := slices.Clone(e.Ops), false
 		for i := range ops {
 			q := queued{e, i}
@@ -46,7 +50,7 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 	}
 	d.forgetViewsOf(erased)
 	d.invalidateAll()
-	return changed
+	return slices.Compact(changed)
 }
 
 // blank takes the erased values out of a copy of an op, and reports whether there were any.

@@ -77,3 +77,9 @@ func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
 func (s *Space) agrees(version uint32, n *lens.NamedOp, v *View) bool {
 	return v.version == version && s.device.t.Agrees(version, n, v)
 }
+
+// hasHandedOut reports whether an op's Base is the very map that the app was given.
+func (s *Space) hasHandedOut(n *lens.NamedOp) bool {
+	isBase := func(h handout) bool { return h.identity.Value() == identityOf(n.Base) }
+	return slices.ContainsFunc(s.views.of(lens.Name{Collection: n.Collection, ID: n.ID}), func(v *View) bool { return slices.ContainsFunc(v.handouts, isBase) })
+}

@@ -1,138 +1,245 @@
 package pending
 
 import (
-	"reflect"
+	"fmt"
+	"hash/fnv"
+	"maps"
 	"slices"
 	"weak"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A save is compared with its Base. So a second save from the same Base cannot take back what the first has changed, and would add
-// its new items again.
+// A form should go on from the values that it last saved. One that saves again from an older Base makes the very calls that a second
+// form would. So each field that an earlier save from that Base has changed is judged before anything is written:
+//
+//	the later save                         what is made            what is withheld
+//	keeps all of the earlier change        what it adds to that    nothing
+//	has no change but part of that         nothing                 the rest, taken back
+//	has other changes, and none of that    its own changes         all else in which the record differs from it
+//	has other changes, and part of that    nothing: the call fails
+//
+// Lowering never hears of an earlier save. It is given the Base that this file chooses.
 
-// recentSaves is how many of the fields that forms have changed a space remembers.
+const savedBefore = "a save from this Base has changed the record, so pass the values that were saved in its place"
+
+var errSavedBefore = &lens.Error{Code: lens.Invalid, Reason: savedBefore}
+
+// recentSaves is how many of its forms' saves a space remembers in full.
 const recentSaves = 256
 
-// A savedField is one that an edit has changed from a Base.
-type savedField struct {
+// A remembered is a save of this launch.
+type remembered struct {
+	base weak.Pointer[byte]
+	from uint32
+	// changed has the values of its noted fields, until an erasure.
+	changed map[string]value.Raw
+	by      *Edit
+}
+
+// A form is a named op with a Base, while it is being saved.
+type form struct {
+	*Space
+	version uint32
+	// op is as the app gave it, and judged has the Base with which it is compared.
+	op, judged lens.NamedOp
+	from       uint32
+	fields     []lens.Saved
+	// earlier has, by path, what earlier saves from the same values have made of a field, or may have.
+	earlier map[string]earlier
+	doubts  []doubt
+}
+
+type earlier struct {
+	saved any
+	// isOwn says that the value is the form's. If that is not known, the present one stands in, which may have colleagues' work too.
+	// isAsLeft says that none of that has come since.
+	isOwn, isAsLeft bool
+}
+
+// A doubt is about a field of which a part may have to be withheld.
+type doubt struct {
 	lens.Saved
-	form   weak.Pointer[byte]
-	record lens.Name
-	by     *Edit
+	// takesBack says that the save has no change but part of the earlier one.
+	takesBack bool
 }
 
-func isSame(a, b any) bool {
-	x, _ := value.Encode(a)
-	y, _ := value.Encode(b)
-	return x == y
+// judge returns an op as a form. Any op but an update with a Base has no fields.
+func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
+	f := &form{Space: s, version: version, op: n, judged: n, earlier: map[string]earlier{}}
+	if n.Base == nil || n.Op != lens.Update.String() {
+		return f, nil
+	}
+	present, _ := s.device.t.Get(version, n.Collection, n.ID, s)
+	if present == nil {
+		return f, nil
+	}
+	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, s)
+	f.findEarlier(present)
+	for _, field := range f.fields {
+		before, ok := f.earlier[field.Path]
+		if !ok || field.Base == "" || field.Value == "" {
+			continue
+		}
+		was, is, how := field.Base.Decode(), field.Value.Decode(), leeway{before.isOwn && !field.Merges, before.isOwn || before.isAsLeft}
+		switch {
+		case isCopyOf(is, lens.ValueAt(present, field.Path)):
+			f.judged.Base = lens.WithValue(f.judged.Base, field.Path, is)
+		case how.goesOn(was, before.saved, is):
+			f.judged.Base = lens.WithValue(f.judged.Base, field.Path, before.saved)
+		case leeway{}.goesOn(was, is, before.saved):
+			f.judged.Base, f.doubts = lens.WithValue(f.judged.Base, field.Path, is), append(f.doubts, doubt{field, true})
+		case addsAgain(was, before.saved, is):
+			return nil, errSavedBefore
+		default:
+			f.doubts = append(f.doubts, doubt{field, false})
+		}
+	}
+	return f, nil
 }
 
-func (s *Space) noteSave(e *Edit, n *lens.NamedOp) {
-	if n.Base == nil {
+func (f *form) findEarlier(present map[string]any) {
+	// A remembered save counts even if it no longer shows, since it may be held, or a colleague may have undone it.
+	last, hasSaved := f.lastValues()
+	var stale []lens.Saved
+	for _, field := range f.fields {
+		now := lens.ValueAt(present, field.Path)
+		if saved, ok := last[field.Path]; ok {
+			f.setOwn(field, saved.Decode(), now)
+		}
+		if !isCopyOf(field.Base.Decode(), now) {
+			stale = append(stale, field)
+		}
+	}
+	isFirstSave := !hasSaved && f.hasHandedOut(&f.op)
+	if len(stale) == 0 || isFirstSave || f.device.Past == nil {
 		return
 	}
-	for _, f := range s.device.t.SavedBy(e.Version, n) {
-		if f.Value != f.Base {
-			s.saved = append(s.saved[max(0, len(s.saved)+1-recentSaves):], savedField{f, weak.Make(identityOf(n.Base)), lens.Name{Collection: n.Collection, ID: n.ID}, e})
+	past := f.device.Past()
+	notes, isNoted := past.notesFrom(f.from)
+	isKnown := isNoted || f.isLatestShown()
+	mayBeForgotten := func(field *lens.Saved) bool {
+		return !isKnown && f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), f.version, field, f.Space)
+	}
+	for _, field := range stale {
+		note, hasNote := notes[field.Path]
+		if _, isRemembered := last[field.Path]; isRemembered && !note.hasGoneOn {
+			continue
+		}
+		now := lens.ValueAt(present, field.Path)
+		if saved, ok := note.given(field.Base.Decode(), field.Value.Decode(), now); ok && hasNote {
+			f.setOwn(field, saved, now)
+		} else if hasNote || mayBeForgotten(&field) {
+			f.earlier[field.Path] = earlier{saved: now, isAsLeft: hasNote && note.Left == digestOf(now)}
 		}
 	}
 }
 
-// checkResave refuses an op that would not leave a field as it gives it, because an earlier save from that very map has changed it.
-func (s *Space) checkResave(version uint32, n *lens.NamedOp) error {
-	last := map[string]lens.Saved{}
-	for _, f := range s.saved {
-		if n.Base != nil && f.record == (lens.Name{Collection: n.Collection, ID: n.ID}) && f.form.Value() == identityOf(n.Base) && (f.by.Verdict == nil || f.by.Verdict.Code == "") {
-			last[f.Path] = f.Saved
+func (f *form) setOwn(field lens.Saved, saved, present any) {
+	if addsAgain(saved, present, field.Value.Decode()) { // an item stays whose removal was only withheld
+		f.earlier[field.Path] = earlier{saved: present}
+	} else {
+		f.earlier[field.Path] = earlier{saved: saved, isOwn: true}
+	}
+}
+
+// lastValues returns, by path, what the saves from the very map that is the Base have last given the fields that they changed.
+func (f *form) lastValues() (last map[string]value.Raw, hasSaved bool) {
+	last = map[string]value.Raw{}
+	for _, r := range f.saved {
+		isHeld := r.by.Verdict != nil && lens.IsHold(r.by.Verdict.Code, r.by.Verdict.Reason)
+		if r.from == f.from && r.base.Value() == identityOf(f.op.Base) && (r.by.stands() || isHeld) {
+			hasSaved = true
+			maps.Copy(last, r.changed)
 		}
 	}
-	if len(last) == 0 {
+	return last, hasSaved
+}
+
+// isLatestShown reports whether this launch has shown or saved the Base, and has saved nothing from it.
+func (f *form) isLatestShown() bool {
+	return f.recall(f.version, &f.op) != nil && !slices.ContainsFunc(f.saved, func(r remembered) bool { return r.from == f.from })
+}
+
+// addsAnew reports whether the save is written whole, beside an earlier one.
+func (f *form) addsAnew() bool {
+	return slices.ContainsFunc(f.doubts, func(d doubt) bool { return !d.takesBack })
+}
+
+// withhold gives an edit, which has its ops, those that its forms may have meant as well.
+func (s *Space) withhold(e *Edit, forms []*form) error {
+	if !slices.ContainsFunc(forms, func(f *form) bool { return len(f.doubts) > 0 }) {
 		return nil
 	}
-	present, isMet := *n, map[string]bool{}
-	present.Base, _ = s.device.t.Get(version, n.Collection, n.ID, s)
-	for _, f := range s.device.t.SavedBy(version, &present) {
-		isMet[f.Path] = f.Value == f.Base
-	}
-	for _, f := range s.device.t.SavedBy(version, n) {
-		earlier, isSaved := last[f.Path]
-		if !isSaved || earlier.Base != f.Base || isMet[f.Path] && f.Value == f.Base { // the app may have put its saved values in the map
-			continue
-		} else if !goesOn(f.Base.Decode(), earlier.Value.Decode(), f.Value.Decode(), f.Doubles) {
-			return &lens.Error{Code: lens.Invalid, Reason: "a save from this Base has changed the record, so pass the values that were saved in its place"}
+	s.device.Add(e) // they rest on it
+	defer s.device.Remove(e)
+	for _, f := range forms {
+		for _, d := range f.doubts {
+			trial, err := f.rest(e, d)
+			switch {
+			case err != nil:
+				return err
+			case trial.writes():
+				e.Withheld = append(e.Withheld, trial)
+			case d.ShowsWhole && !d.takesBack:
+				return errSavedBefore
+			}
 		}
+	}
+	if len(e.Withheld) > 0 && !e.writes() { // there is no edit beside which to list them
+		return errSavedBefore
 	}
 	return nil
 }
 
-// goesOn reports whether a later value takes back nothing of a saved one, and adds no item again where that doubles it.
-func goesOn(base, saved, later any, doubles bool) bool {
-	if isSame(saved, base) || isSame(later, base) {
-		return isSame(saved, base)
-	} else if later == nil && base != nil { // it clears the whole
-		return true
+// rest returns a rejected edit that would give a field the form's value, once the rest of the save is made.
+func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
+	n := lens.NamedOp{Op: f.op.Op, Collection: f.op.Collection, ID: f.op.ID, Set: map[string]any{d.Path: d.Value.Decode()}}
+	var view *View
+	if d.takesBack {
+		n.Base = map[string]any{d.Path: f.earlier[d.Path].saved}
+	} else {
+		n.Base, _, view = f.Get(f.version, n.Collection, n.ID)
 	}
-	switch saved := saved.(type) {
-	case map[string]any:
-		was, _ := base.(map[string]any)
-		is, _ := later.(map[string]any)
-		for _, members := range []map[string]any{was, saved} {
-			for key := range members {
-				if !goesOn(was[key], saved[key], is[key], doubles) {
-					return false
-				}
-			}
-		}
-	case []any:
-		was, _ := base.([]any)
-		is, _ := later.([]any)
-		return itemsGoOn(was, saved, is, doubles)
+	writer := fnv.New64a()
+	fmt.Fprint(writer, e.Writer, e.Seq, len(e.Withheld))
+	trial := &Edit{Writer: 1 + writer.Sum64()%value.MaxSafeInt, Seq: 1, Version: e.Version, Time: e.Time}
+	if _, err := f.lower(trial, []lens.NamedOp{n}, []*View{view}); err != nil {
+		return nil, err
 	}
-	return true
+	for i := range trial.Ops {
+		op := &trial.Ops[i]
+		op.WholeCopy = true // to undo a colleague's work is a conflict
+		// It has seen what the edit itself has, which includes all of its writer's earlier ones.
+		op.Seen.Mine = withMine(op.Seen.Mine, lens.Numbered{Writer: e.Writer, Seq: e.Seq})
+	}
+	trial.Verdict = &wire.Verdict{Code: lens.Invalid, Reason: savedBefore}
+	return trial, nil
 }
 
-func itemsGoOn(base, saved, later []any, doubles bool) bool {
-	if len(base) == len(saved) && len(base) == len(later) && slices.ContainsFunc(base, isObject) { // they have been changed in place
-		for i := range base {
-			if !goesOn(base[i], saved[i], later[i], doubles) {
-				return false
-			}
-		}
-		return true
-	}
-	inBase, inSaved, inLater := countItems(base), countItems(saved), countItems(later)
-	for item, count := range inBase {
-		if inSaved[item] < min(count, inLater[item]) {
-			return false
-		}
-	}
-	for item, count := range inSaved {
-		if count > inBase[item] && (inLater[item] < count || doubles && item.id == "") {
-			return false
-		}
-	}
-	return true
+func (e *Edit) writes() bool {
+	return slices.ContainsFunc(e.Ops, func(op lens.Op) bool { return op.Create || len(op.Writes) > 0 || op.Move != nil })
 }
 
-func isObject(v any) bool { return reflect.ValueOf(v).Kind() == reflect.Map }
-
-// An item is known by its id, or else by its value.
-type item struct {
-	id    string
-	value value.Raw
-}
-
-func countItems(array []any) map[item]int {
-	counts := map[item]int{}
-	for _, v := range array {
-		var it item
-		members, _ := v.(map[string]any)
-		if it.id, _ = members["id"].(string); it.id == "" {
-			it.value, _ = value.Encode(v)
-		}
-		counts[it]++
+// note remembers the save of a form, which has made some of an edit's ops.
+func (f *form) note(e *Edit, made []queued) {
+	if len(f.fields) == 0 || !e.writes() {
+		return
 	}
-	return counts
+	t, shown := f.device.t, lens.Overlay{Under: f.Space, Top: lens.NewState(f.device.t)}
+	f.device.layNew(shown, made...)
+	left, _ := t.Get(f.version, f.op.Collection, f.op.ID, shown)
+	note, saved := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, f.op.Base
+	r := remembered{weak.Make(identityOf(f.op.Base)), f.from, map[string]value.Raw{}, e}
+	for _, field := range f.fields {
+		saved = lens.WithValue(saved, field.Path, field.Value.Decode())
+		if _, wasChanged := f.earlier[field.Path]; wasChanged || field.Value != field.Base {
+			r.changed[field.Path] = field.Value
+			note.Fields[field.Path] = noteField(field.Base.Decode(), field.Value.Decode(), lens.ValueAt(left, field.Path))
+		}
+	}
+	note.Saved = digestOfForm(&f.op, saved)
+	e.Notes, f.saved = append(e.Notes, note), append(f.saved[max(0, len(f.saved)+1-recentSaves):], r)
 }

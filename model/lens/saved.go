@@ -1,0 +1,124 @@
+package lens
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// This file describes a form's save field by field, so that a device can compare it with an earlier one.
+
+// A Saved is a field or a list for which a named op has both a value and a base.
+type Saved struct {
+	Path        string
+	Base, Value value.Raw
+	// Merges says that two changes to it, or to something in it, would both stay.
+	Merges bool
+	// ShowsWhole says that it is an array or a map of plain values. A pending write may show in place of an earlier one, although
+	// the server will keep a part of that.
+	ShowsWhole bool
+
+	record Key
+	// slot is that of the field, or of the array that holds its row. It is nil for a list.
+	slot  *Slot
+	list  *shape
+	isRow bool
+}
+
+// SavedBy returns those of an update of a record on show.
+func (t *Translator) SavedBy(version uint32, n *NamedOp, src Space) (all []Saved) {
+	sh, id := t.shapeNamed(version, n.Collection), n.ID
+	if row, ok := t.Row(version, n.Collection, n.ID, src); ok {
+		sh, id = t.shape(version, row.Table.Identity()), row.Record
+	}
+	if sh == nil {
+		return nil
+	}
+	add := func(saved Saved) {
+		v, isGiven := lookUp(n.Set, saved.Path)
+		if base, isSaid := lookUp(n.Base, saved.Path); isGiven && isSaid {
+			saved.Base, _ = value.Encode(base) // the op is yet to be validated
+			saved.Value, _ = value.Encode(v)
+			saved.record = Key{sh.Slot, id}
+			all = append(all, saved)
+		}
+	}
+	if sh.holdsRows() {
+		for _, name := range slices.Sorted(maps.Keys(n.Set)) {
+			add(Saved{Path: name, slot: sh.fields[0].Slot, isRow: true})
+		}
+		return all
+	}
+	for _, f := range sh.fields {
+		hasParts := f.Def.Type.Kind == schema.Array || f.Def.Type.Kind == schema.Map
+		showsWhole := hasParts && !f.hasItems && t.MergeRule(f.Slot, version) == ""
+		add(Saved{Path: f.path, Merges: t.keepsBoth(f, version), ShowsWhole: showsWhole, slot: f.Slot})
+	}
+	for _, list := range sh.lists {
+		add(Saved{Path: list.List.Path, Merges: t.keepsBothIn(list, version), list: list})
+	}
+	return all
+}
+
+func (t *Translator) keepsBoth(f *field, version uint32) bool {
+	rule := t.MergeRule(f.Slot, version)
+	return rule == schema.MergeSum || rule == schema.MergeText
+}
+
+func (t *Translator) keepsBothIn(sh *shape, version uint32) bool {
+	return slices.ContainsFunc(sh.fields, func(f *field) bool { return t.keepsBoth(f, version) }) ||
+		slices.ContainsFunc(sh.lists, func(list *shape) bool { return t.keepsBothIn(list, version) })
+}
+
+// MayHoldWorkOf reports whether what a field now shows may have a change by one of some writers.
+func (t *Translator) MayHoldWorkOf(writers map[uint64]bool, version uint32, f *Saved, src Source) bool {
+	r := src.Record(f.record.Table, f.record.ID)
+	switch {
+	case r == nil || len(writers) == 0:
+		return false
+	case f.list != nil:
+		return f.list.hasEntryBy(writers, f.record.ID, src)
+	case !f.isRow && (f.slot.hasItems || t.MergeRule(f.slot, version) != ""): // a later write keeps what was put in it
+		return r.hasOpBy(writers)
+	}
+	for _, c := range slices.Backward(r.Cells) {
+		if t.cellSets(&c, f.slot) {
+			return writers[c.Op.Writer]
+		}
+	}
+	return false
+}
+
+func (sh *shape) hasEntryBy(writers map[uint64]bool, parent string, src Source) bool {
+	for id, r := range src.Children(sh.Slot, sh.Link.Slot, parent) {
+		isBelow := func(list *shape) bool { return list.hasEntryBy(writers, id, src) }
+		if r.Text(sh.Link.Slot) == parent && (r.hasOpBy(writers) || slices.ContainsFunc(sh.lists, isBelow)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Record) hasOpBy(writers map[uint64]bool) bool {
+	return slices.ContainsFunc(r.Cells, func(c Cell) bool { return writers[c.Op.Writer] }) ||
+		r.Writers.has(func(e writerEntry) bool { return writers[e.writer] })
+}
+
+// ValueAt returns what an object that is shaped like [NamedOp.Set] has for a field, or nil.
+func ValueAt(object map[string]any, path string) any {
+	v, _ := lookUp(object, path)
+	return v
+}
+
+// WithValue returns a copy of such an object, which may be nil, with another value for a field.
+func WithValue(object map[string]any, path string, v any) map[string]any {
+	name, rest, isNested := strings.Cut(path, ".")
+	_, isSpelledWhole := object[path]
+	if inner, ok := object[name].(map[string]any); ok && isNested && !isSpelledWhole {
+		return with(maps.Clone(object), name, WithValue(inner, rest, v))
+	}
+	return with(maps.Clone(object), path, v)
+}

@@ -1,0 +1,153 @@
+package pending
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A Note is what a device remembers of a form's save across launches. It has only digests, is stored with its edit, and is never sent.
+type Note struct {
+	ID string `json:"id"` // of the form's record
+	// IsBlank says that an erasure has left only that, and the paths.
+	IsBlank bool `json:"blank,omitempty"`
+	// From is of the record's name and the Base. Saved is of the same with the values that were saved.
+	From   uint32               `json:"from,omitempty"`
+	Saved  uint32               `json:"saved,omitempty"`
+	Fields map[string]FieldNote `json:"fields,omitempty"`
+}
+
+// A FieldNote is about a field that a save has changed.
+type FieldNote struct {
+	// Given is of the form's value, and Left of the record's after the save.
+	Given uint32 `json:"given,omitempty"`
+	Left  uint32 `json:"left,omitempty"`
+	// Start and End count the items that the form's value shares with its base, and Middle is of those between.
+	Start  int      `json:"start,omitempty"`
+	End    int      `json:"end,omitempty"`
+	Middle []uint32 `json:"middle,omitempty"`
+}
+
+// maxNotedItems is how many items of one field a note names.
+const maxNotedItems = 32
+
+// A Past is what a device knows of its user's earlier edits.
+type Past struct {
+	// Edits are those that it still keeps and that have notes, oldest first.
+	Edits []*Edit
+	// Forgotten are the writers of those that may have been forms' saves, and whose notes are missing.
+	Forgotten map[uint64]bool
+}
+
+func digestOf(v any) uint32 {
+	sum := fnv.New32a()
+	sum.Write([]byte(encoded(v)))
+	return sum.Sum32()
+}
+
+func digestOfForm(n *lens.NamedOp, values map[string]any) uint32 {
+	return digestOf([]any{n.Collection, n.ID, values})
+}
+
+func noteField(shown, given, left any) FieldNote {
+	note, was, is := FieldNote{Given: digestOf(given), Left: digestOf(left)}, itemsOf(shown), itemsOf(given)
+	shared := min(len(was), len(is))
+	for note.Start < shared && isSame(was[note.Start], is[note.Start]) {
+		note.Start++
+	}
+	for note.Start+note.End < shared && isSame(was[len(was)-1-note.End], is[len(is)-1-note.End]) {
+		note.End++
+	}
+	if middle := is[note.Start : len(is)-note.End]; len(middle) <= maxNotedItems {
+		for _, item := range middle {
+			note.Middle = append(note.Middle, digestOf(item))
+		}
+	}
+	return note
+}
+
+// given returns the value that a noted save gave its field, if the values at hand have all its parts. The record must still have that
+// change, since it may have returned to the values that were shown, and another form may have been opened on those.
+func (note FieldNote) given(shown, later, present any) (_ any, ok bool) {
+	candidates, was := []any{later, present, shown}, itemsOf(shown)
+	if min(note.Start, note.End) >= 0 && note.Start+note.End <= len(was) {
+		known := map[uint32]any{}
+		for _, item := range slices.Concat(itemsOf(present), itemsOf(later), was) {
+			known[digestOf(item)] = item
+		}
+		items := append([]any{}, was[:note.Start]...)
+		for _, digest := range note.Middle {
+			items = append(items, known[digest])
+		}
+		candidates = append(candidates, append(items, was[len(was)-note.End:]...))
+	}
+	i := slices.IndexFunc(candidates, func(v any) bool { return digestOf(v) == note.Given })
+	if i < 0 {
+		return nil, false
+	}
+	return candidates[i], leeway{mayChangeNew: true}.goesOn(shown, candidates[i], present)
+}
+
+// A lastNote is the latest about one field.
+type lastNote struct {
+	FieldNote
+	// hasGoneOn says that it is of a save from the values that another had saved.
+	hasGoneOn bool
+}
+
+// notesFrom returns, by path, those of the saves from some values, and of the saves that have gone on from them.
+// It also reports whether a noted save has left a form with those values. Every edit since then has its note too.
+func (p Past) notesFrom(shown uint32) (found map[string]lastNote, isNoted bool) {
+	found, names := map[string]lastNote{}, map[uint32]bool{shown: true}
+	for _, e := range p.Edits {
+		for _, note := range e.Notes {
+			switch {
+			case !e.stands() || note.IsBlank:
+			case note.Saved == shown: // a form that has saved its way back to these values has the right to go on from them
+				found, names, isNoted = map[string]lastNote{}, map[uint32]bool{shown: true}, true
+			case names[note.From]:
+				names[note.Saved] = true
+				for path, field := range note.Fields {
+					found[path] = lastNote{field, note.From != shown}
+				}
+			}
+		}
+	}
+	return found, isNoted
+}
+
+// forgottenAt returns the writers of the saves that may have changed a field, and that no note describes.
+func (p Past) forgottenAt(id, path string) map[uint64]bool {
+	writers := map[uint64]bool{}
+	maps.Copy(writers, p.Forgotten)
+	for _, e := range p.Edits {
+		for _, note := range e.Notes {
+			if _, isNamed := note.Fields[path]; isNamed && note.IsBlank && note.ID == id && e.stands() {
+				writers[e.Writer] = true
+			}
+		}
+	}
+	return writers
+}
+
+// HasDigests reports whether an edit has a note that is not blank.
+func (e *Edit) HasDigests() bool {
+	return slices.ContainsFunc(e.Notes, func(note Note) bool { return !note.IsBlank })
+}
+
+// blankNotes takes the digests out of an edit's notes. They are of a whole record, with its lists and formulas, and a short value
+// could be guessed from them.
+func (e *Edit) blankNotes() {
+	e.Notes = slices.Clone(e.Notes)
+	for i, note := range e.Notes {
+		e.Notes[i] = Note{ID: note.ID, IsBlank: true, Fields: map[string]FieldNote{}}
+		for path := range note.Fields {
+			e.Notes[i].Fields[path] = FieldNote{}
+		}
+	}
+}
+
+// stands reports whether an edit is on show or applied.
+func (e *Edit) stands() bool { return e.order != 0 || e.Verdict != nil && e.Verdict.Code == "" }
