@@ -6,6 +6,6 @@
 
 **Cause.** [Such a copy is undated](restored-form-removes-an-unseen-photo.md). By reading, the SDK takes the photo to be as new as the last write to the whole array.
 
-**Fix.** We found no fix. [The known issues](../../docs/known-issues.md) list it.
+**Fix.** The conflict is now intended: [an old copy makes the same call](../known-bugs/forms.md#proofs).
 
-**Test.** We found no test of this very story. The nearest is "a fresh deep copy removes an item with an older photo", which is expected to fail, in `lab/bugs/copies-of-unknown-age.test.js`.
+**Test.** We found no test of this very story. The nearest is "a deep copy that removes an item with a photo has a conflict", in `lab/bugs/copies-of-unknown-age.test.js`.

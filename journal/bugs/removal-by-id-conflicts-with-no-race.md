@@ -8,4 +8,4 @@
 
 **Fix.** It is [fixed in part](fresh-whole-copy-has-a-needless-conflict.md). The conflict stays if a colleague added or changed the entry after the record was created.
 
-**Test.** `lab/bugs/dating-forms.test.js`. The case that is left is expected to fail in `lab/bugs/copies-of-unknown-age.test.js`.
+**Test.** `lab/bugs/dating-forms.test.js`. The conflict that is left [is needed](../known-bugs/forms.md#proofs), and is tested in `lab/bugs/copies-of-unknown-age.test.js`.

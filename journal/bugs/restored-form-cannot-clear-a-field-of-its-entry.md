@@ -6,7 +6,7 @@
 
 **Cause.** The SDK took null for the base of every field of that entry, so null was no change.
 
-**Fix.** A value that this device has written is the base. The op claims to have seen the entry only as it was made, so to undo a later change is a conflict. If a colleague has written the field since, a null still leaves his value alone, since nothing says that the form ever had another.
+**Fix.** A value that this device has written is the base. The op claims to have seen the entry only as it was made, so to undo a later change is a conflict. If a colleague has written the field since, a null still leaves his value alone, since nothing says that the form ever had another. That fix has since been replaced. [Second saves are now judged before they are written](../second-saves.md), and this one fails as `invalid`.
 
 **Test.** [restored-forms.test.js](../../lab/bugs/restored-forms.test.js) fails without the fix. The Go client did not have the bug, as [resaves_test.go](../../client/resaves_test.go) shows.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `savedBefore` in `restored.ts`, from `9ed719b1`.
 
-**Fix.** None was tried. That commit stays, since the user is told and the value is kept.
+**Fix.** [Second saves are now judged before they are written](../second-saves.md), so the repeat writes nothing.
 
-**Test.** None.
+**Test.** [second-saves.test.js](../../lab/bugs/second-saves.test.js).

@@ -17,3 +17,4 @@ So two people who each type 700 over 500 still get 900. Their apps make the same
 **Cost.** Two withdrawals that race are now a conflict if both were typed, once for each backlog. An app avoids that by calling `increment`. A typed or posted overdraft of 10 or less is a conflict too.
 
 **This fix has been taken back,** since it gave [ordinary withdrawals a conflict](racing-withdrawals-are-a-conflict.md).
+An app now [says which it means](../known-bugs/forms.md#proofs), with `recount`.

@@ -1,0 +1,32 @@
+# Forms, recounts and the sides of conflicts
+
+[Second saves](../second-saves.md) has the design that closes S1 to S7. Each of their tests runs in both clients.
+
+| | Bug | Closed | How | Test |
+|---|---|---|---|---|
+| S1 | A restored form wipes its user's later values on its new entry | Fixed | The repeat writes nothing | [second-saves](../../lab/bugs/second-saves.test.js) |
+| S2 | Retrying a listed part deletes a new row | Fixed | Rows pair by id or value, and never by a guess | The same |
+| S3 | A restored form adds its items again | Fixed | Each save leaves a stored note. If that is missing, the record's writers tell, and the save writes nothing or fails | The same, [the law](../../lab/bugs/law-of-saves.test.js), and for missing notes [the SDK's](../../js/client/test/lost-notes.test.ts) and [Go's](../../client/resaves_test.go) |
+| S4 | A restored form takes nothing back | Told and kept | It may be a second form, so that part is listed for `retry()` | The same |
+| S5 | It cannot clear a field of its entry that a colleague changed | Told and kept | The call fails | [second-saves](../../lab/bugs/second-saves.test.js) |
+| S6 | A plain value that a retry put back stays | Fixed | The same entry returns, and the retry has seen its removal, so there is no conflict | The same |
+| S7 | A restored form clears a later note | Fixed | As S1 | The same |
+| S13 | A deep copy has a conflict over an old hidden value | Told and kept | See the proofs | [copies-of-unknown-age](../../lab/bugs/copies-of-unknown-age.test.js) |
+| S14 | `update(id, record)` has a conflict over a colleague's item | Told and kept | See the proofs | The same |
+| S18 | Two recounts count as withdrawals | Fixed | `recount`, `Space.Recount`, or no base over HTTP. For `update`, see the proofs | [recounts](../../lab/bugs/recounts.test.js), [Go's](../../client/recount_test.go) |
+| S22 | A pending figure shows as a difference after an amendment | Fixed | The write notes the catalog's revision, and shows as the server will decide it | [recounts](../../lab/bugs/recounts.test.js), [Go's](../../client/amended_figure_test.go) |
+| N6 | A conflict offers values that neither choice will give | Fixed | The SDK describes it again when its record's values change. The Go client always did | [conflict-follows-its-record](../../lab/bugs/conflict-follows-its-record.test.js), [Go's](../../client/forms_test.go) |
+
+For S22 the plan was to show every older figure as written. But the server adds the difference unless the figure is the true one, or would take the sum below zero.
+So 1,010 that is typed over a wrong 1,000 would have shown as 1,010, and then as 110. The device follows the server in both cases.
+
+## Proofs
+
+**S13.** Ana copies a job that shows 1 hour. Bo, on a newer version, changes 60 minutes to 90, which she sees as 1 too. She copies it again. The two copies are equal, and either may come from
+an earlier launch. To save 2 hours from the first destroys work that she could not have seen, which must be a conflict. The second makes the same call on the same device. The test checks that the copies are equal, and that `keep` brings Bo's value back.
+In Go, the map of a list's entry counts as such a copy.
+
+**S14.** Ana copies a job with no parts, and Bo adds one. Her old copy equals a fresh one from which she has removed his part, so `update(id, copy)` is the same call. The test checks that too. An app avoids the conflict by passing `shown`, or by using a draft.
+
+**S18.** With 500 on show, a count of 300 and a withdrawal of 200 are both `update(id, { count: 300 })`. The test compares their ops. Two withdrawals must give 100, and [a conflict for each such pair was tried and taken back](../bugs/racing-withdrawals-are-a-conflict.md).
+So `update` goes on adding its difference, which is what `merge: sum` is defined to mean. An app that has not been changed to call `recount` still gets 100, and no conflict.
