@@ -566,6 +566,8 @@ export function check(events, judged = () => true) {
       for (const [k, rec] of Object.entries(x.delta)) {
         if (rec) view.records.set(k, rec);
         else view.records.delete(k);
+        if (rec?.id.startsWith("orphan "))
+          bad("P2", "a device shows a child without its job", `${x.a} at ${time(x.t)}: ${k}`, k);
       }
       for (const [k, rec] of view.records) {
         push(bySpace, k.split("/")[0], rec);
@@ -580,6 +582,7 @@ export function check(events, judged = () => true) {
       }
       view.sync = Math.max(view.sync, x.sync ?? -Infinity);
       stats.reads++;
+      if (x.v >= 4) stats["reads of children"] = (stats["reads of children"] ?? 0) + 1;
       if (!judged(x)) continue;
       const read = { ...x, t0: view.sync, own: x.a, who: x.a, view, floor: acked.at(view.sync) };
       for (const space of follows(x.a))

@@ -80,12 +80,19 @@ db.subscribe(() => {
     tell({ status });
   }
 });
+// The rows that decide which copy shows will have changed by the end of the run. The check judges only what the app reads.
+function keepEvidence(space, orphans) {
+  const buckets = ["spaces", "arrivals", "departures", "queue"];
+  const rows = [...db.store.rows].filter(([bucket]) => buckets.includes(bucket));
+  log("evidence", { v, space, orphans, rows });
+}
 function shown(space) {
   const s = db.space(space),
     list = s.jobs.list();
   if (v < 4) return list;
   const photos = s.photos.list(),
     orphans = photos.filter((p) => !list.some((j) => j.id === p.job));
+  if (orphans.length > 0) keepEvidence(space, orphans);
   return [
     ...list.map((j) => ({
       ...j,

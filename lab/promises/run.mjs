@@ -1026,6 +1026,6 @@ for (const line of internalErrors()) wrong("D68", "a node met an internal error"
 const events = load(`${w.dir}/record`),
   result = check(events);
 const missed = opt.tamper ? tamper(events, result) : 0;
-w.keep = opt.keep;
+w.keep = opt.keep || result.violations.length > 0;
 report(result);
 process.exit(result.violations.length || missed ? 1 : 0);
