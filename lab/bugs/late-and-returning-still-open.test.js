@@ -1,6 +1,6 @@
-// Open bugs of edits that return after a restore, and of records that move. docs/known-issues.md describes them.
+// Open bugs of edits that return after a restore. docs/known-issues.md describes them.
 import assert from "node:assert/strict";
-import { knownBug, SPACE, World } from "./world.js";
+import { knownBug, World } from "./world.js";
 
 const JOBS = "{create: jobs, fields: {title: string}}";
 const job = (op, set) => ({ op, collection: "jobs", id: "j", set });
@@ -14,14 +14,4 @@ knownBug("an HTTP edit that a device has seen outlives a restore", /title is gon
   await w.restore();
   await ana.sync();
   assert.equal(ana.s.jobs.get("j").title, "Pump", "the title is gone");
-});
-
-knownBug("a job stays on show while its new space cannot be read", /neither space/, async () => {
-  const [w, to] = [await World.start([JOBS]), "h:other"];
-  await w.post(1, job("create"));
-  const ana = (await w.device(1, [SPACE, to])).off();
-  await w.http("records/jobs/j/move?version=1", { to });
-  await w.quarantine(to, true);
-  await ana.catchUp();
-  assert.ok(ana.s.jobs.get("j") ?? ana.db.space(to).jobs.get("j"), "it shows in neither space");
 });

@@ -1,9 +1,9 @@
 // A record that moves between two followed spaces, whose feeds come in any order, on a scripted server.
 
 import { expect, test } from "vitest";
-import { DROP, FREEZE, PUT } from "../src/lens/index.js";
+import { DROP, ERASE, FREEZE, PUT } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
-import { SPACE } from "./support/device.js";
+import { launch, SPACE } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
 import { close, CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
@@ -29,7 +29,8 @@ async function moving() {
   const steps = {
     freeze: effects(2, { kind: FREEZE, record }),
     arrive: { ...effects(5, put), space: OTHER, skipped: 4 },
-    leave: effects(3, { kind: DROP, record, space: OTHER }),
+    leave: effects(3, { kind: DROP, record, space: OTHER }), // as release 0.3 tells it
+    leaveEarly: effects(3, { kind: DROP, record, space: OTHER, arrived: 5 }),
   };
   const shown = () => [jobs, db.space(OTHER).jobs].map((each) => each.get("a")?.hours);
   return { db, jobs, line, server, schema, storage, shown, put, ...steps };
@@ -114,11 +115,23 @@ test("a new child stays below an old copy of its parent when it is applied elsew
   expect(readings.count()).toBe(0);
 });
 
-test("a feed that lags does not show a copy from before the device's own applied edit", async () => {
+test("a feed that lags shows its copy with the device's own applied edit on top", async () => {
   const { jobs, line, shown, freeze, arrive, leave } = await moving();
   await jobs.increment("a", "hours", 5);
   await line.say(freeze, leave);
   await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
+  expect(shown()).toEqual([undefined, undefined]);
+  await line.say(arrive);
+  expect(shown()).toEqual([undefined, 15]);
+});
+
+test("a space that is followed later does not show a copy from before that edit", async () => {
+  const { db, jobs, line, shown, freeze, arrive, leave } = await moving();
+  await db.leave(OTHER);
+  await jobs.increment("a", "hours", 5);
+  await line.say(freeze, leave, verdicts([{ through: 9, space: "west:unfollowed" }]));
+  await line.level(3);
+  await db.follow(OTHER);
   await line.say(arrive);
   expect(shown()).toEqual([undefined, undefined]);
 });
@@ -218,7 +231,7 @@ test("a feed that lags does not show a job without the child that the device has
   await line.say(freeze, leave);
   await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
   await line.say(arrive);
-  expect(shown()).toEqual([undefined, undefined]);
+  expect([...shown(), db.space(OTHER).readings.count()]).toEqual([undefined, 10, 1]);
 
   const drop = { kind: DROP, record: put.record, space: "west:unfollowed" };
   const record = { table: create.table, id: "r", home: SPACE };
@@ -230,8 +243,7 @@ test("a feed that lags does not show a job without the child that the device has
   expect([...shown(), db.space(OTHER).readings.count()]).toEqual([undefined, 10, 1]);
 });
 
-// This is a known issue. The verdict does not say whether the child still had the same parent.
-test.fails("a feed that lags does not show a job without the device's changed child", async () => {
+test("a feed that lags does not show a job without the device's changed child", async () => {
   const { db, line, schema, shown, put } = await moving();
   const { slot: table, fields } = schema.versions[0].tables.find(({ name }) => name === "readings");
   const writes = [{ slot: fields[0].slot, value: "a" }];
@@ -245,5 +257,50 @@ test.fails("a feed that lags does not show a job without the device's changed ch
   const whole = { ...recordOf(create), home: SPACE, arrived: 5 };
   const child = { ...put, record: { ...record, home: SPACE }, whole };
   await line.say({ ...effects(5, put, child), space: OTHER, skipped: 4 });
-  expect(db.space(OTHER).readings.count()).toBe(shown()[1] ? 1 : 0);
+  expect([shown()[1], db.space(OTHER).readings.list()]).toMatchObject([10, [{ note: "high" }]]);
+});
+
+/** The job has left, and the feed of its new space has told only of what came before. */
+async function departed() {
+  const device = await moving();
+  const { line, shown, freeze, leaveEarly } = device;
+  await line.say({ ...effects(4), space: OTHER, skipped: 3 }, freeze, leaveEarly);
+  expect(shown()).toEqual([10, undefined]);
+  return device;
+}
+
+test("a job that has left shows until it arrives, through a relaunch, and takes edits", async () => {
+  const { db, jobs, schema, server, storage, arrive } = await departed();
+  await jobs.increment("a", "hours", 5);
+  await db.close();
+  const next = await launch(1, { schema, storage, spaces: [SPACE, OTHER], ...server.options });
+  const line = await server.accept();
+  await line.welcome({ schema });
+  expect(next.jobs.get("a").hours).toBe(15);
+  await line.say({ ...arrive, skipped: 0 });
+  expect([next.jobs.get("a"), next.db.space(OTHER).jobs.get("a").hours]).toEqual([undefined, 15]);
+});
+
+test.each([
+  ["the app leaves its new space", ({ db }) => db.leave(OTHER)],
+  ["that space is denied", ({ line }) => line.say({ kind: "denied", space: OTHER, reason: "no" })],
+  [
+    "a download shows that it has moved on",
+    ({ line }) => line.say(step({ space: OTHER, cursor: 7 })),
+  ],
+  [
+    "it is erased",
+    ({ line, put }) => line.say(effects(4, { kind: ERASE, record: { ...put.record, home: "" } })),
+  ],
+  ["the cluster is restored", ({ line }) => line.say(close("restored", { epoch: 2 }))],
+])("it goes once %s", async (_, happen) => {
+  const device = await departed();
+  await happen(device);
+  expect(device.shown()).toEqual([undefined, undefined]);
+});
+
+test("a job goes at once if the user has never been sent its new space", async () => {
+  const { line, shown, freeze, leaveEarly } = await moving();
+  await line.say(freeze, leaveEarly);
+  expect(shown()).toEqual([undefined, undefined]);
 });

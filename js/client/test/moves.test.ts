@@ -306,12 +306,7 @@ async function heldUp(name: string) {
   await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
   await ana.inspections.update("x", { notes: "Leaks", photos: [{ url: "1" }] });
   const there = ana.db.space(south).inspections;
-  const [left, arrived] = [ana.inspections, there].map(
-    (jobs) => () =>
-      new Promise<void>((resolve) =>
-        jobs.watchOne("x", (job) => !job === (jobs !== there) && resolve()),
-      ),
-  );
+  const arrived = () => shows(there, "x");
   const finish = async () => {
     const shown = there.get("x");
     expect([shown, ana.inspections.get("x")]).toMatchObject([
@@ -323,7 +318,7 @@ async function heldUp(name: string) {
     await ana.db.synced();
     expect([there.get("x"), ana.db.conflicts]).toEqual([shown, []]);
   };
-  return { north, south, ana, office, left, arrived, finish };
+  return { north, south, ana, office, arrived, finish };
 }
 
 test.each(["directly", "changed"])(
@@ -345,11 +340,13 @@ test.each(["directly", "changed"])(
 );
 
 test("a job shows with its unsent edit, though the space that it has left can no longer answer", async () => {
-  const { north, south, ana, office, left, arrived, finish } = await heldUp("silent");
+  const { north, south, ana, office, arrived, finish } = await heldUp("silent");
   await office.inspections.move("x", south);
   await quarantine(south, true);
+  await office.inspections.create({ id: "later", title: "Follows the departure" });
   ana.db.connect();
-  await left();
+  await shows(ana.inspections, "later");
+  expect(ana.inspections.get("x")).toMatchObject({ notes: "Leaks", photos: [{ url: "1" }] });
   await quarantine(north, true);
   await quarantine(south, false);
   await arrived();

@@ -88,7 +88,7 @@ export function awaitsFeed({ rows, report, user, spaces }: Situation, last: stri
     const space = edit.applied?.space ?? edit.space;
     const isWanted = spaces.includes(space) && !(space in (report.denied ?? {}));
     const followed = isWanted || report.caughtUp?.includes(space);
-    if (followed && edit.applied && isOwn(edit, user)) return true;
+    if (followed && edit.applied && !edit.lingers && isOwn(edit, user)) return true;
   }
   return false;
 }
