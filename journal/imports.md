@@ -41,6 +41,8 @@ We considered an upsert op in the server, which would see hidden values and need
 
 A seeded test plays ten nights of files against technicians' notes at two versions. All 12 of its seeds failed on the earlier design, and 150 pass on this one.
 
+Since release 0.4 a row is compared with [what the last import wrote](upsert-bases.md), if somebody else has written to its record.
+
 Without `--upsert`, a row that differs is named. At first the exit code stayed 0, since we thought that an import could not tell a changed file from an edited record. [The record's history tells](defaults-read-again.md#where-nothing-can-know).
 
 ## Cost

@@ -58,3 +58,4 @@ We also had 0.3 import 2,000 rows, closed 200 jobs, and started 0.4 on that data
 - An array's item that a technician added, and that a row then only repeats, gets no base, since a write would give it a new hidden id. If she changes it again, the same file overwrites that once, with a conflict. An entry of a list of plain values is added again once in the same way.
 - If both the file and a technician reorder one list, the file's order stands with no conflict.
 - Two sources that write one field share one base, so each counts the other's value as its own.
+- A row is not compared while a node of release 0.3 runs, since that node cannot read a base. The upsert stops, and says so.

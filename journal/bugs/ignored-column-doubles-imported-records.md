@@ -6,11 +6,11 @@
 
 **Cause.** Made ids take in the ignored columns, to tell rows apart.
 
-**Fix.** Leaving those columns out of the id was tried, and undone: a second day's ticket, which differed only in its ignored number, was silently dropped. The file can mean either, so the row is now bad until `--twins` says which. The id of such a row begins with a hash of its other values, which finds its twin even after an edit or a delete. A record that release 0.2 made is found by the values that it has now.
+**Fix.** Leaving those columns out of the id was tried, and undone: a second day's ticket, which differed only in its ignored number, was silently dropped. The file can mean either, so the row is now bad until `--twins` says which. The id of such a row begins with a hash of its other values, which finds its twin even after an edit or a delete.
 
 With `--twins same`, ids leave the ignored columns out. An independent test showed that at first the same file was then doubled by `--twins new`. So every run now asks for that id too.
 
-A twin that had moved away or been erased was at first not found, since a space lists no such ids. The import now asks for those by the hash with which they begin. By reasoning, it still cannot find a record that release 0.2 made and that has since been edited, moved or erased, since its id has no such hash.
+A twin that had moved away or been erased was at first not found, since a space lists no such ids. The import now asks for those by the hash with which they begin. A record that release 0.2 made has no such hash. It is found by [what was imported](../upsert-bases.md), and once it has moved or been erased, [new rows are refused](../known-bugs/imports.md).
 
 **Test.** `TestAChangeInAnIgnoredColumnDoublesNoRecord` in `internal/ops/cli/import_again_test.go`. `TestRowsThatDifferInAnIgnoredColumnAreTwoRecords` guards against the wrong fix. `TestAChangeInAnIgnoredColumnBringsBackNoMovedOrErasedRecord` failed before the last part.
 

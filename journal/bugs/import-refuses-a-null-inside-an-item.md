@@ -8,6 +8,8 @@
 
 **Fix.** They are replaced by their defaults, by the same shape that an upsert compares with.
 
-**Test.** `TestANullInAnItemLeavesItsFieldToItsDefault` in `internal/ops/cli`, which failed without the fix.
+**Since.** Release 0.4 [replaces no null unasked](../known-bugs/imports.md), so this takes `--null-is-default`.
+
+**Test.** `TestANullIsStoredOrReported` in `internal/ops/cli`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** [An upsert now names each item by its id](../imports.md#upserts). It reads a deleted item, gives it its new parent and restores it. Restoring it first opened a needless conflict when its former parent was deleted, which the seeded test found. An independent test then showed that a row with an erased item was advised to give it another id. It is now told of the erasure, as `TestARowIsToldThatItsItemHasBeenErased` checks.
 
-**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
+**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/nightly_test.go`.
 
 **Cost.** One request for each item that comes back.

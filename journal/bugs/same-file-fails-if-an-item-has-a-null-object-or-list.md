@@ -8,6 +8,6 @@
 
 **Fix.** Records and items are read by one function, at any depth.
 
-**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
+**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/nightly_test.go`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUpsertChangesTheListsOfAMovedRecord` in `internal/ops/cli/import_upsert_test.go`.
 
-**Cost.** A node of release 0.2 rejects such an update. An independent test of a rolling upgrade met that, so the import now sends the row again as a `create`. `TestAnUpsertSendsAListAsACreateIfANodeTakesNoOther` has that.
+**Cost.** A node of release 0.2 rejects such an update. An independent test of a rolling upgrade met that, so release 0.3 sent the row again as a `create`.

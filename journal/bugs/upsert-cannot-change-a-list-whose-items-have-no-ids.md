@@ -8,6 +8,6 @@
 
 **Fix.** Items with no ids are paired with the stored ones by their values, before anything counts as dropped.
 
-**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
+**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/nightly_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** They are taken from the row itself. An item that has been deleted also comes back when a row lists it.
 
-**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
+**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/nightly_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** [An upsert now names each item by its id](../imports.md#upserts), at any depth.
 
-**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
+**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/nightly_test.go`.
 
 **Cost.** None.

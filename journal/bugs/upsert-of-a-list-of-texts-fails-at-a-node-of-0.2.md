@@ -8,4 +8,4 @@
 
 **Fix.** If that is refused, the row goes again as a `create`.
 
-**Test.** `TestAnUpsertSendsAListAsACreateIfANodeTakesNoOther` in `internal/ops/cli/import_upsert_test.go`.
+**Since.** Release 0.4 does not run beside 0.2, so that code and its test are gone.

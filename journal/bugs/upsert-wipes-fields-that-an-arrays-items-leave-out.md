@@ -8,6 +8,6 @@
 
 **Fix.** The row is laid on the stored value, and that one result is both compared and written.
 
-**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/law_test.go`.
+**Test.** `TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse` in `internal/ops/importer/nightly_test.go`.
 
 **Cost.** A row is bad if one of its items may be either a renamed item that has other values, or a new one.

@@ -2,7 +2,12 @@ package cli_test
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -10,6 +15,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -228,6 +234,28 @@ func TestAChangeFollowsItsRecordToAnotherSpace(t *testing.T) {
 		far.holds("{status:done,title:Mended}")
 		far.upsert("id,title,status\nj,Valve,done\n", 0)
 		d.refuse("a.csv", "id,crew,status\nj,a,open\nj,a-next-next,done\n", "its record has moved to north:a-next-next, where line 3", "--upsert", "--space=north:{crew}")
+	})
+}
+
+func TestAChangeIsBadIfItMayNotFollowItsRecord(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.upsert("id,status\nj,open\n", 0)
+		far := d.moved("j")
+		proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(d.client.URLs[0])))
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !strings.Contains(r.URL.Path, far.space) {
+				proxy.ServeHTTP(w, r)
+				return
+			}
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusForbidden)
+			must.Do(d, json.NewEncoder(w).Encode(model.Forbidden.With("the token does not allow that")))
+		}))
+		defer front.Close()
+		d.client = admin.New(front.URL, "")
+		d.refuse("a.csv", "id,status\nj,done\n", "line 2: its record has moved to "+far.space, "--upsert")
+		d.succeed("a.csv", "id,status\nj,open\n", "1 already there")
+		far.holds("{status:open}")
 	})
 }
 

@@ -115,6 +115,8 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 		}
 	}
 	switch {
+	case !it.exists && it.hasFollowed:
+		it.err = fmt.Errorf("its record has moved to %s, which does not have it yet: run the import again", it.space)
 	case !it.exists && len(it.claims) > 0:
 		_, err := r.readDeleted(ctx, it, it.claims[0])
 		it.err = cmp.Or(it.err, errItemTaken(it.claims[0]))
