@@ -27,6 +27,7 @@ type object = map[string]any
 // A desk imports rows into one collection of a space.
 type desk struct {
 	embeddedBy string // the field that names a parent, if a migration has an embed
+	embeddedIn string // the collection of those parents
 	isShared   bool   // technicians also write what the file has
 	*testing.T
 	importer.Import
@@ -97,7 +98,11 @@ func (d *desk) checkRepeat(rows []object) {
 // tellsOfOrphan reports whether a conflict is an edit's with itself, for a record that has no parent although a version embeds it.
 func (d *desk) tellsOfOrphan(conflict object) bool {
 	lost := conflict["lost"].(object)
-	return d.embeddedBy != "" && lost["field"] == d.embeddedBy && lost["value"] == nil && show(lost) == show(conflict["won"])
+	if d.embeddedBy == "" || lost["field"] != d.embeddedBy || show(lost) != show(conflict["won"]) {
+		return false
+	}
+	parent, _ := lost["value"].(string)
+	return parent == "" || len(must.Get(d.Client.Known(d.Context(), d.Space, d.embeddedIn, d.Version, []string{parent}))) == 0
 }
 
 func show(v any) string { return string(must.Get(json.Marshal(v))) }

@@ -143,8 +143,8 @@ func TestEveryRecipeStoresARowOrReportsIt(t *testing.T) {
 			for _, quoted := range regexp.MustCompile(`"(\w+)"`).FindAllStringSubmatch(strings.Join(migrations, ""), 2) {
 				c.words = append(c.words, quoted[1])
 			}
-			if embed := regexp.MustCompile(`embed: .*parent: (\w+)`).FindStringSubmatch(block[1]); embed != nil {
-				c.embeddedBy = embed[1]
+			if embed := regexp.MustCompile(`embed: .*into: (\w+).*parent: (\w+)`).FindStringSubmatch(block[1]); embed != nil {
+				c.embeddedIn, c.embeddedBy = embed[1], embed[2]
 			}
 			c.T, c.Client, c.Twins, c.NullIsDefault = t, startNode(t, migrations...), importer.NewRecord, true
 			c.catalog = must.Get(schema.Replay(must.Get(c.Client.Catalog(t.Context())).Entries))
