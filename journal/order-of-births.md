@@ -30,6 +30,7 @@ gets one more than the record before it, and is logged whole, as a repair is. Ev
 - The pass runs once for a transaction, and only for a table on whose order some formula may depend. A count or a sum does not. It scans that table, and reads the histories of the records that the late ones pass.
 - A restore can also lose the version that has the formula, and older apps then return before it is published again. So every late create and arrival leaves one row for its table, and the pass runs when such a formula appears. Until then, for about half a second, the formula reads the old order.
 - The pass waits while a record that it would raise is moving out, since the other space may have its copy already.
+- Each space that has had a move gets the pass once, for the ties that earlier releases made. The order that a restore under those releases gave is left, since users have seen it.
 - The row and the detail are behind a gate of protocol 21. Until every node is upgraded, the order is that of 0.3.
 
 Nothing new is a cell, so pruning, erasure, rules, exports and the sink have nothing to learn. A move carries both births.
@@ -53,7 +54,6 @@ All of this is reasoned, and none of it was measured or seen.
 - Each device that returns can have every record that colleagues have brought back logged once more. A move into a space scans each arriving table that is read in order.
 - An SDK of 0.2 or 0.3 also dates a raised record by its new birth. It uses that date in two places. A copy of the record that carries no date is taken to be no older than the record, so a save of such a copy from before the raise may count
   a hidden value as seen. And an entity that was deleted after the record referred to it may show again on that device. Both need a formula that depends on that table's order.
-- A tie that a move made under 0.2 or 0.3 stays until that table next has an arrival or a late create.
 - A record whose history no longer has its create is never passed, so a child that returns after the retention comes after it.
 
 ## The format of backups

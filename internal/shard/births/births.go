@@ -22,6 +22,9 @@ import (
 // A space has a row for each table that may be out of order. It stays until a formula depends on that order, which may be never.
 var rows = space.NewKind('b', "tables out of order") // a table -> the first position that may have a late create
 
+// adoptedRow says that the space has had [Adopt]. It sorts before the rows of tables.
+var adoptedRow = space.Number(0)
+
 // entryBytes is about the most that one entry of the log has of raised records.
 const entryBytes = 256 << 10
 
@@ -33,6 +36,33 @@ func Note(tx *lead.Tx, table schema.Slot, position uint64) {
 	}
 }
 
+// NeedsAdopting reports whether a space that has had moves may have ties from an earlier release, on which a formula depends.
+func NeedsAdopting(v *space.View) bool {
+	_, isAdopted := v.Get(rows, adoptedRow)
+	return !isAdopted && slices.ContainsFunc(tablesOf(v), v.Translator().IsReadInOrder)
+}
+
+// Adopt notes every table of such a space, once.
+func Adopt(tx *lead.Tx) {
+	if !NeedsAdopting(tx.View) {
+		return
+	}
+	tx.Put(rows, adoptedRow, "")
+	for _, table := range tablesOf(tx.View) {
+		Note(tx, table, tx.Head()+1)
+	}
+}
+
+func tablesOf(v *space.View) (tables []schema.Slot) {
+	for _, version := range v.Translator().Catalog().Versions() {
+		for _, table := range version.Tables {
+			tables = append(tables, table.Slot)
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
+}
+
 // A disorder is the row of one table.
 type disorder struct {
 	table schema.Slot
@@ -41,7 +71,7 @@ type disorder struct {
 
 // due returns the noted tables on whose order a formula depends.
 func due(v *space.View) (all []disorder) {
-	for _, stored := range v.Rows(rows, "", "") {
+	for _, stored := range v.Rows(rows, "", space.Number(1)) {
 		r := wire.NewReader(stored)
 		d := disorder{schema.Slot(r.Uint32()), r.Uint()}
 		v.Unreadable(r.End())

@@ -9,16 +9,23 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/births"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 var readUnordered = query.Read[struct{}, dueSpaces]{Name: "spaces out of order", Run: func(r *space.Reader, _ struct{}) (dueSpaces, error) {
-	return dueSpaces{Revision: r.Facts().Revision(), Spaces: births.Due(r)}, nil
+	due := dueSpaces{Revision: r.Facts().Revision(), Spaces: births.Due(r)}
+	for name := range r.SpacesWith(move.LinkRows) {
+		if births.NeedsAdopting(r.Space(name)) {
+			due.Spaces = append(due.Spaces, name)
+		}
+	}
+	return due, nil
 }}
 
 // OrderBirths has the shards that this node leads put those records in order that were not when they came, until ctx ends.
-// Either no formula depended on their order then, or one of them was moving.
+// No formula depended on their order then, or one of them was moving, or an earlier release moved them.
 func (c *Client) OrderBirths(ctx context.Context, decider *decide.Decider, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none
 	for pause.For(ctx, catalogPoll) {
@@ -49,6 +56,7 @@ func (c *Client) orderBirths(ctx context.Context, decider *decide.Decider, shard
 		var ordering decide.Ordering
 		step, cancel := context.WithTimeout(ctx, stepTimeout)
 		err := c.leader.Do(step, shard, name, func(tx *lead.Tx) error {
+			births.Adopt(tx)
 			ordering = decide.OrderBirths(tx)
 			return nil
 		})
