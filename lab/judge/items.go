@@ -104,7 +104,10 @@ func (r *record) changeItem(id string, life *itemLife, w change, was, is items.I
 func (r *record) removeItem(id string, life *itemLife, w change, was items.Item) {
 	life.remover = w.by
 	for name, work := range life.fields {
-		if encode(was[name]) != work.value && !w.by.saw(work.by, w.slot) && work.by.position > w.by.Seen.Cursor.Position {
+		_, isShown := w.slot.Def.Type.Of.Fields[name]
+		isUnseen := encode(was[name]) != work.value && !w.by.saw(work.by, w.slot) && work.by.position > w.by.Seen.Cursor.Position
+		// Only a text that was written after its item's birth is surely no default.
+		if isUnseen || !isShown && work.value.Text() != "" && work.by != life.adder {
 			r.tally.Hidden++
 			r.needItemConflict(lens.Hidden, id, work.by, nil)
 		}
@@ -247,15 +250,16 @@ func itemsByID(array value.Raw) map[string]items.Item {
 	return byID
 }
 
-// guessesBlindly reports whether an op's device had to guess at an item that had been written in another form, and so may have values that it cannot show.
-func (r *record) guessesBlindly(o *op, id string) bool {
-	return slices.ContainsFunc(o.Writes, func(w lens.Write) bool {
-		return w.Items != nil && slices.Contains(w.Items.Guessed, id) && r.anyBefore(o, func(c change) bool {
-			if c.slot.ID == w.Slot {
-				return false
-			}
+// actsBlindly reports whether an op removes an item, or had to guess at one, that had been written in another form, and so may have
+// values that the op's version cannot show.
+func (r *record) actsBlindly(o *op, id string) bool {
+	return slices.ContainsFunc(r.changesOf(o), func(own change) bool {
+		notes := o.Find(own.slot.ID).Items
+		shown, saved := own.item(id)
+		isGuess, isRemoval := notes != nil && slices.Contains(notes.Guessed, id), shown != nil && saved == nil
+		return (isGuess || isRemoval) && r.anyBefore(o, func(c change) bool {
 			was, is := c.item(id)
-			return is != nil && encode(was) != encode(is)
+			return c.slot.ID != own.slot.ID && is != nil && encode(was) != encode(is)
 		})
 	})
 }

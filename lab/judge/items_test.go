@@ -183,3 +183,33 @@ func TestAGuessIsAConflictOnlyIfTheItemHasWhatItsAuthorCannotSee(t *testing.T) {
 		"is said to have replaced": func(r *trial) { r.record("tap").Conflicts = remarked.record("tap").Conflicts },
 	})
 }
+
+func TestARemovalIsAConflictOnlyIfTheItemHasWhatItsAuthorCannotSee(t *testing.T) {
+	removal := func(isRemarked bool) *trial {
+		r := newNationalTrial()
+		bo := r.device("bo")
+		for _, row := range r.Public.List(4, "checks") {
+			if isRemarked && row["label"] == "washer" {
+				must.Get(bo.Edit(4, []lens.NamedOp{{Op: "update", Collection: "checks", ID: row["id"].(string), Set: set{"remark": "worn"}}}, false))
+			}
+		}
+		if !isRemarked {
+			edit(bo, 1, "update", "tap", set{"checks": []any{check("washer", 2)}})
+		}
+		bo.Sync()
+		ana := r.device("ana")
+		edit(ana, 1, "update", "tap", set{"checks": []any{}})
+		ana.Sync()
+		return r
+	}
+	remarked := removal(true)
+	if found, tally := remarked.judge(); len(found) > 0 || tally.Conflicts != 1 {
+		t.Fatalf("found %q, in %v", found, tally)
+	}
+	findEach(t, func() *trial { return removal(true) }, map[string]func(*trial){
+		"the removal of the item": func(r *trial) { r.silence("tap", lens.Hidden) },
+	})
+	findEach(t, func() *trial { return removal(false) }, map[string]func(*trial){
+		"is said to have replaced": func(r *trial) { r.record("tap").Conflicts = remarked.record("tap").Conflicts },
+	})
+}

@@ -123,7 +123,7 @@ func (r *record) judgeConflict(c *conflict) {
 		r.fail("P3", "a conflict at %d names an edit that was not applied", c.Position())
 	case !c.lostKnows || !c.wonKnows:
 		r.fail("P12", "only one author is told of the conflict between %v and %v", lost, won)
-	case (c.Kind == lens.Guess || c.Kind == lens.Hidden) && r.guessesBlindly(won, c.Item):
+	case (c.Kind == lens.Guess || c.Kind == lens.Hidden) && r.actsBlindly(won, c.Item):
 	case c.Kind == lens.Stray:
 		if lost != won || !r.strays(lost, c.Item) {
 			r.fail("P12", "%v is said to have strayed at the item %s, and has not", lost, c.Item)
@@ -133,7 +133,8 @@ func (r *record) judgeConflict(c *conflict) {
 			r.fail("P12", "%v is in doubt, although its bases were what its author saw: %s", lost, r.describeDoubt(lost, c))
 		}
 	case c.Kind == lens.Hidden && c.Item == "":
-		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) {
+		mayBeUnshown := lost.version != won.version && r.Last.ShowsAsList(won.version, won.Table)
+		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) && !mayBeUnshown {
 			r.fail("P12", "%v is said to hide %v unseen, and does not: %s", won, lost, r.describeConflict(c))
 		}
 	case !r.mayClash(lost, won) && !r.undoesAgain(won, lost, c):
