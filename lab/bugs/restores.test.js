@@ -1,5 +1,6 @@
 // A restore changes nothing. The same random histories are played in two clusters, of which one is restored once or twice on the way.
-// Once every device is back, each space must read alike in both, unless somebody has a new conflict. docs/testing.md has the settings.
+// Once every device is back, each space must read alike in both, unless somebody is told of a new conflict.
+// FIRST_SEED and HISTORIES choose other histories, and MIX has all of them be of one of the mixes.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
@@ -23,7 +24,8 @@ async function keepEvidence(plays, i) {
   for (const { world, histories, isRestored, course, absent } of plays) {
     const { space } = histories[i];
     const log = await world.http("log?bases=true&limit=1000", undefined, { space });
-    evidence.push({ isRestored, course, absent, ...histories[i], log });
+    const conflicts = await world.http("conflicts?version=2", undefined, { space });
+    evidence.push({ isRestored, course, absent, ...histories[i], ...conflicts, log });
   }
   const file = join(tmpdir(), `shapeshift-restores-${evidence[0].seed}.json`);
   fs.writeFileSync(file, JSON.stringify(evidence, null, 1));

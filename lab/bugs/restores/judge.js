@@ -18,9 +18,9 @@ function shown(history, moment) {
 
 const differing = (a, b) => Object.keys({ ...a, ...b }).filter((key) => !equal(a[key], b[key]));
 
-const noticesOf = ({ rejected, conflicts }) => [...rejected, ...conflicts.map(({ kind }) => kind)];
+const noticesOf = ({ rejected, losses }) => [...rejected, ...losses];
 
-/** Reports whether one look has more conflicts or rejections of some kind than another. */
+/** Reports whether one look has more rejections of some kind than another, or a user who has lost more conflicts of some kind. */
 function hasMoreNotices(look, other) {
   const [these, those] = [noticesOf(look), noticesOf(other)];
   const count = (notices, kind) => notices.filter((each) => each === kind).length;
@@ -78,9 +78,10 @@ function lossWithout(absent, history, twin) {
   // The absent user's edit may be what had brought something out from below a deleted job.
   if (delivered.some(({ kind }) => kind === "delete")) return;
   const wordsOf = (fields) => show(fields).match(/\bx\d+\b/g) ?? [];
-  const lost = own.find(
-    ({ n }) => wordsOf(twinView).includes(`x${n}`) && !wordsOf(view).includes(`x${n}`),
-  );
+  // Or her edit may have beaten somebody's removal.
+  const isRemoved = (word) => own.some(({ kind }) => kind.endsWith(` drop ${word}`));
+  const isMissing = (word) => wordsOf(twinView).includes(word) && !wordsOf(view).includes(word);
+  const lost = own.find(({ n }) => isMissing(`x${n}`) && !isRemoved(`x${n}`));
   return lost && `without ${absent}, x${lost.n} is missing`;
 }
 

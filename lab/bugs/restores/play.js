@@ -115,6 +115,11 @@ export class Play {
   /** Notes what some users' devices show of each space, and what they and the server have to say about it. */
   async look(moment, users = Object.keys(USERS)) {
     const rejected = users.flatMap((user) => this.dbOf(user).rejected);
+    const losses = users.flatMap((user) =>
+      this.dbOf(user)
+        .conflicts.filter(({ outcome }) => outcome === "lost")
+        .map(({ space, kind }) => ({ space, text: `${user} lost in ${kind}` })),
+    );
     const lookAt = async (history) => {
       const { space } = history;
       const read = (path) => this.world.http(`${path}?version=2`, undefined, { space });
@@ -122,7 +127,7 @@ export class Play {
         views: users.map((user) => viewOf(this.dbOf(user).space(space), USERS[user])),
         rejected: rejected.filter((edit) => edit.space === space).map(({ code }) => code),
       };
-      if (moment !== "before") look.conflicts = (await read("conflicts")).conflicts;
+      look.losses = losses.filter((loss) => loss.space === space).map(({ text }) => text);
       if (moment === "after") look.server = (await read("records/jobs")).records;
       history[moment] = look;
     };
