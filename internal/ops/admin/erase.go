@@ -26,11 +26,7 @@ func (c *Client) Erasures(ctx context.Context, after string) (model.Erasures, er
 
 // ErasuresAndFiles is [Client.Erasures], with the files that those took or kept.
 func (c *Client) ErasuresAndFiles(ctx context.Context, after string) (model.Erasures, error) {
-	page, err := Get[model.Erasures](ctx, c, "/v1/admin/erasures?files=true&after="+url.QueryEscape(after))
-	if Is(err, model.BadRequest) { // a node of release 0.2 lists no files
-		return c.Erasures(ctx, after)
-	}
-	return page, err
+	return Get[model.Erasures](ctx, c, "/v1/admin/erasures?files=true&after="+url.QueryEscape(after))
 }
 
 // FileAgain takes one step by which the erasures of a list are repeated for a file.

@@ -27,13 +27,11 @@ func (n *Node) Require(gate Gate) error {
 	return fmt.Errorf("%s cannot be used until every node is up, and has been upgraded to node protocol %d", gate.Name, gate.Protocol)
 }
 
-// speaks fails unless this release speaks the protocol that a map says the cluster does.
+// speaks fails if a map says that the cluster has moved beyond this release. An older map is no obstacle: what any release has stored
+// opens, and a node that is too old to run beside this one is refused when the two meet.
 func (n *Node) speaks(m *placement.Map) error {
-	switch ours := n.config.Protocols; {
-	case m.Protocol > ours.Newest:
-		return fmt.Errorf("the cluster has moved on to protocol %d, and this release speaks only up to %d", m.Protocol, ours.Newest)
-	case m.Protocol < ours.Oldest:
-		return fmt.Errorf("the cluster speaks protocol %d, and this release only from %d: upgrade to one in between first", m.Protocol, ours.Oldest)
+	if newest := n.config.Protocols.Newest; m.Protocol > newest {
+		return fmt.Errorf("the cluster has moved on to protocol %d, and this release speaks only up to %d", m.Protocol, newest)
 	}
 	return nil
 }

@@ -96,7 +96,6 @@ func TestAClusterIsUpgradedNodeByNode(t *testing.T) {
 		must.Do(t, wantError(f.node(i).Err(), why))
 	}
 	gate := cluster.Gate{Name: "a new command", Protocol: newer.Newest}
-	stops(0, newest, "one in between")
 	for _, step := range []struct {
 		node    int
 		release peer.Protocols
@@ -115,6 +114,22 @@ func TestAClusterIsUpgradedNodeByNode(t *testing.T) {
 	stops(1, older, "has moved on")
 	restart(1, newest)
 	f.write(1, 1)
+	f.verifyReplicas()
+}
+
+func TestAClusterThatSkipsAReleaseOpensOnceEveryNodeIsUpgraded(t *testing.T) {
+	later := peer.Protocols{Oldest: peer.ThisRelease.Newest + 1, Newest: peer.ThisRelease.Newest + 2}
+	f := newFleet(t, 3, cluster.Config{Shards: 2})
+	f.write(0, 5)
+	for i := range 3 {
+		f.crash(i)
+	}
+	f.base.Protocols = later
+	f.start(0, 1, 2)
+	for _, i := range f.running() {
+		f.eventually(func() error { return f.node(i).Require(cluster.Gate{Name: "a new command", Protocol: later.Newest}) })
+	}
+	f.write(1, 5)
 	f.verifyReplicas()
 }
 

@@ -21,13 +21,13 @@ func methodsIn(frames io.Reader) (methods []string) {
 }
 
 func TestFramesChangeOnlyWithTheProtocolVersion(t *testing.T) {
-	frames := hello{protocols: ThisRelease, cluster: 1, era: 3, process: 2, addr: "a:1"}.frame()
+	frames := hello{protocols: Protocols{Oldest: 19, Newest: 20}, cluster: 1, era: 3, process: 2, addr: "a:1"}.frame()
 	frames = appendAnnouncement(frames, message{kind: kindCall, id: 300, method: "m", body: make([]byte, 40000)})
 	frames = appendFrame(frames, message{kind: kindGoodbye})
 	const want = "000000361f617586011403613a310000000000000001000000000000000300000000000000020000000000000013" +
 		"00000000000000000000000000000000" + "00000009794087ec0cac02016d04c0b802" + "0000000389846ba80e0000"
 	if got := hex.EncodeToString(frames); got != want {
-		t.Errorf("the frames of protocol %d are now %s", ThisRelease.Newest, got)
+		t.Errorf("the frames that release 0.3 sent are now %s", got)
 	}
 }
 

@@ -259,7 +259,7 @@ func TestANodeOfAnotherProtocolIsRefusedAndReported(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	old := hello{protocols: Protocols{18, 18}, addr: "old:1"} // release 0.1
+	old := hello{protocols: Protocols{19, 19}, addr: "old:1"} // release 0.2
 	if _, err := conn.Write(old.frame()); err != nil {
 		t.Fatal(err)
 	}
