@@ -53,7 +53,7 @@ func TestEveryFileNamesTheSameRelease(t *testing.T) {
 	const npm, image = `"version": "(.*)"`, `shapeshift:(\d+\.\d+\.\d+)`
 	for path, pattern := range map[string]string{
 		"../CHANGELOG.md": `(?m)^## (\d\S+)`, "../js/client/package.json": npm, "../js/react/package.json": npm,
-		"kubernetes/shapeshift.yaml": image, "README.md": image,
+		"../js/client/src/wire/frames.ts": `SDK = "js/(.*)"`, "kubernetes/shapeshift.yaml": image, "README.md": image,
 	} {
 		if first := named(t, path, pattern)[0]; first != release {
 			t.Errorf("%s names release %s, and the binary is %s", path, first, release)

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // Main runs the command line, and returns the exit code. The shapeshift binary passes nothing; the
@@ -39,7 +40,7 @@ func newRootCommand(start StartNode) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "shapeshift",
 		Short:         "Offline-first sync for data that changes shape",
-		Version:       release,
+		Version:       wire.Release,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {

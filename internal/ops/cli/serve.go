@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
@@ -107,7 +108,7 @@ func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) er
 	if err != nil {
 		return err
 	}
-	logger.Info("listening", "url", config.Cluster.URL, "data", config.Cluster.Dir, "release", release, "commit", commit())
+	logger.Info("listening", "url", config.Cluster.URL, "data", config.Cluster.Dir, "release", wire.Release, "commit", commit())
 	accepting := socket.Listen(listener.(*net.TCPListener), descriptors.Connections(), logger)
 	return errors.Join(runNode(ctx, n, server, accepting, s.stopDelay, logger), closeWithin(n, closeTimeout))
 }

@@ -13,9 +13,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// release is the number of this release. CONTRIBUTING.md says what else changes with it.
-const release = "0.4.0"
-
 // build describes this binary. docs/operations.md says what the four numbers mean for an upgrade.
 type build struct {
 	Version        string `json:"version"`
@@ -36,7 +33,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			b := build{
-				Version: release, Commit: commit(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+				Version: wire.Release, Commit: commit(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 				DeviceProtocol: wire.Protocol, NodeProtocol: peer.ThisRelease.Newest,
 				DiskFormat: cluster.DatedFormat, BackupFormat: machine.BackupFormat,
 			}
