@@ -1,6 +1,6 @@
 // Promised (docs/upgrading.md): a pending change whose item a colleague has removed becomes a conflict.
 //
-// It must not land on an item that was added after the upgrade, and that shares one value with the removed one.
+// It must not land on an item that was added before or after the upgrade, and that shares one value with the removed one.
 // SHAPESHIFT_OLD must name a built checkout of release 0.1.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -17,6 +17,7 @@ const NEW = fileURLToPath(new URL("../..", import.meta.url));
 const NAME = "an edit from release 0.1 to a removed item spares a newer one";
 const FAN = { name: "Fan", room: "Attic" };
 const VALVE = { name: "Valve", room: "Cellar" };
+const PUMP = { name: "Pump", room: "Cellar" };
 
 const load = (...path) => import(pathToFileURL(join(...path)));
 const save = (w, op, checks) => w.post(1, { op, collection: "jobs", id: "j", set: { checks } });
@@ -48,7 +49,7 @@ async function inRelease(w, release, play) {
   }
 }
 
-async function playIn(w) {
+async function playIn(w, when) {
   fs.mkdirSync(w.files);
   w.write(
     1,
@@ -61,11 +62,12 @@ async function playIn(w) {
     ana.disconnect();
     await ana.space(SPACE).jobs.update("j", { checks: [FAN, { ...VALVE, result: "leaks" }] });
     await save(w, "update", [FAN]);
+    if (when === "before") await save(w, "update", [FAN, PUMP]);
   });
   const [data] = fs.readdirSync(join(w.dir, "cluster")).filter((name) => name.startsWith("node"));
   w.run("upgrade", join(w.dir, "cluster", data));
   await inRelease(w, NEW, async (ana) => {
-    await save(w, "update", [{ name: "Pump", room: "Cellar" }, FAN]);
+    if (when === "after") await save(w, "update", [PUMP, FAN]);
     ana.connect();
     await ana.synced();
     const pump = (await w.get(1, "jobs", "j")).checks.find(({ name }) => name === "Pump");
@@ -76,11 +78,12 @@ async function playIn(w) {
   });
 }
 
-if (OLD) {
-  story(NAME, () => {
-    const w = new World();
-    return playIn(w).finally(() => fs.rmSync(w.dir, { recursive: true }));
-  });
-} else {
-  test.skip(NAME);
+for (const when of ["before", "after"]) {
+  const name = `${NAME} from ${when} the upgrade`;
+  if (!OLD) test.skip(name);
+  else
+    story(name, () => {
+      const w = new World();
+      return playIn(w, when).finally(() => fs.rmSync(w.dir, { recursive: true }));
+    });
 }

@@ -190,9 +190,15 @@ func pairWithPresent(t schema.Type, key string, isNested bool, then map[string]a
 		// Of the items that have come since, the author knows only those that she has added. One that came before may stand just
 		// where a removed item stood, so its place alone is no evidence.
 		id := ID(present[j])
-		mayBeKnown := then == nil || then[id] != nil || strings.TrimRight(id, "+") == strings.TrimRight(ID(base[i]), "+")
-		if mayBeKnown && areAlike(t, base[i], present[j]) {
-			pairs[i] = j
+		isOwn := strings.TrimRight(id, "+") == strings.TrimRight(ID(base[i]), "+")
+		mayBeKnown := then == nil || then[id] != nil || isOwn
+		if !mayBeKnown || !areAlike(t, base[i], present[j]) {
+			continue
+		}
+		pairs[i] = j
+		// Likeness cannot tell an item that a colleague has changed from one that he has put in its place.
+		if !haveOneName(t, key, base[i], present[j]) {
+			unsure = append(unsure, j)
 		}
 	}
 	return pairs, append(unsure, doubted...)
@@ -247,6 +253,12 @@ func betterOf(pairs, others []int) (better, unsure []int) {
 func areAlike(t schema.Type, a, b any) bool {
 	same, _ := compareTelling(t, a, b)
 	return len(same) > 0 && (!t.Keyed || field(a, "id") == field(b, "id"))
+}
+
+// haveOneName reports whether two items that are alike have the same chosen id or key.
+func haveOneName(t schema.Type, key string, a, b any) bool {
+	same, _ := compareTelling(t, a, b)
+	return t.Keyed || slices.Contains(same, key)
 }
 
 // compareTelling goes through the fields in which two items both have a value that says something.

@@ -20,8 +20,8 @@ func TestRematch(t *testing.T) {
 		present, base, value []any
 		want                 string
 	}{
-		"an item that a colleague has changed is found": {
-			[]any{item("s", "Seal", true)}, []any{item("a", "Seal", false)}, []any{item("a", "New seal", false)}, "[s] [s] []",
+		"an item that a colleague has changed, or replaced by a similar one, is a guess": {
+			[]any{item("s", "Seal", true)}, []any{item("a", "Seal", false)}, []any{item("a", "New seal", false)}, "[s] [s] [s]",
 		},
 		"a newcomer in the place of a removed item is not": {
 			[]any{item("v", "Valve", false)}, []any{item("a", "Seal", false)}, []any{item("a", "Seal", true)}, "[a] [a] []",
