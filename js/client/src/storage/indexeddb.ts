@@ -1,4 +1,5 @@
 import { openDB, unwrap, wrap, type IDBPDatabase } from "idb";
+import { ShapeshiftError } from "../base/errors.js";
 import { scopeOf, startCommitter, type Request, type Run } from "./committer.js";
 import { compacting } from "./compaction.js";
 import { cut, join, type Key, type Stored } from "./pieces.js";
@@ -115,13 +116,18 @@ const isLostFile = (error: unknown) =>
 /** Firefox says no more than this of a lost file, which a row of release 0.1 can have. It may also pass, so only records, which the server has, are given up for it. */
 const isUnknown = (error: unknown) => (error as Error)?.name === "UnknownError";
 
+const MAY_BE_DAMAGED =
+  "the browser cannot read a row of the store, which may be damaged: open it again, since that can pass";
+
 /** It gives null for a row whose file is lost. To read that aborts a transaction, so its neighbours each get their own. */
 async function readRows(run: Run, keys: Key[]): Promise<unknown[]> {
   try {
     return (await run([["rows", "getAll", keys[0], keys.at(-1)]]))[0];
   } catch (error) {
     const hasRecords = keys.some(([bucket]) => bucket.startsWith(CHUNKS_PREFIX));
-    if (!isLostFile(error) && !(isUnknown(error) && hasRecords)) throw error;
+    if (isUnknown(error) && !hasRecords)
+      throw new ShapeshiftError("storage", MAY_BE_DAMAGED, { cause: error });
+    if (!isLostFile(error) && !isUnknown(error)) throw error;
     if (keys.length === 1) return [null];
     return (await Promise.all(keys.map((key) => readRows(run, [key])))).flat();
   }

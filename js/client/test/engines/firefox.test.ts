@@ -60,15 +60,14 @@ describe.runIf(process.env.ENGINES?.includes("firefox"))("in Firefox", () => {
     expect(found).toEqual([{}, { unreadable: true }, {}, 1]);
   });
 
-  // This is a known issue.
-  test.fails("nor does that of an edit that was stored whole", async () => {
+  test("that of an edit that was stored whole is reported, since the fault may pass", async () => {
     const found = await inFirefox(`
       const key = ["${QUEUE}", "1"];
       await storage.commit(0, [["a", "", {}]]);
       await raw.put("rows", [...key, { large }], key);
       await toggleFiles();
-      return (await storage.load()).rows[0];`);
-    expect(found).toEqual(["a", "", {}]);
+      return storage.load().catch(({ message }) => message);`);
+    expect(found).toContain("may be damaged");
   });
 
   test("a value that fails as if its file were lost can be read again later", async () => {
