@@ -19,9 +19,12 @@ func Do(t testing.TB, err error) {
 	}
 }
 
-// KnownBug ends a test as an expected failure. It stands where the test would fail, until the bug is fixed. The README
-// lists each such test among the known issues.
-func KnownBug(t testing.TB, format string, args ...any) {
+// KnownBug ends the test of a bug that is still open, whose symptom is an error. It skips the test while the bug is there, and fails
+// it once the symptom is nil, so that whoever fixes the bug makes the test an ordinary one.
+func KnownBug(t testing.TB, symptom error) {
 	t.Helper()
-	t.Skipf("expected failure: "+format, args...)
+	if symptom == nil {
+		t.Fatal("this known bug is gone, so make its test an ordinary one, and take it off docs/known-issues.md")
+	}
+	t.Skipf("expected failure: %v", symptom)
 }

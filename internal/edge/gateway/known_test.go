@@ -32,7 +32,5 @@ func TestASpaceSyncsWhileTheDestinationOfAMoveIsSilent(t *testing.T) {
 	must.Get(must.Get(tablet.Space(crew).Create("inspections", "c", map[string]any{"title": "new"})).Wait(t.Context()))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	if err := tablet.Sync(ctx); err != nil {
-		must.KnownBug(t, "the space takes edits, but its device does not finish syncing: %v", err)
-	}
+	must.KnownBug(t, tablet.Sync(ctx)) // the space takes edits, but its device does not finish syncing
 }
