@@ -1,7 +1,7 @@
 // A formula reads children in the order in which their users created them, whatever has happened to them since.
 // The server puts that order in their births, so every release of the SDK reads it.
 import assert from "node:assert/strict";
-import { GoUser, SdkUser, startGoHost } from "./twins/users.js";
+import { GoUser, startGoHost } from "./twins/users.js";
 import { SPACE, story, World } from "./world.js";
 
 const TABLES = [
