@@ -205,7 +205,7 @@ func fateOfLaterWork(b *backup.Backup) string {
 	}
 	return fmt.Sprintf("Everything that was acknowledged before %s is back. %s\n"+
 		"Other work since then may be lost, and must be repeated: HTTP edits, imports, reverts, moves, uploads of files,\n"+
-		"changes to the schema and the rules, and the edits of any device that never reconnects.", b.Began.UTC().Format(backup.TimeLayout), edits)
+		"changes to the schema and the rules, and the edits of any device that never reconnects or no longer keeps them.", b.Began.UTC().Format(backup.TimeLayout), edits)
 }
 
 func fateOfTokens(b *backup.Backup) string {
