@@ -3,10 +3,12 @@ package compat
 import (
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,7 +19,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 )
@@ -83,11 +84,14 @@ func (c mixedCluster) awaitWork(t *testing.T, commands uint64) {
 	})
 }
 
-func (c mixedCluster) awaitNextProtocol(t *testing.T) {
+// awaitProtocolOf waits until the cluster speaks the newest protocol of a binary.
+func (c mixedCluster) awaitProtocolOf(t *testing.T, binary string) {
+	var build struct{ NodeProtocol uint64 }
+	must.Do(t, json.Unmarshal(must.Get(exec.Command(binary, "version", "--json").Output()), &build))
 	for _, url := range c.URLs() {
 		await(t, func() error {
 			status, err := admin.New(url, "").Cluster(t.Context())
-			if err == nil && status.Protocol <= peer.ThisRelease.Newest {
+			if err == nil && status.Protocol != build.NodeProtocol {
 				err = fmt.Errorf("the cluster still speaks protocol %d", status.Protocol)
 			}
 			return err
@@ -132,7 +136,7 @@ func rollUnderLoad(t *testing.T, this, next string) {
 		t.Logf("restarting node %d", step.node)
 		must.Do(t, c.restart(t, step.node, step.end, step.binary))
 	}
-	c.awaitNextProtocol(t)
+	c.awaitProtocolOf(t, next)
 	c.awaitWork(t, 150)
 }
 
@@ -155,7 +159,7 @@ func openGate(t *testing.T, this, next string) {
 	wantText(t, fmt.Sprint(err), "level 2 of the expression language cannot be used until every node")
 
 	must.Do(t, c.restart(t, 2, stop, next))
-	c.awaitNextProtocol(t)
+	c.awaitProtocolOf(t, next)
 	must.Get(c.api.Publish(t.Context(), quoting))
 
 	if c.restart(t, 2, stop, this) == nil {
@@ -188,7 +192,7 @@ func serveOlderClients(t *testing.T, this, next string) {
 	must.Do(t, c.restart(t, 0, stop, next))
 	clash("second", "valve rusty leaks")
 
-	c.awaitNextProtocol(t)
+	c.awaitProtocolOf(t, next)
 	checked := must.Get(c.api.Check(t.Context(), model.Check{Files: []model.File{quoting}}, func(model.Checked) {}))
 	for _, warnings := range [][]string{checked.Versions[0].Warnings, must.Get(c.api.Publish(t.Context(), quoting)).Warnings} {
 		for _, library := range libraries {
