@@ -6,6 +6,6 @@
 
 **Cause.** Since `a04ae5c6`, `refill` skips no equal value, even another device's refill.
 
-**Fix.** None was tried. That commit stays, since it ended a silent loss.
+**Fix.** The claim that marks the gap goes when the first old app fills it, so the second meets that value as in any race.
 
-**Test.** None.
+**Test.** [wrap.yaml](../../spec/vectors/lenses/wrap.yaml).

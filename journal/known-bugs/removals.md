@@ -1,0 +1,77 @@
+# Known bugs of removals, orphans and two judges
+
+The ways to close a bug are: (1) it is fixed; (2) the product cannot know what was meant, so it opens a conflict and keeps the work; (3) the information exists nowhere.
+
+| | Bug | Way | How | Test |
+|---|---|---|---|---|
+| S8 | An item is cut, and pasted in another record | 2 | [Every removal of a hidden value is a conflict](../removals-of-hidden-values.md) | [hidden-values.test.js](../../lab/bugs/hidden-values.test.js), [the law](../../lab/checks/removals) |
+| S9 | An entry is pasted in another field | 2 | The same | [unshown_test.go](../../model/resolve/unshown_test.go), the law |
+| S10 | A map's member is pasted under another key | 2 | The same | The same, and [the vectors](../../spec/vectors/lenses/removals.yaml) |
+| S11 | HTTP edits cut and paste | 2 | The same | The law, and [deleted_saves_test.go](../../internal/edge/api/deleted_saves_test.go) |
+| S12 | A copy is dragged and wholly reworded | 2 | The same | hidden-values.test.js, "a removal beside an unrelated addition" |
+| S19 | Two old apps each add one lead | 1 | The claim that marks the gap goes when the gap is filled | [wrap.yaml](../../spec/vectors/lenses/wrap.yaml) |
+| S25 | After an `embed`, a child of a missing parent is unseen | 2 | It has the orphan's conflict until its parent is created | [orphans-of-an-embed.test.js](../../lab/bugs/orphans-of-an-embed.test.js) |
+| S28 | After an `embed`, a record with no parent is unseen | 2 | The proof is below | The same, and [lists.yaml](../../spec/vectors/lenses/lists.yaml) |
+| S42 | A list ended in another order, once | Open | It did not return in 4,620 stories with a held edit | [twins.test.js](../../lab/bugs/twins.test.js) now keeps its evidence |
+| R21 | The judge forgets a dismissal at a restore | 1 | It keeps dismissals | [returns.test.ts](../../lab/checks/ordinary/returns.test.ts) |
+| R23 | A whole copy brings back a word, and only its last remover is told | 1 | Everybody who has removed it since it was last there is told | [repeats_test.go](../../model/resolve/repeats_test.go) |
+
+## The law of removals
+
+| Programs | Seeds | Stories that break it |
+|---|---|---|
+| Server and clients of 0.3 | 1 to 100 | 52 |
+| This server, with the SDK and the Go client of 0.2 | 501 to 700 | 0 |
+| This server, with those of 0.3 | 501 to 700 | 0 |
+| This release, before its last fix | 1,001 to 2,000 | 4 |
+| This release | 1,001 to 2,500 | LAWRESULT |
+
+The Go client does not save a list as a whole, so in the law it changes only arrays and maps.
+
+## S19
+
+The trial fix ended the double, but left the author of the appended item with a claim on the first place. If the second old app named another lead, she was told that she had lost, although her item was still there. Her claim now moves behind the new first item.
+
+## S25 and S28
+
+**Why the newest version cannot show such a record.** After an `embed`, that version has no collection of these records, only a list inside each parent. To show a record with no parent, it would have to choose a parent or invent one, and either is a wrong answer.
+To refuse the edit would reject what is valid at its own version, and would break an app that creates a child before its parent. So the record is stored, older versions show it, `untranslated` lists it, and its author has a conflict until it has a parent.
+
+The same silence followed an update that cleared the link or pointed it at nothing, and the undelete of an orphan. Both now have the conflict. A repair used to drop a conflict that its replay did not find again, so it now leaves these alone.
+
+Not covered: an orphan that is older than the `embed` has no conflict, and `migrate check` lists it. If the parent arrives by a move, the record shows, but its conflict stays until it is settled or dismissed. Both follow from the code.
+
+## S42
+
+We played 4,620 twin stories with a hold, a third on each schema, with `SEED` 401, 402 and 403. The one that failed had been among about 4,500 of all five disturbances. The law already compares the order of lists, and none differed. That does not show that the bug is gone.
+
+Three stories broke the law in another way. Each has the same text at both ends, with every word that anybody typed. But a conflict over rival words that the plain story has is missing under the hold, or has its sides exchanged.
+They are `list` from number 560 with seed 402, `embed` from 40 with 402, and `embed` from 420 with 403, each with `STORIES=760`.
+
+## R23
+
+Seed 414 failed every time, and needs no restore. Bo and Ana each remove a word, and her whole copy brings it back. The server told only the last remover, who was Ana.
+
+We first told each remover whom the last one had not seen. Seed 26864 then had a needless conflict, with somebody who had herself added the member again. The field's book now notes where each piece last left it, in the journal that it already had for whole values, and the removals since then count.
+
+## The seeds under "Checkers"
+
+The judges stopped at the first broken law, so a needless conflict could have hidden a loss after it. They now play such a history to its end.
+
+| Seeds | What they show |
+|---|---|
+| Lifecycle 3872 and 4888; arrays 2359, 7200308 and 7300590 | Needless conflicts, and no other broken law |
+| Lifecycle 5322 | The judge is wrong. The server ends with the postcode that it had before the restore |
+| Lifecycle 41186 and any schema 60993 | They have long played other histories, so they can show nothing |
+| Seasons 70002.2, 70005.1, 70005.4 and 70006.5 of ordinary use | SEASONRESULT |
+
+Lifecycle seeds 400 to 5,399 gave 14 more failures. We replayed eight with release 0.3, where they fail too.
+
+- In eleven, a delete came again while another stood, which had either seen the work or had a conflict with it. In 2615, a held copy was blamed for an addition that was made after it. The judge no longer demands these conflicts, and all twelve pass every other law.
+- 4721 and 4968 are needless conflicts.
+
+Of 500 seeds of the arrays from 9,100,001, one fails, as it does with release 0.3. In 9100402 a whole copy brings an item back under a new id, and the item is then moved by that id and back. By our reading the server follows the id, and the judge does not.
+
+## The judge of ordinary use
+
+On seed 91002 it had once called a value lost after an amendment had undone a `keep`, although the device listed the conflict again. It took that conflict for old news. Any conflict that is listed anew now counts. Two runs of that seed did not meet the case again, so only a written history tests it.
