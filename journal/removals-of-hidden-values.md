@@ -19,7 +19,7 @@ With the programs of 0.3, 52 of 100 stories of [the law of removals](../lab/chec
 
 ## What the first version got wrong
 
-The first version, `5b21de8b`, asked which claims the remover had seen, and pretended that she had seen none on a hidden slot. It passed 100 stories with five kinds of holder. We read it against the other kinds, and replaced it before testing it on them.
+The first version, `5b21de8b`, asked which claims the remover had seen, and pretended that she had seen none on a hidden slot. It passed 100 stories with five kinds of holder. We found these faults by reading it. It fails some cases of each of the eight tests that we then wrote.
 
 - A claim is no record of who owns a hidden value. A write that keeps the value can end the claim, and the claims on an array's items all name the array's oldest slot. The rule now compares values: what each form holds, and what it would hold if only the remover's slots had been written. Claims only say whom to tell.
 - For a map it treated the whole write as having seen nothing, and took any member that the saved value lacked for removed, even a colleague's new one. It now compares the field before and after the merge.

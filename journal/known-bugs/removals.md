@@ -24,7 +24,7 @@ The ways to close a bug are: (1) it is fixed; (2) the product cannot know what w
 | This server, with the SDK and the Go client of 0.2 | 501 to 700 | 0 |
 | This server, with those of 0.3 | 501 to 700 | 0 |
 | This release, before its last fix | 1,001 to 2,000 | 4 |
-| This release | 1,001 to 2,500 | LAWRESULT |
+| This release | 1,001 to 2,500 | 0 |
 
 The Go client does not save a list as a whole, so in the law it changes only arrays and maps.
 
@@ -63,7 +63,7 @@ The judges stopped at the first broken law, so a needless conflict could have hi
 | Lifecycle 3872 and 4888; arrays 2359, 7200308 and 7300590 | Needless conflicts, and no other broken law |
 | Lifecycle 5322 | The judge is wrong. The server ends with the postcode that it had before the restore |
 | Lifecycle 41186 and any schema 60993 | They have long played other histories, so they can show nothing |
-| Seasons 70002.2, 70005.1, 70005.4 and 70006.5 of ordinary use | SEASONRESULT |
+| Seasons 70002.2, 70005.1, 70005.4 and 70006.5 of ordinary use | Each was played once more, with no loss and no untold loser. A season depends on timing, so these may not be the histories that were first seen |
 
 Lifecycle seeds 400 to 5,399 gave 14 more failures. We replayed eight with release 0.3, where they fail too.
 
