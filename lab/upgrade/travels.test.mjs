@@ -73,12 +73,19 @@ for (const id of Object.keys(WAYS).filter((way) => way !== "left-in-a-loop"))
   test(`an edit finds a child that was added after its parent had ${id}`, (t) =>
     editFromEverySpace(t, id));
 
-// This is expected to fail: see docs/known-issues.md.
-test("known issue: not if the parent had been through one space twice", (t) =>
-  assert.rejects(editFromEverySpace(t, "left-in-a-loop"), {
-    actual: null,
-    expected: 1,
-  }));
+// Release 0.1 kept too little to say which way such a child went.
+test("if the parent had been through one space twice, the edit is rejected and kept", async (t) => {
+  const [w, id] = [await upgrade(t), "left-in-a-loop"];
+  const ops = [visit("update", `of-${id}`, { minutes: 1 })];
+  const body = { version: 4, writer: "desk", edits: [{ seq: 1, ops }] };
+  const { verdicts } = await w.must(`spaces/${A}/edits`, { body });
+  assert.equal(verdicts[0].code, "record_missing", JSON.stringify(verdicts));
+  const kept = await w.pages(`spaces/${A}/rejections`, "rejections");
+  assert.deepEqual(
+    kept.filter(({ author }) => author === "desk").map(({ ops }) => ops[0].set),
+    [{ minutes: 1 }],
+  );
+});
 
 for (const space of [A, B, D])
   test(`an erasure of such a child in ${space} reaches every space on its way`, async (t) => {
