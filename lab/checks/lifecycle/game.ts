@@ -12,13 +12,16 @@ import { SdkDevice } from "../../harness/devices/sdk.ts";
 import { generateSchema } from "../../harness/product.js";
 import { Random } from "../../harness/random.ts";
 import { until } from "../../harness/wait.ts";
-import { judgeEnding, type Ending, type Spaces } from "./judge.ts";
+import { erasedValuesIn, judgeEnding, type Ending, type Spaces } from "./judge.ts";
 import { Ledger } from "./ledger.ts";
 import { COLLECTIONS, Office, SPACES } from "./office.ts";
 import { Technician } from "./technician.ts";
 
 const MIGRATIONS = fileURLToPath(new URL("migrations", import.meta.url));
 const STEPS_PER_ROUND = 40;
+
+/** A late edit to a child that a restore has lost keeps its values until its leader next looks, which is every ten seconds. */
+const LATE_ERASURE_MS = 20_000;
 
 /** Those with one space are contractors. */
 const USERS = [
@@ -175,6 +178,19 @@ class Game {
       );
       await this.everybody((each) => each.sync());
     }
+    const deadline = performance.now() + LATE_ERASURE_MS;
+    for (;;) {
+      const isLast = performance.now() > deadline;
+      const ending = await this.observe();
+      const left = erasedValuesIn(this.ledger, ending);
+      if (left.length === 0 || isLast) return ending;
+      this.ledger.note("waits for an erasure", left.join("; "));
+      await sleep(500);
+    }
+  }
+
+  private async observe(): Promise<Ending> {
+    const { office } = this;
     const screens = await this.everybody((each) => each.sync());
     const spaces: Spaces = {};
     for (const space of SPACES) spaces[space] = await office.records(space);

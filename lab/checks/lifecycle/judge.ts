@@ -81,13 +81,12 @@ function placesOfTags({ spaces, kept, traces, screens }: Ending): Map<string, st
   return found;
 }
 
-/** No value of an erased record or of its children is anywhere, whoever wrote it and whatever its verdict was. */
-function judgeErasures(ledger: Ledger, ending: Ending): void {
-  for (const [tag, places] of placesOfTags(ending)) {
+/** Describes each value of an erased record or of its children that is anywhere, whoever wrote it and whatever its verdict was. */
+export function erasedValuesIn(ledger: Ledger, ending: Ending): string[] {
+  return [...placesOfTags(ending)].flatMap(([tag, places]) => {
     const op = ledger.additions.get(tag)!;
-    if (ledger.isErased(op.address))
-      ledger.find("an erased value stays", `${name(op)}, in ${places.join(" and ")}`);
-  }
+    return ledger.isErased(op.address) ? `${name(op)}, in ${places.join(" and ")}` : [];
+  });
 }
 
 /** By the end the rules allow everything, and all that is rejected has been retried, but for some edits that a rule had refused. */
@@ -97,7 +96,7 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
   const isIn = (jobs: Set<string>, op: Addition) =>
     ledger.family(op.address).some((x) => jobs.has(x));
   const kept = new Set(tagsIn(ending.kept));
-  judgeErasures(ledger, ending);
+  for (const value of erasedValuesIn(ledger, ending)) ledger.find("an erased value stays", value);
 
   for (const screen of ending.screens) {
     for (const [space, records] of Object.entries(screen.spaces))
