@@ -44,7 +44,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 31 | A retry in Go undoes a pending change | Gone | [`AChangeToARejectedItemIsMadeWhenTheItemArrives`](../client/retry_test.go) |
 | 32 | A create merges with a returned record | Told, as `id_taken` | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 33 | Two histories | Gone for empty disks. [A limit](alone-at-the-start.md) for old copies | [`EmptyDisksNeverFoundASecondCluster`](../internal/replication/cluster/cluster_test.go), [`APermitFoundsOneCluster`](../internal/replication/cluster/consent_test.go), [`FoundersThatArePutBackWhileCutOffAcknowledgeNothing`](../lab/sim/known_test.go) |
-| 34 | A copy of a shard keeps erased values | [A limit](bugs/copy-keeps-erased-values.md) | [`ACopyOfAShardThatChangesFasterThanItIsSentKeepsNoErasedValues`](../internal/shard/store/known_test.go) |
+| 34 | A copy of a shard keeps erased values | [A limit](bugs/copy-keeps-erased-values.md) | [`AShardIsCopiedThoughErasuresGoOnAndSaysThatItKeepsTheirValues`](../internal/shard/store/transfer_test.go) |
 | 35 | A rejected edit outlives an erasure | Gone | [`AnErasureTakesAnEditThatWasRejectedBeforeItsRecordWasMadeAgain`](../internal/ops/erasure/random_test.go) |
 | 36 | A moved item's values stay in its first record | **Open**. The erasure is refused, and names that record | [`moved-item-outlives-erasure`](../lab/bugs/moved-item-outlives-erasure.test.js) |
 | 37 | A field of items cannot be erased | Gone | [`field-of-item-cannot-be-erased`](../lab/bugs/field-of-item-cannot-be-erased.test.js) |
@@ -67,7 +67,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 54 | Firefox loses a file | **Open** | [of an edit takes no other row with it](../js/client/test/engines/engines.test.ts) |
 | 55 | A stopped page blocks WebKit | **Open** | [a page that stops holds up no other](../js/client/test/engines/engines.test.ts) |
 | 56 | An array outgrows a rule | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
-| 57 | Erasures starve edits during a copy | [A limit](bugs/erasures-starve-edits-during-a-copy.md) | [`EditsHaveATurnDuringAPacedCopyThoughErasuresGoOn`](../internal/shard/store/known_test.go) |
+| 57 | Erasures starve edits during a copy | [A limit](bugs/erasures-starve-edits-during-a-copy.md) | [`ANewErasureIsRefusedWhileACopyOfAnyShardIsOutpaced`](../internal/ops/erasure/paced_test.go) |
 | 58 | Two nodes of three wait | [A limit](two-of-three.md) | [`TwoNodesOfThreeServeAlthoughOneHadLostItsVote`](../lab/sim/known_test.go) |
 | 59 | A refusal waits for a voter | Taken for open, and [later found to be gone](bugs/refusal-waits-for-a-voter.md) | [`AnInvalidCommandIsRefusedWhileAVoterIsSilent`](../internal/node/cutoff_test.go) |
 | 60 | A retry is hidden after a restore and two moves | Gone | [such a retry shows before it has been applied](../js/client/test/moves.test.ts) |

@@ -8,6 +8,8 @@
 
 **Fix.** None. Thirty more games with that seed and that fix passed, five at a time on the same cores. `make lifecycle SEED=test FLAGS='--restores 1'` keeps the evidence if it fails.
 
-**Test.** None.
+**Later.** [A story with the same cast](../confirming-an-erasure.md#the-contractors-values) left such values on his device for ten seconds, and most of that is fixed. It fits, but is not proved to be the cause. The test now keeps its evidence, and names the place of each value. [The replays](../known-bugs/commands.md#seen-once) of its seed did not show it again. Another seed showed the rest of that delay.
+
+**Test.** [stories.test.ts](../../lab/checks/lifecycle/stories.test.ts) has that story.
 
 **Cost.** None.
