@@ -53,5 +53,6 @@ So it cannot know a writer whose edits release 0.3 had already dropped. A form t
 - **We thought that the needless conflict of a value that is removed, put back and removed came from the last removal.** It came from the retry. A listed edit has a writer of its own, so it had not seen the first removal. It now names the edit beside which it was listed.
 - **A matching digest is not enough to call a save a repeat.** The record may have returned to the values that were shown, and a new form may set the same value again. The earlier change must still stand.
 - **A note for the first `shown` is not enough.** A form may go on from its saved values, and then be restored with its first. So notes are followed from one save to the next.
+- **We first read notes only for fields that had changed.** A save that a rule holds changes nothing on show, so a restored form repeated it, and both would be applied once the rule was mended. Held notes now count, unless an erasure has blanked them or release 0.3 made the save. Such a repeat is like entering the work again.
 - **We refused only plain arrays that a second save would replace.** A map of plain values shows as written too, so nothing was listed, and the server kept both members. An old test of the Go client caught that. The SDK had the same bug.
 - **To forget a save whose part was only listed** made each later save of a second form list it again. It is now remembered, unless the later save would double an item whose removal was never retried.

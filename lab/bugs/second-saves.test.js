@@ -189,6 +189,24 @@ for (const client of Object.keys(CLIENTS)) {
       },
     );
 
+  play("a restored form does not repeat a save that a rule holds", async (c) => {
+    const allow = "int(after.notes) > 0";
+    c.w.publishRules(1, { name: "broken", collection: "jobs", on: "update", allow });
+    const values = { notes: "Gate", list: parts("Valve") };
+    await c.save(values);
+    await c.ana.sync();
+    await c.ana.relaunch();
+    assert.equal((await c.ana.rejected())[0].code, "rule_undecided");
+    assert.equal(await c.save(values), undefined);
+    await c.ana.sync();
+    c.w.publishRules(1);
+    await c.w.until(async () => {
+      const [, [, held]] = await c.outcome();
+      return held === 0;
+    });
+    assert.deepEqual(namesIn((await c.outcome())[0].list), ["Valve"]);
+  });
+
   play("after an erasure, a restored form neither repeats nor drops a change", async (c) => {
     await c.save({ isolated: true, array: parts("Valve") });
     await c.writes(c.bo, (job) => job.array.push({ name: "Pump" }));

@@ -118,6 +118,19 @@ func (p Past) notesFrom(shown uint32) (found map[string]lastNote, isNoted bool) 
 	return found, isNoted
 }
 
+// heldNotesFrom returns, by path, the last note of the saves from some values that are held.
+func (p Past) heldNotesFrom(shown uint32) map[string]FieldNote {
+	found := map[string]FieldNote{}
+	for _, e := range p.Edits {
+		for _, note := range e.Notes {
+			if e.isHeld() && !note.IsBlank && note.From == shown {
+				maps.Copy(found, note.Fields)
+			}
+		}
+	}
+	return found
+}
+
 // forgottenAt returns the writers of the saves that may have changed a field, and that no note describes.
 func (p Past) forgottenAt(id, path string) map[uint64]bool {
 	writers := map[uint64]bool{}
@@ -151,3 +164,8 @@ func (e *Edit) blankNotes() {
 
 // stands reports whether an edit is on show or applied.
 func (e *Edit) stands() bool { return e.order != 0 || e.Verdict != nil && e.Verdict.Code == "" }
+
+// isHeld reports whether an edit has left the show, although the server may yet apply it.
+func (e *Edit) isHeld() bool {
+	return e.Verdict != nil && lens.IsHold(e.Verdict.Code, e.Verdict.Reason)
+}

@@ -114,10 +114,11 @@ func (f *form) findEarlier(present map[string]any) {
 		}
 	}
 	isFirstSave := !hasSaved && f.hasHandedOut(&f.op)
-	if len(stale) == 0 || isFirstSave || f.device.Past == nil {
+	if isFirstSave || f.device.Past == nil || len(stale) == 0 && f.isFromSavedValues() {
 		return
 	}
 	past := f.device.Past()
+	f.findHeld(past, present)
 	notes, isNoted := past.notesFrom(f.from)
 	isKnown := isNoted || f.isLatestShown()
 	mayBeForgotten := func(field *lens.Saved) bool {
@@ -125,7 +126,7 @@ func (f *form) findEarlier(present map[string]any) {
 	}
 	for _, field := range stale {
 		note, hasNote := notes[field.Path]
-		if _, isRemembered := last[field.Path]; isRemembered && !note.hasGoneOn {
+		if _, isFound := f.earlier[field.Path]; isFound && !note.hasGoneOn {
 			continue
 		}
 		now := lens.ValueAt(present, field.Path)
@@ -135,6 +136,25 @@ func (f *form) findEarlier(present map[string]any) {
 			f.earlier[field.Path] = earlier{saved: now, isAsLeft: hasNote && note.Left == digestOf(now)}
 		}
 	}
+}
+
+// findHeld counts a held save only where this one goes on from it, since the form may have been opened after it had left the screen.
+func (f *form) findHeld(past Past, present map[string]any) {
+	held := past.heldNotesFrom(f.from)
+	for _, field := range f.fields {
+		note, isHeld := held[field.Path]
+		if _, isFound := f.earlier[field.Path]; isFound || !isHeld {
+			continue
+		} else if saved, ok := note.given(field.Base.Decode(), field.Value.Decode(), field.Value.Decode()); ok {
+			f.setOwn(field, saved, lens.ValueAt(present, field.Path))
+		}
+	}
+}
+
+// isFromSavedValues reports whether the Base is what a save of this launch has left, and is used for the first time.
+func (f *form) isFromSavedValues() bool {
+	v := f.recall(f.version, &f.op)
+	return v != nil && v.isSaved && f.isLatestShown()
 }
 
 func (f *form) setOwn(field lens.Saved, saved, present any) {
@@ -149,8 +169,7 @@ func (f *form) setOwn(field lens.Saved, saved, present any) {
 func (f *form) lastValues() (last map[string]value.Raw, hasSaved bool) {
 	last = map[string]value.Raw{}
 	for _, r := range f.saved {
-		isHeld := r.by.Verdict != nil && lens.IsHold(r.by.Verdict.Code, r.by.Verdict.Reason)
-		if r.from == f.from && r.base.Value() == identityOf(f.op.Base) && (r.by.stands() || isHeld) {
+		if r.from == f.from && r.base.Value() == identityOf(f.op.Base) && (r.by.stands() || r.by.isHeld()) {
 			hasSaved = true
 			maps.Copy(last, r.changed)
 		}

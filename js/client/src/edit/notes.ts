@@ -5,7 +5,7 @@ import { entry, sharedEnds } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { keptNotes, type NotedEdit } from "../store/history.js";
 import { REJECTED, SPACES, type FieldNote, type SaveNote } from "../store/layout.js";
-import { isOwn } from "../store/queue.js";
+import { isHold, isOwn } from "../store/queue.js";
 import type { SpaceView } from "../view/space-view.js";
 import { goesOn, itemsOf } from "./overlap.js";
 
@@ -72,6 +72,14 @@ export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
     .sort((a, b) => a.stamp.position - b.stamp.position)
     .map(({ layer, op }) => ({ ...layer, user: replica.user, note: op.note!, stands: true }));
   return [...decided, ...reapplied, ...pending].filter((edit) => isOwn(edit, replica.user));
+}
+
+/** Returns, by path, the last note of the saves from some values that are held. They do not show, and the server may yet apply them. */
+export function heldNotesFrom({ rows, replica }: SpaceView, shown: string) {
+  const held = [...rows.all(REJECTED).values()].filter((e) => isHold(e) && isOwn(e, replica.user));
+  const notes = held.flatMap(({ ops }) => ops.flatMap(({ note }) => note ?? []));
+  const fields = notes.flatMap((note) => (note.from === shown ? note.fields! : []));
+  return new Map(fields.map(([path, field]) => [path, field!]));
 }
 
 /** Returns, by path, the last note of the saves from some values, and of those that have gone on from them. */
