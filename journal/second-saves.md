@@ -7,7 +7,7 @@ Release 0.3 dealt with that inside its three writers, with seven memos that a re
 The Go client had another rule, which knew a form only by the address of its map.
 
 We measured it with [a law](../lab/bugs/law-of-saves.test.js): a form goes on, saves again or is restored, among other people's edits, and no word may be lost or doubled.
-On release 0.3, 17 of its first 50 stories break it in the SDK, and 29 in the Go client. Now none of 1,200 other stories does in either, with seeds from 20001.
+On release 0.3, 17 of its first 50 stories break it in the SDK, and 29 in the Go client. Now none of 1,000 other stories does in either, with seeds from 40001.
 
 ## The rule
 
@@ -20,6 +20,9 @@ On release 0.3, 17 of its first 50 stories break it in the SDK, and 29 in the Go
 | Refuse every second save | It breaks two forms on one record, and an app that dies before it has stored its saved values |
 | Ids that are derived from content | A corrected row is still doubled |
 | In Go, go on refusing what the SDK lists | That was tolerable while each `Get` gave another map. A stored note makes equal copies one form, so two forms would have been refused |
+
+A keystroke on a record with 500 entries, on busy cores, takes 15 to 17 ms of CPU in both releases if the form goes on from its saved values. From its first `shown` it took 3 ms, and now takes 17.
+We did not profile that. Its base is now a copy too, which the device must find by its values.
 
 ## What a note holds
 
