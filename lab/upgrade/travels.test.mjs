@@ -80,7 +80,9 @@ test("if the parent had been through one space twice, the edit is rejected and k
   const body = { version: 4, writer: "desk", edits: [{ seq: 1, ops }] };
   const { verdicts } = await w.must(`spaces/${A}/edits`, { body });
   assert.equal(verdicts[0].code, "record_missing", JSON.stringify(verdicts));
-  const kept = await w.pages(`spaces/${A}/rejections`, "rejections");
+  const { spaces } = await w.must("admin/spaces");
+  const home = spaces.find(({ name }) => name.startsWith("release-0.1:"));
+  const kept = await w.pages(`spaces/${home.name}/rejections`, "rejections");
   assert.deepEqual(
     kept.filter(({ author }) => author === "desk").map(({ ops }) => ops[0].set),
     [{ minutes: 1 }],
