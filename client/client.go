@@ -295,7 +295,9 @@ func (c *Client) place(edits []*Edit, passed bool) error {
 		for _, e := range edits {
 			if !passed {
 				c.placeSoon()
-			} else if e.isShown && e.isApplied() {
+			} else if e.edit.Lingers() {
+				c.shown.Pass(&e.edit)
+			} else if e.isShown && e.isApplied() && e.edit.Verdict.At.Position == 0 {
 				c.absorb(e)
 			}
 		}
@@ -368,6 +370,10 @@ func (c *Client) update(change func() error) error {
 
 // settle commits an event, or takes it back.
 func (c *Client) settle() error {
+	c.endAwaitedDepartures()
+	if c.shown.HasNewLingerers() {
+		c.placeSoon()
+	}
 	for _, absorbed := range c.shown.Absorbed() {
 		if e := c.edits[stamp{absorbed.Space, absorbed.Writer, absorbed.Seq}]; e != nil && e.isApplied() && !e.isAbsorbed {
 			c.absorb(e)

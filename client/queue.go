@@ -314,7 +314,7 @@ func (c *Client) absorb(e *Edit) {
 	}
 }
 
-// unplaced returns the applied edits on show whose positions the server has forgotten. Any copy that is brought up to date has them.
+// unplaced returns the applied edits on show that linger, or whose positions the server has forgotten. Any copy that is brought up to date has them.
 func (c *Client) unplaced() []*Edit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -322,7 +322,9 @@ func (c *Client) unplaced() []*Edit {
 		return nil
 	}
 	c.hasUnplaced = false
-	return c.editsWhere(func(e *Edit) bool { return e.isShown && e.isApplied() && e.edit.Verdict.At.Position == 0 })
+	return c.editsWhere(func(e *Edit) bool {
+		return e.isShown && e.isApplied() && (e.edit.Verdict.At.Position == 0 || e.edit.Lingers())
+	})
 }
 
 // placeSoon has a barrier passed, after which the unplaced edits are absorbed.

@@ -56,9 +56,63 @@ func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 	}
 }
 
-// noteWhereApplied comes as an applied edit leaves the show. It is only needed for the records of which the device has no copy.
+// Lingers reports whether an applied edit stays although the copies had reached it. The device lacks one of its records, and a feed
+// that lags may yet bring a copy from before the edit, which then needs it on top.
+func (e *Edit) Lingers() bool { return e.lingers && e.order != 0 && e.Verdict != nil }
+
+// HasNewLingerers reports whether an edit has begun to linger since the last call. The caller should then pass a barrier.
+func (d *Device) HasNewLingerers() (has bool) {
+	has, d.hasNewLingerers = d.hasNewLingerers, false
+	return has
+}
+
+// Pass says that every feed has been level since an edit began to linger.
+func (d *Device) Pass(e *Edit) {
+	e.isPassed = true
+	if d.hasReached(e) {
+		d.reach(e)
+	}
+}
+
+// mustLinger is for an edit that the copies have reached.
+func (d *Device) mustLinger(e *Edit) bool {
+	if e.isPassed || d.isUnfollowed(e) {
+		return false
+	}
+	for i := range e.Ops {
+		q := queued{e, i}
+		if s, _ := d.newest(q.address()); s != nil || q.op().IsBare() {
+			continue
+		}
+		for _, s := range d.spaces {
+			if s.copy.Records != nil && (!s.isCurrent() || s.copy.Cursor.Position < q.appliedAt().Position) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *Device) linger(e *Edit) {
+	if e.lingers {
+		return
+	}
+	e.lingers, d.hasNewLingerers = true, true
+	for i := range e.Ops {
+		d.invalidate(queued{e, i}.keys()...)
+	}
+}
+
+// isUnfollowed reports whether an edit was applied in its own space, of which the device has no copy.
+func (d *Device) isUnfollowed(e *Edit) bool {
+	own := d.spaces[e.Space]
+	return e.Verdict.Space == "" && (own == nil || own.copy.Records == nil)
+}
+
+// noteWhereApplied comes as an applied edit leaves the show. It is only needed for the records of which the device has no copy,
+// and which a space that has no feed now may later bring.
 func (d *Device) noteWhereApplied(e *Edit) {
-	if own := d.spaces[e.Space]; e.Verdict.Inexact || e.Verdict.Space == "" && (own == nil || own.copy.Records == nil) {
+	if e.Verdict.Inexact || d.isUnfollowed(e) {
 		return
 	}
 	// A recovery may have torn an edit from before it, whose verdict is then that of one part.

@@ -109,11 +109,15 @@ func TestAFeedThatLagsDoesNotShowAJobWithoutTheDevicesNewChild(t *testing.T) {
 	w.a.Copy().Records.Put(key, nil)
 	w.a.Advance(at(10), key)
 	w.Decide(e, wire.Verdict{At: at(30), Space: "c"})
-	for shown, position := range []uint64{20, 40} {
-		job = job.Clone()
-		job.Home, job.Arrived = "a", position
-		b.Copy().Records.Put(key, job)
-		b.Advance(at(position), key)
-		w.expect(len(b.List(1, "jobs")), shown)
-	}
+	w.expect([]bool{w.HasNewLingerers(), len(w.Absorbed()) > 0}, []bool{true, false})
+	job.Home, job.Arrived = "a", 20
+	b.Copy().Records.Put(key, job)
+	b.Advance(at(20), key)
+	visit, _, _ := b.Get(1, "jobs.visits", "w")
+	w.expect([]bool{len(b.List(1, "jobs")) == 1, visit != nil}, []bool{true, true})
+
+	b.Copy().Records.Put(key, nil)
+	b.Advance(at(22), key)
+	w.Pass(e)
+	w.expect(len(w.Absorbed()), 1)
 }
