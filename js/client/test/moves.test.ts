@@ -10,6 +10,11 @@ import { startCluster, type Cluster } from "./support/cluster.js";
 import { doom, launch, scratchDir } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
 
+const shows = (jobs, id: string, title?: string) =>
+  new Promise<void>((resolve) =>
+    jobs.watchOne(id, (job) => job && (!title || job.title === title) && resolve()),
+  );
+
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster("--migrations", MIGRATIONS)));
 afterAll(() => cluster.stop());
@@ -90,17 +95,13 @@ async function twoCrews(name: string) {
   await there.create({ id: "y", title: "Valve" });
   await ana.db.synced();
   ana.db.disconnect();
-  const shows = (jobs: typeof there, id: string, title?: string) =>
-    new Promise<void>((resolve) =>
-      jobs.watchOne(id, (job) => job && (!title || job.title === title) && resolve()),
-    );
-  return { north, south, ana, office, there, shows };
+  return { north, south, ana, office, there };
 }
 
 test.each(["moves", "moves away and back"])(
   "a job that %s shows the device's pending edits, which a new one follows",
   async (way) => {
-    const { north, south, ana, office, there, shows } = await twoCrews(way.replaceAll(" ", "-"));
+    const { north, south, ana, office, there } = await twoCrews(way.replaceAll(" ", "-"));
     const blocked = `${north}-blocked`;
     await office.db.space(blocked).inspections.create({ title: "Other" });
     await office.db.synced();
@@ -131,7 +132,7 @@ test.each(["moves", "moves away and back"])(
 );
 
 test("a device shows one copy of a job that arrives before it has left", async () => {
-  const { north, south, ana, office, there, shows } = await twoCrews("slow");
+  const { north, south, ana, office, there } = await twoCrews("slow");
   await office.inspections.move("x", south);
   await office.db.space(south).inspections.create({ id: "later", title: "After the move" });
   await office.db.synced();
@@ -235,7 +236,7 @@ test.each(["once", "twice"])(
 );
 
 test("a delete does not conflict with the device's own photo, which is following the job", async () => {
-  const { north, south, ana, office, there, shows } = await twoCrews("own-child");
+  const { north, south, ana, office, there } = await twoCrews("own-child");
   const blocked = `${north}-blocked`;
   await office.db.space(blocked).inspections.create({ title: "Other" });
   await office.db.synced();
