@@ -370,7 +370,6 @@ func (c *Client) update(change func() error) error {
 
 // settle commits an event, or takes it back.
 func (c *Client) settle() error {
-	c.endAwaitedDepartures()
 	if c.shown.HasNewLingerers() {
 		c.placeSoon()
 	}

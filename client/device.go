@@ -140,16 +140,12 @@ func (d *device) Change(change *wire.Change) error {
 		if err := c.admitChange(change); err != nil {
 			return err
 		}
-		moves := s.movesIn(change)
-		if len(moves.replaced) > 0 { // the copies that those hide stay hidden
-			c.shown.NotePlaces(func(record lens.Key, _ string) bool { return moves.replaced[record] })
-		}
+		c.noteMoved(s, change)
 		news, err := s.replica.Advance(change)
 		if err != nil {
 			return err
 		}
 		c.dropStaged(s) // the server chose the log after all
-		s.keepDeparted(moves)
 		c.saveNews(s, &news)
 		c.takeNotices(s.name, &news)
 		// A listed retry has the same ops as an edit that the device has forgotten. A change with no author may move records in.
@@ -161,7 +157,6 @@ func (d *device) Change(change *wire.Change) error {
 		} else {
 			s.showCopy()
 		}
-		s.endDeparturesOf(moves, change.Position)
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return slices.Contains(news.Touched, key) })
 		return nil
 	})
@@ -228,7 +223,6 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		c.findReapplied(s)
 		c.askAboutHeldIn(s)
 		s.showCopy()
-		s.endDepartures(func(departure) bool { return true })
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()
 		return nil

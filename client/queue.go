@@ -60,6 +60,7 @@ func (c *Client) isSendable(e *Edit) bool { return c.own(e) && !e.notes.Aside }
 // Retry dismisses a rejected edit, and makes it again at the back of the queue. It merges as it would have the first time, and
 // takes effect only once, even if an admin applies it too. To pass its [Edit.Ops] to [Space.Edit] would make a second change.
 //
+// One that was rejected as [lens.Forgotten] may have been applied already, and would then count twice, so show its user the reason first.
 // An edit that was rejected as [lens.Parted] or [lens.TooLarge] becomes one edit for each of its ops, and Retry returns the last.
 // If a restore has lost the first write to an entity that it changes, an edit that creates the entity goes ahead of it.
 func (c *Client) Retry(e *Edit) (again *Edit, err error) {

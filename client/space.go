@@ -42,8 +42,6 @@ type held struct {
 	former *former
 	// left is how far the device had read the space when it left that with edits still to send, or nil.
 	left *wire.Cursor
-	// departures are those whose records the replica still has: see departures.go.
-	departures []departure
 	// history has the applied edits that the replica has reached, oldest first: see restore.go.
 	history      []*Edit
 	historyBytes int
@@ -172,7 +170,6 @@ func (s *Space) dropCopy() {
 	c.dropNotices(s.name)
 	c.saveState(s.name, s.replica.State, false)
 	s.replica, s.readers, s.former, s.converted = replica.New(c.translator, c.identity.Author), nil, nil, lens.Cursor{}
-	s.departures = nil
 }
 
 func (c *Client) hasEditsTo(space string) bool {

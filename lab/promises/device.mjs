@@ -82,7 +82,7 @@ db.subscribe(() => {
 });
 // The rows that decide which copy shows will have changed by the end of the run. The check judges only what the app reads.
 function keepEvidence(space, orphans) {
-  const buckets = ["spaces", "arrivals", "departures", "queue"];
+  const buckets = ["spaces", "arrivals", "queue"];
   const rows = [...db.store.rows].filter(([bucket]) => buckets.includes(bucket));
   log("evidence", { v, space, orphans, rows });
 }

@@ -52,8 +52,6 @@ type Effect struct {
 	Whole *Record
 	// Space is where the record of a Put has come from, or that of a Drop has gone. It is empty if it has not moved.
 	Space string
-	// Arrived is the position at which the record of a Drop arrived in that space. It is 0 if release 0.3 or an earlier one made the move.
-	Arrived uint64
 	// Extra is for later releases. Readers keep it and ignore it.
 	Extra string
 }

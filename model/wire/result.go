@@ -110,7 +110,6 @@ const (
 	effectWholeConflict
 	effectSpace
 	effectNotice
-	effectArrived
 )
 
 // AppendEffect appends one effect.
@@ -132,11 +131,7 @@ func AppendEffect(e *lens.Effect, b []byte) []byte {
 		b = appendField(b, effectWhole, e.Whole, func(r *lens.Record, b []byte) []byte { return AppendRecord(b, r) })
 		b = appendFields(b, effectWholeConflict, e.Whole.Conflicts, AppendConflict)
 	}
-	b = appendFields(appendTextField(b, effectSpace, e.Space), effectNotice, e.Notices, AppendConflict)
-	if e.Arrived != 0 {
-		b = appendField(b, effectArrived, &e.Arrived, func(at *uint64, b []byte) []byte { return AppendUint(b, *at) })
-	}
-	return end(append(b, e.Extra...), start)
+	return end(append(appendFields(appendTextField(b, effectSpace, e.Space), effectNotice, e.Notices, AppendConflict), e.Extra...), start)
 }
 
 // ReadEffect reads what [AppendEffect] wrote.
@@ -170,8 +165,6 @@ func ReadEffect(e *lens.Effect, r *Reader) {
 			e.Notices = appendRead(e.Notices, r, ReadConflict)
 		case effectSpace:
 			e.Space = r.Rest()
-		case effectArrived:
-			e.Arrived = r.Uint()
 		default:
 			return false
 		}

@@ -323,7 +323,7 @@ func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left
 	for i, a := range addresses {
 		isOwn[i] = keepsID(tx.View, a)
 	}
-	drops := effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Drop, Space: m.To, Arrived: arrived})
+	drops := effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Drop, Space: m.To})
 	for i := range drops {
 		for _, c := range tx.Conflicts(drops[i].Record.Key) {
 			drops[i].Notices = append(drops[i].Notices, c.Notice(false))

@@ -1,9 +1,9 @@
 // A record that moves between two followed spaces, whose feeds come in any order, on a scripted server.
 
 import { expect, test } from "vitest";
-import { DROP, ERASE, FREEZE, PUT } from "../src/lens/index.js";
+import { DROP, FREEZE, PUT } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
-import { launch, SPACE } from "./support/device.js";
+import { SPACE } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
 import { close, CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
@@ -29,8 +29,7 @@ async function moving() {
   const steps = {
     freeze: effects(2, { kind: FREEZE, record }),
     arrive: { ...effects(5, put), space: OTHER, skipped: 4 },
-    leave: effects(3, { kind: DROP, record, space: OTHER }), // as release 0.3 tells it
-    leaveEarly: effects(3, { kind: DROP, record, space: OTHER, arrived: 5 }),
+    leave: effects(3, { kind: DROP, record, space: OTHER }),
   };
   const shown = () => [jobs, db.space(OTHER).jobs].map((each) => each.get("a")?.hours);
   return { db, jobs, line, server, schema, storage, shown, put, ...steps };
@@ -258,49 +257,4 @@ test("a feed that lags does not show a job without the device's changed child", 
   const child = { ...put, record: { ...record, home: SPACE }, whole };
   await line.say({ ...effects(5, put, child), space: OTHER, skipped: 4 });
   expect([shown()[1], db.space(OTHER).readings.list()]).toMatchObject([10, [{ note: "high" }]]);
-});
-
-/** The job has left, and the feed of its new space has told only of what came before. */
-async function departed() {
-  const device = await moving();
-  const { line, shown, freeze, leaveEarly } = device;
-  await line.say({ ...effects(4), space: OTHER, skipped: 3 }, freeze, leaveEarly);
-  expect(shown()).toEqual([10, undefined]);
-  return device;
-}
-
-test("a job that has left shows until it arrives, through a relaunch, and takes edits", async () => {
-  const { db, jobs, schema, server, storage, arrive } = await departed();
-  await jobs.increment("a", "hours", 5);
-  await db.close();
-  const next = await launch(1, { schema, storage, spaces: [SPACE, OTHER], ...server.options });
-  const line = await server.accept();
-  await line.welcome({ schema });
-  expect(next.jobs.get("a").hours).toBe(15);
-  await line.say({ ...arrive, skipped: 0 });
-  expect([next.jobs.get("a"), next.db.space(OTHER).jobs.get("a").hours]).toEqual([undefined, 15]);
-});
-
-test.each([
-  ["the app leaves its new space", ({ db }) => db.leave(OTHER)],
-  ["that space is denied", ({ line }) => line.say({ kind: "denied", space: OTHER, reason: "no" })],
-  [
-    "a download shows that it has moved on",
-    ({ line }) => line.say(step({ space: OTHER, cursor: 7 })),
-  ],
-  [
-    "it is erased",
-    ({ line, put }) => line.say(effects(4, { kind: ERASE, record: { ...put.record, home: "" } })),
-  ],
-  ["the cluster is restored", ({ line }) => line.say(close("restored", { epoch: 2 }))],
-])("it goes once %s", async (_, happen) => {
-  const device = await departed();
-  await happen(device);
-  expect(device.shown()).toEqual([undefined, undefined]);
-});
-
-test("a job goes at once if the user has never been sent its new space", async () => {
-  const { line, shown, freeze, leaveEarly } = await moving();
-  await line.say(freeze, leaveEarly);
-  expect(shown()).toEqual([undefined, undefined]);
 });

@@ -10,11 +10,6 @@ import { startCluster, type Cluster } from "./support/cluster.js";
 import { doom, launch, scratchDir } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
 
-const shows = (jobs, id: string, title?: string) =>
-  new Promise<void>((resolve) =>
-    jobs.watchOne(id, (job) => job && (!title || job.title === title) && resolve()),
-  );
-
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster("--migrations", MIGRATIONS)));
 afterAll(() => cluster.stop());
@@ -95,13 +90,17 @@ async function twoCrews(name: string) {
   await there.create({ id: "y", title: "Valve" });
   await ana.db.synced();
   ana.db.disconnect();
-  return { north, south, ana, office, there };
+  const shows = (jobs: typeof there, id: string, title?: string) =>
+    new Promise<void>((resolve) =>
+      jobs.watchOne(id, (job) => job && (!title || job.title === title) && resolve()),
+    );
+  return { north, south, ana, office, there, shows };
 }
 
 test.each(["moves", "moves away and back"])(
   "a job that %s shows the device's pending edits, which a new one follows",
   async (way) => {
-    const { north, south, ana, office, there } = await twoCrews(way.replaceAll(" ", "-"));
+    const { north, south, ana, office, there, shows } = await twoCrews(way.replaceAll(" ", "-"));
     const blocked = `${north}-blocked`;
     await office.db.space(blocked).inspections.create({ title: "Other" });
     await office.db.synced();
@@ -132,7 +131,7 @@ test.each(["moves", "moves away and back"])(
 );
 
 test("a device shows one copy of a job that arrives before it has left", async () => {
-  const { north, south, ana, office, there } = await twoCrews("slow");
+  const { north, south, ana, office, there, shows } = await twoCrews("slow");
   await office.inspections.move("x", south);
   await office.db.space(south).inspections.create({ id: "later", title: "After the move" });
   await office.db.synced();
@@ -236,7 +235,7 @@ test.each(["once", "twice"])(
 );
 
 test("a delete does not conflict with the device's own photo, which is following the job", async () => {
-  const { north, south, ana, office, there } = await twoCrews("own-child");
+  const { north, south, ana, office, there, shows } = await twoCrews("own-child");
   const blocked = `${north}-blocked`;
   await office.db.space(blocked).inspections.create({ title: "Other" });
   await office.db.synced();
@@ -307,7 +306,12 @@ async function heldUp(name: string) {
   await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
   await ana.inspections.update("x", { notes: "Leaks", photos: [{ url: "1" }] });
   const there = ana.db.space(south).inspections;
-  const arrived = () => shows(there, "x");
+  const [left, arrived] = [ana.inspections, there].map(
+    (jobs) => () =>
+      new Promise<void>((resolve) =>
+        jobs.watchOne("x", (job) => !job === (jobs !== there) && resolve()),
+      ),
+  );
   const finish = async () => {
     const shown = there.get("x");
     expect([shown, ana.inspections.get("x")]).toMatchObject([
@@ -319,7 +323,7 @@ async function heldUp(name: string) {
     await ana.db.synced();
     expect([there.get("x"), ana.db.conflicts]).toEqual([shown, []]);
   };
-  return { north, south, ana, office, arrived, finish };
+  return { north, south, ana, office, left, arrived, finish };
 }
 
 test.each(["directly", "changed"])(
@@ -341,13 +345,11 @@ test.each(["directly", "changed"])(
 );
 
 test("a job shows with its unsent edit, though the space that it has left can no longer answer", async () => {
-  const { north, south, ana, office, arrived, finish } = await heldUp("silent");
+  const { north, south, ana, office, left, arrived, finish } = await heldUp("silent");
   await office.inspections.move("x", south);
   await quarantine(south, true);
-  await office.inspections.create({ id: "later", title: "Follows the departure" });
   ana.db.connect();
-  await shows(ana.inspections, "later");
-  expect(ana.inspections.get("x")).toMatchObject({ notes: "Leaks", photos: [{ url: "1" }] });
+  await left();
   await quarantine(north, true);
   await quarantine(south, false);
   await arrived();

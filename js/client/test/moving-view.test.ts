@@ -9,18 +9,13 @@ import { scripted } from "./support/script.js";
 async function play(schema, server, story) {
   const { db, storage, events, truth } = await world(schema, server);
   let lastRound = 0;
-  /** Since the device last had everything, the job has been in a space that it does not follow, or a download has come. */
-  let mayBeAway = false;
   const check = () => {
     const { place, round, written, hasHeardFeeds } = truth();
     const showing = FOLLOWED.filter((space) => db.space(space).jobs.get("a"));
     expect(showing.length, "it shows twice").toBeLessThan(2);
     if (hasHeardFeeds) {
       expect(showing, "it is in the wrong space").toEqual(FOLLOWED.filter((s) => s === place));
-      mayBeAway = false;
     }
-    mayBeAway ||= !FOLLOWED.includes(place);
-    if (!mayBeAway) expect(showing, "it shows in neither space").toHaveLength(1);
     for (const space of FOLLOWED) {
       const { jobs, photos } = db.space(space);
       const [job, urls] = [jobs.get("a"), new Map(photos.list().map(({ id, url }) => [id, url]))];
@@ -37,7 +32,6 @@ async function play(schema, server, story) {
     await events.level();
     for (const [name, space] of story) {
       await events[name](space);
-      mayBeAway ||= name === "download";
       check();
     }
     for (let i = 0; i < 5; i++) {
@@ -48,7 +42,7 @@ async function play(schema, server, story) {
     for (let i = 0; i < 2; i++) await events.level(); // the first may make an edit linger
     check();
     const { rows } = await (await storage.open()).load();
-    expect(rows.filter(([bucket]) => ["queue", "departures"].includes(bucket))).toEqual([]);
+    expect(rows.filter(([bucket]) => bucket === "queue")).toEqual([]);
   } finally {
     await db.close();
   }

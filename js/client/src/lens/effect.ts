@@ -48,8 +48,6 @@ export interface Effect {
   whole?: StoredRecord;
   /** Where the record of a put has come from, or that of a drop has gone. */
   space?: string;
-  /** The position at which the record of a drop arrived there, unless release 0.3 or an earlier one made the move. */
-  arrived?: number;
 }
 
 /** As much of an op as installing it needs. */

@@ -3,7 +3,6 @@
 import { keyOfOp, nameOfOp, START } from "../lens/index.js";
 import type { Cursor, Key, Op, Version } from "../lens/index.js";
 import { dropConflicts } from "./conflicts.js";
-import { endDepartures } from "./departures.js";
 import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
 import {
   ARRIVALS,
@@ -48,7 +47,6 @@ export function forget(tx: Transaction, space: string): void {
   tx.clear(history(space));
   for (const bucket of [SPACES, DAMAGED, FORMER, READERS]) tx.delete(bucket, space);
   dropConflicts(tx, space);
-  endDepartures(tx, ({ from, to }) => from === space || to === space);
   const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
   forgetArrivals(tx, space, isKept);
   addToHistory(tx, dropApplied(tx));
@@ -110,7 +108,6 @@ export function changeEpoch(
     if (copy.epoch === ended) tx.put(SPACES, space, { ...copy, epoch: former });
     rewind(tx, space);
   }
-  endDepartures(tx, () => true);
   for (const [name, arrival] of tx.all(ARRIVALS))
     if (arrival.epoch === ended) tx.put(ARRIVALS, name, { ...arrival, epoch: former });
   // Every row changes, so those that a full storage had given up are stored again.

@@ -2,15 +2,14 @@
 
 import { entry } from "../base/data.js";
 import { DROP, ERASE, install, nameOfKey, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
-import type { Key, Slot, Step, StoredRecord, Translator } from "../lens/index.js";
+import type { Key, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { closeConflict, dropConflicts, openConflicts, takeNotice } from "../store/conflicts.js";
 import { discardPages, keep } from "../store/copies.js";
-import { endDepartures, endDeparturesOf, noteDeparture } from "../store/departures.js";
 import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
 import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
 import type { Erasure } from "../store/erase.js";
 import { arriving, cursorOf, device, QUEUE, REJECTED, SPACES, STAGED } from "../store/layout.js";
-import type { Departure, WrittenEdit } from "../store/layout.js";
+import type { WrittenEdit } from "../store/layout.js";
 import { hasTravelled, noteArrival } from "../store/places.js";
 import { acknowledge, askAboutHeld, asWritten, findReapplied } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
@@ -64,8 +63,6 @@ interface Target {
   put(table: Slot, id: string, body: Uint8Array | undefined): void;
   /** Hears of a record that may be the newest copy. */
   arrive(key: Key, record: StoredRecord): void;
-  /** Hears of each step that drops, replaces or erases a record, and reports whether the record stays as it is. */
-  keeps?(step: Step, record: StoredRecord): boolean;
 }
 
 /** Takes the frames of one transaction. */
@@ -79,8 +76,6 @@ export class Intake {
     private readonly by: Speaker,
     /** Throws if a record that has come whole must wait. */
     private readonly admit?: (record: StoredRecord) => void,
-    /** Reports whether a space has a feed that is yet to bring a position. */
-    private readonly awaits?: (space: string, position: number) => boolean,
   ) {}
 
   /** Edits at or before the cursor are skipped: another process may have stored them already. */
@@ -97,26 +92,12 @@ export class Intake {
       throw new ProtocolError(`the records of ${space} must be downloaded again`);
 
     discardPages(tx, space);
-    const departures = new Map<number, Departure & { records: Key[] }>();
-    /** By the names of records, the last position at which each has come back or been erased. */
-    const replaced = new Map<string, number>();
     this.installAll(space, changes, {
       asOf: () => cursor,
       get: (table, id) => tx.records.get(space, table, id),
       put: (table, id, body) => tx.records.put(space, table, id, body),
       arrive: (key, record) => noteArrival(tx, space, key, record),
-      keeps: ({ record: { table, id }, effect, stamp: { position } }, { frozen }) => {
-        const { kind, space: to, arrived } = effect;
-        if (kind !== DROP) replaced.set(nameOfKey({ table, id }), position);
-        const isAwaited = kind === DROP && to && arrived && this.awaits?.(to, arrived);
-        if (!isAwaited || !frozen) return false;
-        const begin = () => ({ from: space, position, to, arrived, records: [] });
-        entry(departures, position, begin).records.push({ table, id });
-        return true;
-      },
     });
-    for (const departure of departures.values()) noteDeparture(tx, departure);
-    if (replaced.size > 0) endDeparturesOf(tx, space, replaced);
     tx.put(SPACES, space, {
       cursor: lastOf(last),
       epoch: device(tx).epoch,
@@ -164,7 +145,6 @@ export class Intake {
     // A view never goes back, even if another process has got further meanwhile.
     if (step.cursor < known) return discardPages(tx, space);
     if (!installDownload(tx, step)) return;
-    endDepartures(tx, ({ from }) => from === space);
     this.installArrivals(space);
     findReapplied(tx, space);
     askAboutHeld(tx, this.by.user);
@@ -223,8 +203,7 @@ export class Intake {
       );
       // An erasure may name a record that has left, and whose id another has had here.
       if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
-      const isWhole = kind === PUT || kind === DROP || kind === ERASE;
-      const opened = isWhole && target.keeps?.(step, record) ? [] : install(record, step);
+      const opened = install(record, step);
       if (step.op && step.stamp.author === author) listOp(record, step.stamp.op, step.op);
       if (kind === PUT) this.admit?.(record);
       if (kind === PUT || kind === DROP)

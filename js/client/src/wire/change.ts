@@ -40,7 +40,7 @@ export interface Result {
 
 /** The tags of an effect's details. */
 const [RECORD, OMITTED, OVERWROTE, CELLS, OPENED] = [1, 2, 3, 4, 5];
-const [CLOSED, WHOLE, WHOLE_CONFLICT, SPACE, NOTICE, ARRIVED] = [6, 7, 8, 9, 10, 11];
+const [CLOSED, WHOLE, WHOLE_CONFLICT, SPACE, NOTICE] = [6, 7, 8, 9, 10];
 
 export function readResults(outer: Reader): Change["results"] {
   const r = new Reader(unpack(readPacked(outer), MAX_UNPACKED_BYTES), 0, true);
@@ -62,7 +62,6 @@ function readEffect(r: Reader): Effect {
     else if (tag === WHOLE) e.whole = readRecord(field);
     else if (tag === NOTICE) (e.notices ??= []).push(readConflict(field));
     else if (tag === SPACE) e.space = field.restAsText();
-    else if (tag === ARRIVED) e.arrived = field.number();
   });
   if (e.kind === PUT && !e.whole) throw new ProtocolError("an effect puts no record");
   return e;

@@ -93,7 +93,7 @@ export async function world(schema, server) {
     move(to) {
       if (to === place || erased.has("a")) return;
       const arrived = Math.max(tell(FREEZE).position, heads[to]) + 1;
-      tell(DROP, { space: to, arrived });
+      tell(DROP, { space: to });
       place = to;
       for (const { record } of family.values()) record.arrived = arrived;
       tell(PUT, {}, arrived);

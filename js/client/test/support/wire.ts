@@ -117,7 +117,7 @@ function writeResults(outer, results) {
   return writePacked(outer, pack(w.finish()));
 }
 
-function writeEffect(w, { kind, op = 0, record, overwrote, opened = [], whole, space, arrived }) {
+function writeEffect(w, { kind, op = 0, record, overwrote, opened = [], whole, space }) {
   w.number(kind).number(op);
   w.sized(() => {
     if (record) w.field(1, () => writeAddress(w, record));
@@ -125,7 +125,6 @@ function writeEffect(w, { kind, op = 0, record, overwrote, opened = [], whole, s
     if (whole) w.number(7).bytes(encodeRecord(whole));
     for (const conflict of opened) w.field(whole ? 8 : 5, () => writeConflict(w, conflict));
     if (space) w.number(9).text(space);
-    if (arrived) w.field(11, () => w.number(arrived));
   });
 }
 

@@ -32,8 +32,6 @@ type journey struct {
 
 	title string
 	urls  map[string]any
-	// mayBeAway says that the job has been in the third space since the device last had every feed.
-	mayBeAway bool
 }
 
 func newJourney(t *testing.T) *journey {
@@ -83,8 +81,8 @@ func (j *journey) move(to string) {
 	}
 	j.tell(lens.Effect{Kind: lens.Freeze}, j.heads[j.place]+1)
 	arrived := max(j.heads[j.place], j.heads[to]) + 1
-	j.tell(lens.Effect{Kind: lens.Drop, Space: to, Arrived: arrived}, j.heads[j.place]+1)
-	j.place, j.mayBeAway = to, j.mayBeAway || to == unfollowed
+	j.tell(lens.Effect{Kind: lens.Drop, Space: to}, j.heads[j.place]+1)
+	j.place = to
 	j.tell(lens.Effect{Kind: lens.Put}, arrived)
 }
 
@@ -165,7 +163,6 @@ func (j *journey) write(space string, kind int, text string) {
 // wrong says what is wrong with the view, if anything is.
 func (j *journey) wrong() string {
 	hasHeard, showing := len(j.unsent[here])+len(j.unsent[there]) == 0, 0
-	j.mayBeAway = j.place == unfollowed || j.mayBeAway && !hasHeard
 	for _, space := range []string{here, there} {
 		job, _ := j.c.Space(space).Get("jobs", "j")
 		urls := map[string]any{}
@@ -184,7 +181,7 @@ func (j *journey) wrong() string {
 		}
 		showing++
 	}
-	if showing > 1 || showing == 0 && !j.mayBeAway {
+	if showing > 1 {
 		return fmt.Sprintf("it shows in %d spaces", showing)
 	}
 	return ""
@@ -235,21 +232,4 @@ func (j *journey) play(random *rand.Rand) (step int, wrong string) {
 		return step, "an edit stays on show for good"
 	}
 	return step, j.wrong()
-}
-
-func TestAJobThatWaitsForItsArrivalGoesWithItsNewSpace(t *testing.T) {
-	for name, happen := range map[string]func(c *Client) error{
-		"left":     func(c *Client) error { return c.Leave(there) },
-		"denied":   func(c *Client) error { return (*device)(c).Denied(&wire.Denied{Space: there, Reason: "no"}) },
-		"restored": func(c *Client) error { return (*device)(c).Restored(firstEpoch + 1) },
-	} {
-		j := newJourney(t)
-		j.move(there)
-		j.catchUp(here)
-		before := len(j.c.Space(here).List("jobs"))
-		must.Do(t, happen(j.c))
-		if after := len(j.c.Space(here).List("jobs")); before != 1 || after != 0 {
-			t.Errorf("%s: the old space showed %d jobs, and then %d", name, before, after)
-		}
-	}
 }
