@@ -6,8 +6,8 @@
 
 **Cause.** By reading, a tab heeds only the sign-out of its present user, and it had none.
 
-**Fix.** None yet, and none was tried.
+**Fix.** A tab compares the sign-outs that it had seen when it asked for its token with those when that comes.
 
-**Test.** None yet.
+**Test.** In `js/client/test/users.test.ts`.
 
 **Cost.** None.

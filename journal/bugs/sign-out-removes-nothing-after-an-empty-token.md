@@ -6,8 +6,8 @@
 
 **Cause.** By reading, it falls back on the last user only while a token function has yet to answer.
 
-**Fix.** None yet, and none was tried.
+**Fix.** A tab with no user ends the turn of the device's last one. A first fix went by the tab's last user, which could leave the present one signed in, and was undone.
 
-**Test.** None yet.
+**Test.** In `js/client/test/users.test.ts`.
 
 **Cost.** None.
