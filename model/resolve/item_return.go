@@ -14,10 +14,10 @@ import (
 // AnyReturn stands in [Outcome.Missing] for something that any edit from before a restore may bring. It is no record's key.
 var AnyReturn = lens.Key{ID: "any"}
 
-// awaitItem rejects the returning move of an item that neither of its records has ever had, if the caller can hold it.
+// awaitItem rejects a move from before a restore, of an item that neither of its records has ever had, if the caller can hold it.
 func (d *decision) awaitItem() *lens.Error {
 	move, from := d.op.Move, d.op.Key
-	if d.edit.AwaitsReturn == nil || !WasApplied(d.op) || !d.edit.IsFromBeforeRestore(d.op) {
+	if d.edit.AwaitsReturn == nil || !d.edit.IsFromBeforeRestore(d.op) {
 		return nil
 	}
 	trace := d.find(from, move.Slot, move.Item)
