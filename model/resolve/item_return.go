@@ -36,7 +36,7 @@ func (d *decision) followItems(own *step) {
 	var holders []lens.Key
 	lands := map[lens.Key][]lens.Write{}
 	own.effect.Opened = slices.DeleteFunc(own.effect.Opened, func(c lens.Conflict) bool {
-		if !own.isOwnStray(c.ID()) || len(c.Lost.Sets) == 0 {
+		if !own.isOwnStray(c.ID()) || !keepsItem(&c) {
 			return false
 		}
 		in, id, err := d.traceFrom(own.key, &c, map[lens.Key]bool{})
@@ -56,6 +56,14 @@ func (d *decision) followItems(own *step) {
 	isStray := func(c lens.Conflict) bool { return c.Kind == lens.Stray }
 	d.out.Stray = len(holders) == 0 || slices.ContainsFunc(d.steps, func(s *step) bool { return slices.ContainsFunc(s.effect.Opened, isStray) }) ||
 		slices.ContainsFunc(d.out.Effects, func(e lens.Effect) bool { return slices.ContainsFunc(e.Opened, isStray) })
+}
+
+// keepsItem reports whether a stray's lost side has its item. One that removes the item has raced with its move, so it stays a conflict.
+func keepsItem(c *lens.Conflict) bool {
+	return slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool {
+		_, item := items.Take(set.Value.Decode(), c.Item)
+		return item != nil
+	})
 }
 
 func (s *step) isOwnStray(id lens.ConflictID) bool {
