@@ -25,3 +25,7 @@
 - It overlooked a second entry that the app had retried, or that had been applied before the retry. The device's history now counts too. That lasts for 4 MiB, and not in a full storage.
 
 A Go space that only an earlier launch followed still gives way at the limit, with `Denied` and no error from `Sync`. The SDK does not follow such a space at all.
+
+## The child without its job
+
+S38 did not return in two runs of the promise check on three nodes (seeds 1 and 2, without its overload, backup and search of disks). They had 13,826 reads, of which 3,829 were by devices whose version shows children apart from their jobs. It is not called fixed.

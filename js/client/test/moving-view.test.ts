@@ -49,9 +49,23 @@ async function play(schema, server, story) {
 }
 
 const EVENTS = [
-  ...["move", "move", "move", "count", "busy"],
-  ...["feed", "feed", "feed", "catchUp"],
-  ...["add", "change", "change", "rename", "decide", "decide", "answer", "answer"],
+  "move",
+  "move",
+  "move",
+  "count",
+  "busy",
+  "feed",
+  "feed",
+  "feed",
+  "catchUp",
+  "add",
+  "change",
+  "change",
+  "rename",
+  "decide",
+  "decide",
+  "answer",
+  "answer",
 ];
 
 test.for([
