@@ -105,8 +105,7 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 // lets stand. That is the true figure, or one whose difference would take the sum below zero.
 func (t *Translator) standsAsTyped(s *Slot, w *Write, cells []Cell) bool {
 	amends := func(e schema.Entry) bool {
-		isAmendment := e.Kind != schema.Publish && e.Version != nil
-		return isAmendment && e.Revision > w.Revision && slices.ContainsFunc(s.field, func(form *Slot) bool { return form.ID.Version() == e.Version.Number })
+		return e.Amends() && e.Revision > w.Revision && slices.ContainsFunc(s.field, func(form *Slot) bool { return form.ID.Version() == e.Version.Number })
 	}
 	if !isTypedFigure(w) || !slices.ContainsFunc(t.catalog.Entries(), amends) {
 		return false

@@ -26,8 +26,7 @@ func (t *Translator) At(revision uint64) *Translator {
 func (t *Translator) Replaced(after uint64) iter.Seq[*Translator] {
 	return func(yield func(*Translator) bool) {
 		for _, e := range slices.Backward(t.catalog.Entries()) {
-			amends := e.Kind != schema.Publish && e.Version != nil // a rollback may
-			if e.Revision <= after || amends && !yield(t.At(e.Revision-1)) {
+			if e.Revision <= after || e.Amends() && !yield(t.At(e.Revision-1)) {
 				return
 			}
 		}

@@ -38,3 +38,6 @@ type Entry struct {
 	Time   int64  `json:"time,omitempty"`   // Unix milliseconds
 	By     string `json:"by,omitempty"`
 }
+
+// Amends reports whether the entry replaces a version's lens functions, as a rollback may too.
+func (e Entry) Amends() bool { return e.Kind != Publish && e.Version != nil }

@@ -206,7 +206,7 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	}
 	_ = s.Lasting.Seal(ctx) // or else the first shard's leader does it soon
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", by.Subject)
-	isAmended := slices.ContainsFunc(in.Catalog, func(e schema.Entry) bool { return e.Kind == schema.Amend })
+	isAmended := slices.ContainsFunc(in.Catalog, schema.Entry.Amends)
 	if isAmended && !in.Erasing && !s.awaitRepairs(ctx) {
 		return model.Unavailable.With(model.StillRepairing)
 	}

@@ -110,23 +110,31 @@ func TestARepairThatIsHeldUpSaysSoAndOutlivesItsLeader(t *testing.T) {
 func quiet(backup.Progress) {}
 
 // unrepairedBackup returns a backup that has an amendment, and none of its repairs.
-func unrepairedBackup(t *testing.T, operator *admin.Client) *backup.Backup {
+func unrepairedBackup(t *testing.T, operator *admin.Client, withRollback bool) *backup.Backup {
 	take := func() *backup.Backup {
 		dir := t.TempDir()
 		must.Get(backup.Take(t.Context(), operator, dir, quiet))
 		return must.Get(backup.Open(dir))
 	}
 	saved := take()
-	must.Get(operator.Amend(t.Context(), split(", ")))
+	if withRollback {
+		must.Get(operator.Rollback(t.Context(), 2, new(split(", "))))
+	} else {
+		must.Get(operator.Amend(t.Context(), split(", ")))
+	}
 	saved.Catalog, saved.KeepTokens = take().Catalog, true // as if the amendment had come while the backup was taken
 	return saved
 }
 
-func TestARestoreFailsIfItsRepairsDoNotEnd(t *testing.T) {
+func TestARestoreFailsIfItsRepairsDoNotEnd(t *testing.T) { restoreWithoutRepairs(t, false) }
+
+func TestARestoreFailsIfTheRepairsOfARollbackDoNotEnd(t *testing.T) { restoreWithoutRepairs(t, true) }
+
+func restoreWithoutRepairs(t *testing.T, withRollback bool) {
 	t.Parallel()
 	nodes, operator := raced(t, 2*time.Second)
 	must.Do(t, nodes[0].Shards.Quarantine(t.Context(), spaces[0], true))
-	saved := unrepairedBackup(t, operator)
+	saved := unrepairedBackup(t, operator, withRollback)
 	fresh := nodetest.Start(t, 1, func(c *node.Config) { c.Cluster.Shards, c.API.Wait = 4, 2*time.Second })[0]
 	for { // on a busy machine, an earlier step may run out of time
 		err := saved.Restore(t.Context(), &admin.Client{URLs: []string{fresh.URL}}, quiet)
@@ -141,7 +149,7 @@ func TestARestoreFailsIfItsRepairsDoNotEnd(t *testing.T) {
 func TestARestoreWaitsForTheRepairsThatItsBackupLacks(t *testing.T) {
 	t.Parallel()
 	_, operator := raced(t, 0)
-	saved := unrepairedBackup(t, operator)
+	saved := unrepairedBackup(t, operator, false)
 	fresh := nodetest.Start(t, 1, func(c *node.Config) { c.Cluster.Shards, c.API.Wait = 4, 2*time.Minute })[0]
 	operator = &admin.Client{URLs: []string{fresh.URL}, Patience: time.Minute}
 	must.Do(t, saved.Restore(t.Context(), operator, quiet))
