@@ -153,3 +153,50 @@ for (const [kind, collection, later] of [
     await w.post(3, { op: "update", collection, id, set: { name: "north", m: 31 } }, { seen });
     assert.equal((await w.get(1, "jobs", "j")).pits[0].cm, 3100);
   });
+
+const PIT_LENSES = {
+  figures: ["cm: number", [200, 2000].map((cm) => ({ cm })), (isRight) => pits(isRight ? 100 : 10)],
+  ticks: [
+    "open: bool",
+    [{ open: true }, { open: false }],
+    (isRight) =>
+      `{convert: jobs.pits, from: [open], to: {done: bool}, up: {done: "open != ${isRight}"}, down: {open: "done != ${isRight}"}}`,
+  ],
+  times: [
+    "due: timestamp",
+    [{ due: "2027-03-01T10:00:00Z" }],
+    (isRight, by = `duration('${isRight ? 1 : 2}h')`) =>
+      `{convert: jobs.pits, from: [due], to: {at: timestamp}, up: {at: "due + ${by}"}, down: {due: "at - ${by}"}}`,
+  ],
+};
+
+/** Reads a job with two lenses, and returns a function that saves either read with the cursor that release 0.3 gave for both. */
+async function startWithPits(kind, [field, items, lens]) {
+  const fields = `{pits: {type: ${kind}, of: {name: string, ${field}}}}`;
+  const w = await World.start([`{create: jobs, fields: ${fields}}`, lens(false)]);
+  await w.post(1, job("create", { pits: items }), { writer: "cy" });
+  const seen = (await READS["a record"](w)).replace(/\.r\w+$/, "");
+  const before = await w.get(2, "jobs", "j");
+  w.amend(2, lens(true));
+  const savePits = ({ pits }) => w.post(2, job("create", { pits }), { seen });
+  return { w, before, after: await w.get(2, "jobs", "j"), savePits };
+}
+
+for (const kind of ["list", "array"]) {
+  story(`a whole ${kind} with a cursor of release 0.3 is saved if it was read right`, async () => {
+    const { w, after, savePits } = await startWithPits(kind, PIT_LENSES.times);
+    after.pits[0].name = "north";
+    assert.equal((await savePits(after)).status, "applied");
+    after.pits[0].at = "2027-03-01T15:00:00.000Z";
+    assert.equal((await savePits(after)).status, "applied");
+    const [{ name, due }] = (await w.get(1, "jobs", "j")).pits;
+    assert.deepEqual([name, new Date(due).getUTCHours()], ["north", 14]);
+  });
+
+  for (const [values, lenses] of Object.entries(PIT_LENSES))
+    story(`a whole ${kind} with such a cursor is refused if it has wrong ${values}`, async () => {
+      const { w, before, after, savePits } = await startWithPits(kind, lenses);
+      assert.match((await savePits(before)).reason, /read the record again/);
+      assert.deepEqual(await w.get(2, "jobs", "j"), after);
+    });
+}
