@@ -34,7 +34,7 @@ func (s *Server) catalog(c *call) error {
 		if !c.grant.Admin {
 			entry.Source, entry.By = "", ""
 		}
-		if entry.Kind != schema.Publish && entry.Version != nil {
+		if entry.Amends() {
 			amended[entry.Number] = true
 		}
 		out.Entries = append(out.Entries, entry)
@@ -138,7 +138,11 @@ func (s *Server) amend(c *call) error {
 	amend := func(catalog *schema.Catalog) (schema.Entry, bool, error) { return migration.Amend(catalog, file) }
 	amend = s.vetted(in.AllowLoss, &file, amend)
 	if !in.Force {
-		if err := s.refuseStranding(c.ctx, file.Version, amend); err != nil {
+		forecast, err := s.forecastOf(c.ctx, file.Version, amend)
+		if err == nil && forecast != nil {
+			err = s.refuseStranding(c.ctx, *forecast, "nothing was amended")
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -171,7 +175,7 @@ func (s *Server) rollback(c *call) error {
 	}
 	rollBack = s.vetted(in.AllowLoss, amended, rollBack)
 	if amended != nil && !in.Force {
-		if err := s.refuseStranding(c.ctx, in.Version, rollBack); err != nil {
+		if err := s.withdrawBeforeSearch(c, in.Version, rollBack); err != nil {
 			return err
 		}
 	}

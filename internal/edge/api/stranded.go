@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 var strandedGate = cluster.Gate{Name: "the search for entities that an amendment cannot repair", Protocol: 21}
@@ -23,33 +24,55 @@ const maxStrandedNamed = 20
 
 const howToForce = "To amend all the same, pass --force (over HTTP, force)"
 
-// refuseStranding refuses a command that amends a version, if that would leave an entity unrepaired or if that cannot be checked.
-func (s *Server) refuseStranding(ctx context.Context, version uint32, amend command) error {
+// forecastOf returns the search that must come before a command that amends a version, or nil if that touches no entity.
+func (s *Server) forecastOf(ctx context.Context, version uint32, amend command) (*check.Forecast, error) {
 	catalog, err := s.freshCatalog(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entry, changed, err := amend(catalog)
 	if err != nil {
-		return refused(err)
-	} else if !changed || entry.Version == nil {
-		return nil
+		return nil, refused(err)
+	} else if !changed || !entry.Amends() {
+		return nil, nil
 	}
-	forecast := check.Forecast{
+	forecast := &check.Forecast{
 		Proposal: check.Proposal{Present: catalog.Entries(), Proposed: []schema.Entry{entry}}, Inquiry: check.Inquiry{Version: version},
 	}
 	mayStrand, err := forecast.MayStrand()
 	if err != nil {
-		return refused(err)
+		return nil, refused(err)
 	} else if !mayStrand {
-		return nil
+		return nil, nil
 	}
+	return forecast, nil
+}
+
+// withdrawBeforeSearch checks the amendment that comes with a rollback. If that takes a search, the version is withdrawn first,
+// since a rollback answers an emergency, and must neither wait for the search nor depend on what it finds.
+func (s *Server) withdrawBeforeSearch(c *call, version uint32, rollBack command) error {
+	forecast, err := s.forecastOf(c.ctx, version, rollBack)
+	if forecast == nil {
+		return err
+	}
+	withdraw := func(catalog *schema.Catalog) (schema.Entry, bool, error) {
+		return migration.Rollback(catalog, version, nil)
+	}
+	if _, err := s.evolve(c.ctx, c.grant.Subject, withdraw); err != nil {
+		return err
+	}
+	return s.refuseStranding(c.ctx, *forecast, fmt.Sprintf("version %d is rolled back, but nothing was amended", version))
+}
+
+// refuseStranding refuses an amendment that would leave an entity unrepaired, or for which that cannot be checked.
+// The refusal begins with the outcome.
+func (s *Server) refuseStranding(ctx context.Context, forecast check.Forecast, outcome string) error {
 	stranded, err := s.findStranded(ctx, forecast)
 	if len(stranded) > 0 {
-		return model.Refused.With("nothing was amended, since that would not repair what people wrote to these entities: %s. "+
-			"Note their values, to enter them again. %s, which lists them all", nameStranded(stranded), howToForce)
+		return model.Refused.With("%s, since that would not repair what people wrote to these entities: %s. "+
+			"Note their values, to enter them again. %s, which lists them all", outcome, nameStranded(stranded), howToForce)
 	} else if err != nil {
-		return model.Refused.With("nothing was amended, since it could not be checked that every entity would be repaired: %v. %s", err, howToForce)
+		return model.Refused.With("%s, since it could not be checked that every entity would be repaired: %v. %s", outcome, err, howToForce)
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ func TestAnAmendmentOfEntitiesNeedsForceWhileANodeCannotLookForThem(t *testing.T
 
 	s.post("publish", model.Publish{Files: []model.File{towns}}).has(`{"revision": 9}`)
 	s.post("amend", model.Amend{File: split(", ")}).fails(model.Refused).says("could not be checked")
-	s.post("amend", model.Amend{File: split(", "), Force: true}).has(`{"revision": 10}`)
-	s.post("amend", model.Amend{File: split(", ")}).has(`{"results": [{"changed": false}]}`)
+	s.post("rollback", model.Rollback{Version: 7, Amend: new(split(", "))}).fails(model.Refused).says("version 7 is rolled back, but")
+	s.post("rollback", model.Rollback{Version: 7}).has(`{"results": [{"changed": false}]}`)
+	s.post("rollback", model.Rollback{Version: 7, Amend: new(split(", ")), Force: true}).has(`{"revision": 11}`)
+	s.post("amend", model.Amend{File: split(";"), Force: true}).has(`{"revision": 12}`)
+	s.post("amend", model.Amend{File: split(";")}).has(`{"results": [{"changed": false}]}`)
 }
