@@ -1,10 +1,16 @@
 package api_test
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
 
 // saveAfterMoves has the office's change of a job's hours held once the job has made so many of its two moves. After both, the office
@@ -48,5 +54,52 @@ func TestAWholeSaveUndoesItsWritersHeldEditAfterTheRecordHasMoved(t *testing.T) 
 				saveAfterMoves(t, moves, through).has(`{"hours": 2}`)
 			})
 		}
+	}
+}
+
+// leaveHeld has a device make some edits, of which a rule holds the first. Their job then moves, and the rule is removed.
+func leaveHeld(t *testing.T, edit func(*server, *client.Space)) (admin *server, there string) {
+	t.Parallel()
+	admin = start(t, func(config *node.Config) { config.Files.Store = filestore.Dir{Path: t.TempDir()} })
+	const from, steps = "north:crew", `{version: 6, steps: [{create: jobs, fields: {risk: int, photo: file, notes: {type: string, merge: text}}}]}`
+	admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", steps)+`]}`).has(`{}`)
+	admin.write(6, "office", 1, op("create", "jobs", "j", `{"risk": 1, "notes": "valve on main"}`)).verdicts("applied")
+	admin.publishRules(6, `{name: risk, collection: jobs, on: update, allow: 100 / after.risk > 0}`).has(`{}`)
+	device := admin.member("ana", nil).tablet(6, client.NewMemory(), from)
+	edit(admin, device.Space(from))
+	device.Connect()
+	must.Do(t, device.Sync(t.Context()))
+	admin.awaitHeld(1)
+
+	const to = "south:other"
+	admin.freezeIn(6, "jobs", "j", from, to) // as release 0.3 did, although an edit is held
+	admin.do("POST", crew+"/records/jobs/j/move?version=6", fmt.Sprintf(`{"to": %q}`, to)).has(`{}`)
+	admin.get("/v1/spaces/" + to + "/records/jobs/j?version=6").has(`{"risk": 1}`)
+	admin.publishRules(6).has(`{}`)
+	admin.awaitHeld(0)
+	return admin, "/v1/spaces/" + to
+}
+
+func TestAHeldWordThatFollowsItsRecordMergesWithNoConflict(t *testing.T) {
+	admin, there := leaveHeld(t, func(_ *server, space *client.Space) {
+		must.Get(space.Update("jobs", "j", map[string]any{"risk": 0, "notes": "valve in main"}))
+		must.Get(space.Update("jobs", "j", map[string]any{"notes": "valve in spare"}))
+	})
+	admin.get(there + "/records/jobs/j?version=6").has(`{"risk": 0, "notes": "valve in spare"}`)
+	admin.get(there + "/conflicts?version=6").has(`{"conflicts": []}`)
+}
+
+func TestAHeldPhotoFollowsItsRecord(t *testing.T) {
+	const content = "a leaking valve"
+	var ref string
+	admin, there := leaveHeld(t, func(s *server, space *client.Space) {
+		ref = s.upload("north:crew", content)
+		must.Get(space.Update("jobs", "j", map[string]any{"risk": 0, "photo": ref}))
+	})
+	admin.get(there + "/records/jobs/j?version=6").has(fmt.Sprintf(`{"photo": %q}`, ref))
+	file := admin.open("GET", fmt.Sprintf("%s/files/%x", there, sha256.Sum256([]byte(content))), "")
+	defer file.Body.Close()
+	if got := string(must.Get(io.ReadAll(file.Body))); got != content {
+		t.Errorf("the new space answers %s with %q", file.Status, got)
 	}
 }
