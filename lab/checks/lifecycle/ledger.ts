@@ -89,10 +89,9 @@ export class Ledger {
     );
   }
 
-  /** Says whether a rule may ever have held an edit to a job or to its children. */
-  mayHaveHeldOn(job: string): boolean {
-    const ops = this.mayBeHeldSince(0).flatMap(({ edit }) => edit);
-    return this.isRisky(job) || ops.some(({ address }) => this.family(address).includes(job));
+  /** Says whether any of some ops is on a job or on one of its children. */
+  reaches(tags: string[], job: string): boolean {
+    return tags.some((tag) => this.family(this.additions.get(tag)!.address).includes(job));
   }
 
   isRisky(address: string): boolean {

@@ -21,6 +21,14 @@ interface Sighting {
   readAt: number;
 }
 
+/** An edit in a space's list of rejections. */
+interface Kept {
+  position?: number;
+  ops?: unknown;
+  code: string;
+  reapplied?: number;
+}
+
 export class Office {
   private readonly api: Api;
   /** The ids of the jobs that are to stay where they are. */
@@ -143,13 +151,13 @@ export class Office {
     busy.add(job.id);
     const to = this.random.pick(SPACES.filter((space) => space !== from));
     const path = `/v1/spaces/${from}/records/jobs/${job.id}/move?version=1`;
-    const { status, body } = await this.api.call(path, { to, cutOff });
+    const { status, body, held } = await this.askToMove(from, path, { to, cutOff });
     const last = this.lastMoves.get(addressOf("jobs", job));
     const isOutdated = last && last.at > readAt && last.to !== from;
     // A move that was repeated after a fault may have been made before its job was erased.
     if (status === 200 || ledger.isErased(addressOf("jobs", job))) ledger.moved.add(job.id);
     else if (status === 404 && isOutdated) ledger.note("overtaken moves", path);
-    else if (body.code === "rule_undecided" && ledger.mayHaveHeldOn(addressOf("jobs", job)))
+    else if (held && ledger.reaches(tagsOf(JSON.stringify(held.ops)), addressOf("jobs", job)))
       ledger.note("moves refused for a held edit", path);
     else if (body.code !== "id_taken") ledger.find("a move was refused", `${path}: ${body.detail}`);
     if (status === 200) {
@@ -162,11 +170,31 @@ export class Office {
     busy.delete(job.id);
   }
 
+  /**
+   * Returns the answer, with the edit that its refusal names if a rule still holds that.
+   * One that is decided may have been so only just, so the move is asked for again, and must not name it a second time.
+   */
+  private async askToMove(from: string, path: string, request: object) {
+    for (const decided = new Set<number>(); ;) {
+      const answer = await this.api.call(path, request);
+      const { code, detail } = answer.body;
+      const named = code === "rule_undecided" ? Number(detail.match(/position (\d+)/)?.[1]) : 0;
+      if (!named || decided.has(named)) return { ...answer, held: undefined };
+      const held = (await this.kept(from)).find(({ position }) => position === named);
+      if (held?.code === code && !held?.reapplied) return { ...answer, held };
+      decided.add(named);
+    }
+  }
+
+  private async kept(space: string): Promise<Kept[]> {
+    const path = `/v1/spaces/${space}/rejections?version=1`;
+    const { items } = await this.api.list<Kept>(path, "rejections");
+    return items.filter(({ position, ops }) => position && ops);
+  }
+
   private async reapply(space: string): Promise<void> {
-    type Kept = { position?: number; ops?: unknown };
     const path = `spaces/${space}/rejections`;
-    const { items } = await this.api.list<Kept>(`/v1/${path}?version=1`, "rejections");
-    const edit = this.random.pick(items.filter(({ position, ops }) => position && ops));
+    const edit = this.random.pick(await this.kept(space));
     if (!edit) return;
     const ops = tagsOf(JSON.stringify(edit.ops)).map((tag) => this.ledger.additions.get(tag)!);
     for (const op of ops) op.reapplied ??= "perhaps";
