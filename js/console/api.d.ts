@@ -143,12 +143,23 @@ declare namespace Api {
   type Op = { op: string; collection: string; id: string; set?: Fields };
   type Origin = { time: string; version: number; author: string; subject?: string };
   type Keep = { conflict: string; side: "lost" | "won" };
-  type Event = Origin & { position: number; written: Op; translated: Op | null; keep?: Keep };
+  type Event = Origin & {
+    position: number;
+    seq: number;
+    written: Op;
+    translated: Op | null;
+    hidden?: Op;
+    keep?: Keep;
+    movedFrom?: string;
+    movedTo?: string;
+  };
   type Written = { position: number; version: number; author: string; written: Op };
   type History = Page & {
     history: Event[];
     complete: boolean;
     earlier?: Written[];
+    trimmed?: boolean;
+    formerSpaces?: string[];
     rejected?: Rejection[];
     conflicts?: Conflict[];
   };
@@ -185,6 +196,7 @@ declare namespace Api {
     collection: string;
     id: string;
     record?: string;
+    fields: string[];
     lost: Write;
     won: Write;
     work?: Op[];

@@ -81,6 +81,15 @@ func (t *Translator) Translate(before, after *Record, step *Step, to uint32, src
 	return changes
 }
 
+// TranslateHidden is [Translator.Translate] for a step that found its record deleted and left it so, as if it had been live.
+// It returns nothing for any other step, or for a second delete.
+func (t *Translator) TranslateHidden(before, after *Record, step *Step, to uint32, src Source) []Change {
+	if !before.Deleted() || !after.Deleted() || step.writes(DeletedSlot) {
+		return nil
+	}
+	return t.Translate(before.undeleted(), after.undeleted(), step, to, src)
+}
+
 // kindOf returns how a step is spelled, before any table's conditions are looked at.
 func kindOf(step *Step, was, is *Record) OpKind {
 	switch {

@@ -155,6 +155,9 @@ func (h *chronicle) events(after uint64) (through uint64) {
 				continue
 			}
 			room.take(2 * (weigh(event.Written.Set) + weigh(event.Previous)))
+			if event.Hidden != nil {
+				room.grow(weigh(event.Hidden.Set))
+			}
 			h.page.History, through = append(h.page.History, event), at.position()
 		}
 	}
@@ -174,14 +177,21 @@ func (h *chronicle) event(at entry, step *lens.Step) model.Event {
 	default: // an op on another record has reached this one
 		event.Written = h.t.Describe(at.change.Version, &at.Ops[step.Effect.Op])
 	}
-	for _, seen := range h.translate(step).ops() {
-		isOwn := strings.HasPrefix(seen.Collection+".", h.table.Collection()+".") && isWanted(seen.ID)
-		if h.apart[step.Key] {
-			isOwn = event.Translated == nil || seen.ID == step.Key.ID
+	own := func(t translation) (found *model.Translated) {
+		for _, seen := range t.ops() {
+			isOwn := strings.HasPrefix(seen.Collection+".", h.table.Collection()+".") && isWanted(seen.ID)
+			if h.apart[step.Key] {
+				isOwn = found == nil || seen.ID == step.Key.ID
+			}
+			if isOwn {
+				found = &seen
+			}
 		}
-		if isOwn {
-			event.Translated = &seen
-		}
+		return found
+	}
+	shown := h.translate(step)
+	if event.Translated = own(shown); event.Translated == nil && !shown.omitted {
+		event.Hidden = own(translation{changes: h.t.TranslateHidden(before, record.Record, step, h.Version, h.scene), exact: shown.exact})
 	}
 	if seen := event.Translated; seen != nil && !seen.Omitted && !seen.Inexact && before.Exists() {
 		if table := h.t.Catalog().Version(h.Version).Table(seen.Collection); table != nil {

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { launchBrowser } from "@shapeshift-sync/browser";
 import { expect, onTestFinished, test } from "vitest";
 import { startCluster } from "../../client/test/support/cluster.js";
-import { SPACE } from "./stage.js";
+import { picture, SPACE } from "./stage.js";
 
 async function start() {
   const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
@@ -89,4 +89,46 @@ test("the history names a keep, and does not offer to apply one that came too la
   expect(await row("#4")).toContain("the side that won");
   expect(await row("#5")).toMatch(/the side that lost.*rejected/);
   expect(await row("#5")).not.toContain("Apply again");
+});
+
+/** Three writers who have not heard of each other leave 101 under 102, and 102 under 103. */
+async function chain() {
+  const stage = await start();
+  for (const depth of [101, 102, 103])
+    await stage.post(`tablet-${depth}`, "1", { op: "update", set: { depth } });
+  const row = (text: RegExp) =>
+    stage.page.locator("tr", { hasText: text, has: stage.page.locator(".slot") });
+  return {
+    ...stage,
+    first: row(/depth101.*depth102/),
+    second: row(/^(?!.*depth101).*depth102.*depth103/),
+  };
+}
+
+test.each(["record?id=j", "space?tab=Conflicts"])(
+  "in %s, a winner that has since been overwritten is not called kept",
+  async (path) => {
+    const { open, first, second } = await chain();
+    await open(path);
+    await first.getByRole("button", { name: "Keep" }).last().click();
+    const result = first.getByText(/^Kept$|^Settled/);
+    expect(await result.textContent()).toMatch(/^Settled, but.*depth103$/);
+    await second.getByRole("button", { name: "Keep" }).last().click();
+    await second.getByText("Kept", { exact: true }).waitFor();
+  },
+);
+
+test("a conflict says beforehand that its record holds neither side, for as long as that is so", async () => {
+  const { page, open, first, second } = await chain();
+  await open("record?id=j");
+  const warning = first.getByText("Written since");
+  expect(await warning.textContent()).toMatch(/depth103$/);
+  expect(await second.textContent()).not.toContain("Written since");
+  await picture(page, "chain");
+
+  await second.getByRole("button", { name: "Keep" }).first().click();
+  await warning.waitFor({ state: "detached" });
+  await page.locator(".comparison", { hasText: "depth102" }).waitFor();
+  await first.getByRole("button", { name: "Keep" }).last().click();
+  await first.getByText("Kept", { exact: true }).waitFor();
 });

@@ -127,7 +127,8 @@ test.each([
     `${cluster.url}/console/#/spaces/space?space=${SPACE}&version=${version}&tab=Conflicts`,
   );
   await page.getByRole("button", { name: "Keep" }).nth(side).click();
-  await page.getByText("Kept", { exact: true }).waitFor();
+  const result = await page.getByText(/^Kept$|^Settled/).textContent();
+  expect(result).toMatch(side === 0 ? /^Kept$/ : /later work stays.*Bath/);
   const record = await fetch(`${url}/records/sites/x?version=1`);
   expect(await record.json()).toMatchObject({ address: want });
 });

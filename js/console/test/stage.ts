@@ -79,26 +79,24 @@ export async function setStage() {
       devices.push(db);
       const create = async () => (await db.space(SPACE).inspections.create({ title })).verdict;
       await create();
-      return { create };
+      return { create, db };
     },
-    /** With SCREENSHOTS set to a folder, saves a picture of the page there. */
-    async picture(name: string, height = WINDOW.height) {
-      if (!process.env.SCREENSHOTS) return;
-      await page.setViewportSize({ ...WINDOW, height });
-      await page.locator(".spinner").first().waitFor({ state: "hidden" });
-      await page.evaluate(() =>
-        document.querySelectorAll(".toast").forEach((toast) => toast.remove()),
-      );
-      await page.screenshot({
-        path: join(process.env.SCREENSHOTS, `console-${name}.png`),
-      });
-    },
+    picture: (name: string, height?: number) => picture(page, name, height),
     async strike() {
       await Promise.all([browser.close(), ...devices.map((device) => device.close())]);
       await cluster.stop();
       rmSync(dir, { recursive: true });
     },
   };
+}
+
+/** With SCREENSHOTS set to a folder, saves a picture of the page there. */
+export async function picture(page: Page, name: string, height = WINDOW.height) {
+  if (!process.env.SCREENSHOTS) return;
+  await page.setViewportSize({ ...WINDOW, height });
+  await page.locator(".spinner").first().waitFor({ state: "hidden" });
+  await page.evaluate(() => document.querySelectorAll(".toast").forEach((toast) => toast.remove()));
+  await page.screenshot({ path: join(process.env.SCREENSHOTS, `console-${name}.png`) });
 }
 
 /** Collects the page's uncaught errors, and all that its security policy had to stop. */

@@ -146,6 +146,8 @@ type Event struct {
 	Origin
 	Written    lens.NamedOp `json:"written"`
 	Translated *Translated  `json:"translated"` // nil if the reader's version sees nothing of it
+	// Hidden is set if the record was deleted before and after the op. It is what the reader's version would have seen otherwise.
+	Hidden *Translated `json:"hidden,omitempty"`
 	// Keep is set if the op settles a conflict. Written is then an update that sets nothing.
 	Keep *Keep `json:"keep,omitempty"`
 	// Previous is what the fields that it set at the reader's version held before.

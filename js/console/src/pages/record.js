@@ -8,21 +8,10 @@ import { lineages, tablesOf } from "../lib/catalog.js";
 import { fill, h } from "../lib/dom.js";
 import { valueAt } from "../lib/format.js";
 import { href } from "../lib/route.js";
-import { sides } from "../ui/conflicts.js";
-import { paged } from "../ui/loading.js";
-import { badge, card, empty, heading, when } from "../ui/parts.js";
-import { reapplication, rejectedOps } from "../ui/rejected.js";
-import {
-  chip,
-  field,
-  fields,
-  settlement,
-  spaceLink,
-  standing,
-  tint,
-  versionMenu,
-  writer,
-} from "../ui/values.js";
+import { history } from "../ui/history.js";
+import { current } from "../ui/loading.js";
+import { badge, card, empty, heading } from "../ui/parts.js";
+import { chip, field, spaceLink, standing, tint, versionMenu } from "../ui/values.js";
 
 /** @import { Visit } from "../lib/route.js" */
 
@@ -52,28 +41,39 @@ export async function recordPage({ params }) {
   const key = { space, tables: named.map(({ slot }) => slot), id };
   const lineage = lineages(catalog);
   const top = heading(id, [spaceLink(space), ` / ${collection}`]);
+  const readAll = () =>
+    Promise.all(catalog.versions.map((version) => read(catalog, version, key, lineage)));
   let columns;
   try {
-    columns = await Promise.all(
-      catalog.versions.map((version) => read(catalog, version, key, lineage)),
-    );
+    columns = await readAll();
   } catch (error) {
     if (!(error instanceof Problem && error.movedTo)) throw error;
     const there = href("spaces/record", { space: error.movedTo, collection, id, version: reader });
     const link = h("a", { href: there }, `Open it in ${error.movedTo}`);
     return [top, h("div.card", empty("This record has moved", link))];
   }
-  const exists = columns.some(({ cells }) => cells.size > 0);
-  const absence = columns.find(({ version }) => version.version === reader)?.absence;
+  const compare = (/** @type {Column[]} */ all) => versionsCard(catalog, space, all, reader);
   return [
     top,
-    card(
-      "In every version",
-      exists && "Tinted where a version differs from its parent",
-      exists ? comparison(catalog, space, columns) : empty("No version shows this record", absence),
-    ),
+    current(() => readAll().then(compare), compare(columns)),
     historyCard(catalog, key, columns, reader),
   ];
+}
+
+/**
+ * @param {Api.Catalog} catalog
+ * @param {string} space
+ * @param {Column[]} columns
+ * @param {number} reader the version that says why the record is absent
+ */
+function versionsCard(catalog, space, columns, reader) {
+  const exists = columns.some(({ cells }) => cells.size > 0);
+  const absence = columns.find(({ version }) => version.version === reader)?.absence;
+  return card(
+    "In every version",
+    exists && "Tinted where a version differs from its parent",
+    exists ? comparison(catalog, space, columns) : empty("No version shows this record", absence),
+  );
 }
 
 /**
@@ -208,84 +208,10 @@ function historyCard(catalog, key, columns, first) {
     fill(
       list,
       collection
-        ? events(catalog, key, collection, version)
+        ? history({ space: key.space, catalog, version }, collection, key.id)
         : empty(`Version ${version} does not have this collection`),
     );
   }
   choose(first);
   return card("History", versionMenu(catalog, first, choose), list);
-}
-
-/**
- * @param {Api.Catalog} catalog
- * @param {Key} key
- * @param {string} collection
- * @param {number} version
- */
-function events(catalog, { space, id }, collection, version) {
-  /** @param {Api.Op} op */
-  const change = (op) => [
-    (op.op !== "update" || op.id !== id) &&
-      h(
-        "div.op",
-        badge(op.op === "delete" ? "bad" : "accent", op.op),
-        op.id !== id && h("code", `${op.collection} ${op.id}`),
-      ),
-    fields(op.set),
-  ];
-  /** @param {Api.History["history"][number]} event */
-  const effect = ({ written, translated, keep }) => [
-    [keep && settlement(keep), change(written)],
-    translated ? change(translated) : h("span.muted", "It sees nothing of this"),
-  ];
-  /** @param {Api.Rejection} rejection */
-  const refusal = (rejection) => [
-    rejectedOps(rejection),
-    [badge("bad", "rejected"), " ", rejection.reason, reapplication(space, rejection)],
-  ];
-  /** @param {Api.Conflict} conflict */
-  const collision = (conflict) => {
-    const { kind, lost, won } = conflict;
-    const [did, [loser, winner]] = [
-      kind === "overwrite" ? "overwrote" : "deleted",
-      sides({ space, catalog, version }, conflict),
-    ];
-    const why =
-      lost.position < won.position
-        ? `#${won.position} ${did} what #${lost.position} wrote, which its author had not seen`
-        : `#${lost.position} ${kind === "delete" ? "came after the delete at" : "gave way to"} #${won.position}`;
-    const cells = [
-      "",
-      [badge("warn", kind === "overwrite" ? "overwritten" : "lost to a delete"), h("small", why)],
-      loser,
-      winner,
-    ];
-    return { position: Math.max(lost.position, won.position), cells };
-  };
-  let pages = 0; // writes that are older than the log belong at the top only
-  return paged({
-    path: inSpace(space, "records", collection, id, "history"),
-    query: { ...at(version), children: true },
-    columns: ["Edit", "Writer", "As written", `As version ${version} reads it`],
-    rows: (/** @type {Api.History} */ { history, earlier = [], rejected = [], conflicts = [] }) => [
-      ...(pages++ === 0 ? earlier : []).map((write) => [
-        `#${write.position}`,
-        writer(write),
-        change(write.written),
-        h("span.muted", "Trimmed from the log"),
-      ]),
-      ...[...history, ...rejected, ...conflicts.map(collision)]
-        .toSorted((a, b) => Number(a.position) - Number(b.position))
-        .map((event) =>
-          "cells" in event
-            ? event.cells
-            : [
-                `#${event.position}`,
-                [writer(event), h("small", when(event.time))],
-                ...("code" in event ? refusal(event) : effect(event)),
-              ],
-        ),
-    ],
-    none: empty("The log has no edits to this record"),
-  });
 }

@@ -42,6 +42,16 @@ export function load(build) {
 }
 
 /**
+ * Like `load`, but it builds again after each action on the page, since that may have changed what it shows.
+ * @param {() => Promise<Child>} build
+ * @param {Child} [first] what to hold until then, if that has been built already
+ */
+export function current(build, first) {
+  const slot = h("div.current", { onstale: () => fill(slot, load(build)) }, first ?? load(build));
+  return slot;
+}
+
+/**
  * Returns a table of a paged endpoint, with a button for more.
  * @template {Api.Page} Page
  * @param {object} list

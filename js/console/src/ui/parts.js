@@ -48,6 +48,7 @@ export const failure = (error) =>
 
 /**
  * Returns a button that gives way to the result of its work, or stays beside the reason for a failure.
+ * Either way, whatever the page shows with `current` is then read again.
  * @param {string} label
  * @param {() => Promise<Child>} work
  * @param {Child} [note] stands before the button until it is pressed
@@ -60,6 +61,8 @@ export function action(label, work, note) {
       (error) => fill(slot, failure(error), button),
     );
     button.disabled = false;
+    for (const slot of document.querySelectorAll(".current"))
+      slot.dispatchEvent(new Event("stale"));
   }
   const button = h("button.button", { onclick }, label);
   const slot = h("div.slot", note, button);

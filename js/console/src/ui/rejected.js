@@ -25,6 +25,13 @@ export function rejectedOps({ ops, keep }) {
   });
 }
 
+/**
+ * Reports whether the server keeps trying an edit by itself.
+ * @param {Api.Rejection} rejection
+ */
+export const wasHeld = ({ code, reason }) =>
+  code === "rule_undecided" || reason.startsWith("it is held until");
+
 /** @param {number} position */
 const appliedEarlier = (position) => badge("plain", `Already applied at #${position}`);
 
