@@ -8,7 +8,7 @@ If you read five, read [store as written](store-as-written.md), [why patching di
 [hidden ids](hidden-ids.md) and [demoting a silent voter](demotion.md).
 
 Each entry describes the system as it was when the entry was written, figures included. One that a later decision replaced says so at its top, and here.
-[The decisions that stand](#decisions-that-stand) come first, then [history](#history), and then [the journal's words](#words). [The bugs](bugs/README.md) have a folder of their own.
+[The decisions that stand](#decisions-that-stand) come first, then [history](#history), and then [the journal's words](#words). [The bugs](bugs/README.md) have a folder of their own, and so do [those that were known in release 0.3](known-bugs/README.md).
 
 ## Decisions that stand
 
@@ -27,6 +27,9 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Which copy shows](which-copy-shows.md) | How does a view keep from going back while records move, and how does a notice follow a record backwards? |
 | [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
 | [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |
+| [Every removal of a hidden value is a conflict](removals-of-hidden-values.md) | Why does the leader no longer try to tell a cut from a removal, and what does that cost? |
+| [A crowd that corrects one word has a chain of conflicts](chain-of-rivals.md) | Why did a merging crew fill its quota, and who is told when many replace one word? |
+| [Where the base of an imported row lives](upsert-bases.md) | How does a nightly import know what a technician has changed since the last? |
 
 ### Lenses and migrations
 
@@ -39,6 +42,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Checking a migration](migration-check.md) | Which lenses should be refused, when nearly every useful one shows less? |
 | [Beyond one record](beyond-one-record.md) | How can a version split, join or extract collections, when old apps go on writing where the values were? *Partly replaced by [hidden ids](hidden-ids.md) and [resolving items](resolving-items.md).* |
 | [Writing a migration](authoring.md) | How can a published version be rewritten on a laptop, when no cluster can do that? |
+| [A cursor says which lenses it was read through](revision-in-cursors.md) | How is a value that is sent back across an amendment told from one that is typed? |
+| [An amendment that cannot repair an entity is refused](refusing-amendments.md) | Why refuse, why on the server, and why only for entities? |
 
 ### Moves, restores, erasure and files
 
@@ -56,6 +61,14 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Expiry](expiry.md) | What may a server forget, when a device can come back after any time? *Partly replaced by [expiry at the leader](expiry-at-the-leader.md).* |
 | [Pulling files](pulling-files.md) | How does a photo follow its record, when it may still be on a tablet? |
 | [Files](files.md) | How does a photo resume on any node, stay out of the way of edits, and get collected safely? *Partly replaced by [pulling files](pulling-files.md).* |
+| [Two more moves are refused](refusing-moves.md) | Why does a very large family, or a record with a held edit, stay where it is? |
+| [Each space serves its part of a moved record's history](history-across-spaces.md) | How can earlier edits be read, without showing one crew another's? |
+| [The order of late records is kept in their births](order-of-births.md) | How do even old SDKs read the right `last()` after a restore? |
+| [An unsafe recovery stays closed until it has proved its result](unsafe-recovery-proves-its-result.md) | What must `cluster abandon` know before it opens the cluster? |
+| [An order to set edits aside covers whole epochs](set-aside-covers-whole-epochs.md) | Why does such an order no longer try to spare some edits? |
+| [What a file store remembers for a node](former-stores-and-founding.md) | Where can an erased file stay, and when may a node found a cluster? |
+| [A command that cannot prove its result fails](commands-that-cannot-prove.md) | What do exports, reverts and webhooks do when they cannot be sure? |
+| [An erasure confirms its work](confirming-an-erasure.md) | When may an erasure say that it is done? |
 
 ### The server
 
@@ -139,6 +152,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Drafts](drafts.md) | How does saving a whole form leave hidden fields alone? *Partly replaced by [hidden ids](hidden-ids.md).* |
 | [A different cluster](cluster-id.md) | How does a device tell the wrong cluster from its own after a restore? |
 | [Tabs](tabs.md) | How do tabs on different versions share one queue? |
+| [A second save from one `shown` is judged before it is written](second-saves.md) | What does a form that saves again, or is restored, write? |
+| [What shows while feeds lag](lagging-feeds.md) | What does a device show of a moving record while one of its feeds is behind? |
 
 ### Releases and upgrades
 

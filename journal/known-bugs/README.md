@@ -1,0 +1,22 @@
+# The known bugs of release 0.3
+
+At commit 722a8743, every known way to lose data or to get a wrong answer was split into single bugs: S1 to S42 for saves, moves and erasure, R1 to R57 for recovery and earlier releases, and N1 to N14 for new finds.
+These pages have a line for each. A bug counts as closed in one of three ways, and each needs an ordinary test.
+
+1. It is fixed.
+2. The product cannot know what was meant. It then refuses or opens a conflict at the time, and keeps the work.
+3. The information no longer exists anywhere. The page has the proof, and the command says what is gone.
+
+[The known issues](../../docs/known-issues.md) lists what is still open.
+
+| Page | Rows |
+|---|---|
+| [Forms, recounts and the sides of conflicts](forms.md) | S1 to S7, S13, S14, S18, S22, N6 |
+| [Known bugs of removals, orphans and two judges](removals.md) | S8 to S12, S19, S25, S28, S42, R21, R23 |
+| [Known bugs of devices](devices.md) | S15 to S17, S26, S27, S35, S37 to S39, N5, N7 |
+| [Amendments and moves](refusals.md) | S21, S23, S24, S36, S40, S41, N8, N14 |
+| [Edits that return after a restore](returns.md) | R1, R3, R4, R6 to R15, R22, R46, R57 |
+| [Known bugs of unsafe recovery, orders to set edits aside, and file stores](recovery.md) | R16 to R18, R24 to R30, R32, R33, R49 |
+| [The bugs of exports, reverts, webhooks and erasure](commands.md) | R2, R19, R20, R31, R34 to R44, S29 to S34 |
+| [The known bugs of imports](imports.md) | N1 to N3, S20, R53 |
+| [Known bugs of earlier releases, and of a merging crew](earlier-releases.md) | N4, N9, R5, R45, R47, R48, R50 to R52, R54 to R56 |
