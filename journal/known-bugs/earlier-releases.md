@@ -4,6 +4,7 @@
 |---|---|---|---|
 | N4 | A crew whose notes merge had valid edits rejected | Fixed, by [a chain of conflicts](../chain-of-rivals.md) in place of the proposed conflict with many losers | [rival_words_test.go](../../model/resolve/rival_words_test.go) |
 | N9 | The clients of 0.3 called themselves 0.2.0 | Fixed. The server and the Go client share one constant. The SDK's sources run unbuilt in tests and on Hermes, so it keeps a constant, which a test holds to the binary's | [deploy_test.go](../../deploy/deploy_test.go) |
+| R5 | A restore loses an edit that 0.1 had held and then applied | The information is gone: that release kept only a trace of it, with no values. The device lists it as `lost` | [upgraded-after-a-restore.test.js](../../lab/bugs/upgraded-after-a-restore.test.js) |
 | R45 | Firefox cannot open a store of 0.1 that has lost a file | The edit is gone, and Firefox reports that as it does a passing fault. `open` now says that the store may be damaged, and deletes nothing | [unreadable.test.ts](../../js/client/test/storage/unreadable.test.ts), and [in Firefox](../../js/client/test/engines/firefox.test.ts) |
 | R47, R48 | A node of 0.2 applied an edit twice, or undid a sum twice | Fixed. Such a node is refused, since this release speaks node protocols 20 and 21 | [peer_test.go](../../internal/replication/peer/peer_test.go) |
 | R50 | An app of 0.2 cannot retry an edit that is too much work | It stays, as a limit of that SDK. The edit is rejected and kept, and an upgraded app retries it | [For today's SDK](../../lab/bugs/edit-that-is-too-much-work.test.js) |
