@@ -200,3 +200,11 @@ for (const kind of ["list", "array"]) {
       assert.deepEqual(await w.get(2, "jobs", "j"), after);
     });
 }
+
+story("so is one whose right figure may have been typed over a colleague's", async () => {
+  const [field, , lens] = PIT_LENSES.figures;
+  const { w, after, savePits } = await startWithPits("array", [field, [{ cm: 200 }], lens]);
+  const base = await w.get(1, "jobs", "j");
+  await w.post(1, job("update", { pits: [{ cm: 555 }] }, { pits: base.pits }), { writer: "bo" });
+  assert.match((await savePits(after)).reason, /read the record again/);
+});

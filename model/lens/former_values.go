@@ -7,17 +7,19 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// MayRepeatFormerView reports whether some ops may send back a value that only the former lenses showed in their records in a space.
-// It errs towards yes, and so does not ask which item of a list had the value.
-func (t *Translator) MayRepeatFormerView(former *Translator, version uint32, named []NamedOp, src Space) bool {
-	if former.version(version) == nil {
+// MayDependOnLenses reports whether it may matter that a program had read through some former lenses, and not the present ones.
+// That is so if its ops have a value that only those showed, in whichever item. It is also so if such a value has been written since,
+// because the corrected figure is then either sent back or typed over that write.
+func (t *Translator) MayDependOnLenses(former *Translator, author *Author, named []NamedOp) bool {
+	if former.version(author.Version) == nil {
 		return false
 	}
 	wrong := formerValues{}
 	for _, n := range named {
-		was, _ := former.Get(version, n.Collection, n.ID, src)
-		is, _ := t.Get(version, n.Collection, n.ID, src)
-		if !wrong.note("", was, is) {
+		shown, _ := former.Get(author.Version, n.Collection, n.ID, author.Past.Space)
+		corrected, _ := t.Get(author.Version, n.Collection, n.ID, author.Past.Space)
+		present, _ := t.Get(author.Version, n.Collection, n.ID, author.Space)
+		if !wrong.note("", shown, corrected, present) {
 			return true
 		}
 	}
@@ -32,29 +34,38 @@ type valueAtPath struct {
 	raw  value.Raw
 }
 
-// note adds the values in which a former view differs from the present one. It reports false if the two differ in more than
-// plain values, as when the former lacked one, which a save would send back by leaving it out.
-func (f formerValues) note(path string, was, is any) (ok bool) {
-	switch was := was.(type) {
+// note adds the values in which a former view differs from the corrected one. It reports false if any of those has changed since,
+// or if the views differ in more than plain values, as when the former lacked one, which a save sends back by leaving it out.
+func (f formerValues) note(path string, shown, corrected, present any) (ok bool) {
+	if equal(shown, corrected) {
+		return true
+	}
+	switch shown := shown.(type) {
 	case nil:
-		return is == nil
+		return false
 	case map[string]any:
-		is, _ := is.(map[string]any)
-		keys := slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(is))
-		slices.Sort(keys)
-		return !slices.ContainsFunc(slices.Compact(keys), func(key string) bool { return !f.note(path+"."+key, was[key], is[key]) })
+		corrected, _ := corrected.(map[string]any)
+		present, _ := present.(map[string]any)
+		keys := map[string]any{}
+		maps.Copy(keys, shown)
+		maps.Copy(keys, corrected)
+		for key := range keys {
+			if !f.note(path+"."+key, shown[key], corrected[key], present[key]) {
+				return false
+			}
+		}
+		return true
 	case []any:
-		is, _ := is.([]any)
-		ok = len(was) == len(is)
-		for i := 0; ok && i < len(was); i++ {
-			ok = f.note(path, was[i], is[i])
+		corrected, _ := corrected.([]any)
+		present, _ := present.([]any)
+		ok = len(shown) == len(corrected) && len(shown) == len(present)
+		for i := 0; ok && i < len(shown); i++ {
+			ok = f.note(path, shown[i], corrected[i], present[i])
 		}
 		return ok
 	}
-	if !equal(was, is) {
-		f[valueAtPath{path, encoded(was)}] = true
-	}
-	return true
+	f[valueAtPath{path, encoded(shown)}] = true
+	return equal(corrected, present)
 }
 
 func (f formerValues) areIn(path string, sent any) bool {

@@ -11,8 +11,7 @@ var errUnknownLenses = &lens.Error{Code: lens.Invalid, Reason: "a lens has been 
 	"so a value that it only sends back cannot be told from a change: read the record again and give that cursor, or give a base"}
 
 // lowerAsRead makes a program's ops, comparing its values with those that the lenses of its read had shown.
-// A bare position does not say which those were, and nor does a cursor of release 0.3. The edit is then refused if it has a value
-// that only a former lens had shown, and if that matters.
+// A bare position does not say which those were, and nor does a cursor of release 0.3. The edit is then refused if that matters.
 func (l *lowering) lowerAsRead(author *lens.Author, named []lens.NamedOp) (ops []lens.Op, from []int, err error) {
 	if author.Past == nil {
 		return l.t.Lower(author, named)
@@ -28,7 +27,7 @@ func (l *lowering) lowerAsRead(author *lens.Author, named []lens.NamedOp) (ops [
 		return ops, from, err
 	}
 	for former := range l.t.Replaced(l.revisionAt(cmp.Or(l.withEpoch(l.draft.Likely), author.Cursor))) {
-		if !l.t.MayRepeatFormerView(former, author.Version, named, author.Past.Space) {
+		if !l.t.MayDependOnLenses(former, author, named) {
 			continue
 		}
 		earlier := *author
