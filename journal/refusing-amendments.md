@@ -20,6 +20,19 @@ A copy has values and no history, and its original may since have been edited or
 
 If the search cannot be made, the amendment is refused too. That is so after 30 s, if a shard does not answer, and while a node of 0.3 lacks the read. `dev` forces its drafts.
 
+### A rollback does not wait
+
+At first `rollback --amend` made the search before anything else, and was refused as a whole. So a dead shard, a node of 0.3 or one entity with a value kept a broken version in use.
+It now withdraws the version first, in an entry of its own, whenever a search is needed. These are single runs, on one node with four cores, two shards and 200,000 jobs whose towns get new keys:
+
+| | Withdrawn after | Amended after |
+|---|---|---|
+| Release 0.3 | 38 ms | 43 ms |
+| The search first | 715 ms | 718 ms |
+| **The withdrawal first** | 36 ms | 746 ms |
+
+The amendment of an entity still waits for the search, which grows with a shard's records. At that rate a shard of about four million would reach the 30 s, and need `--force`.
+
 ## What remains
 
 The search and the amendment are two steps. A write between them is listed afterwards, and the command fails as it did.

@@ -32,7 +32,18 @@ That is a bare position, or a cursor that a program stored under 0.3. The log gi
 | Keep the guess for those | It keeps 125 lines, and the bug |
 | **Make the ops under each lens that it may have had, and refuse if they differ** | The edit is `invalid`, and kept. It takes a position, so even a bare position that is read afterwards is no longer in doubt |
 
-The cost is a needless refusal of a whole list that was read after the amendment, with such a cursor, in a space that has had no edit since.
+By itself that refused most saves of a whole list that was read after the amendment, with such a cursor, in a space that had no edit between the two. Release 0.3 applies those rightly.
+So the ops are compared only if the edit has a value that a former lens alone had shown, or if such a value has been written since the cursor.
+We played 300 random saves of a list and 300 of an array, each with a full cursor and with one of 0.3. Their figures came from five that often coincide, and a third met a colleague's write.
+
+| Refuse if the ops differ | Refused, of the 341 that were read after the amendment | Applied with other values than a full cursor gives |
+|---|---|---|
+| Always | 256 | 0 |
+| Only with a value of the wrong lens | 55 | 3. Each had typed the corrected figure over a colleague's, and lost it |
+| **Also after a write to such a value** | 108 | 0 |
+
+Another 1,400 saves had four that differed. In each, a list's only item had been given another name and exactly the corrected figure, or had been replaced by such an item.
+It was taken for the same item, and kept its hidden value, as it would have after a read through the right lens.
 
 ### A reader of changes
 

@@ -23,3 +23,34 @@ A stored digest of every edit would tell them apart, at a row for each edit wher
 
 So the edit is rejected and stays on the device, and it has counted once. No client retries it unasked. Its reason, which apps show beside their button, now says that a retry may count twice, and so do both clients' comments on `retry`.
 The test plays a sum to the end: 15 after the rejection, and 20 after a retry.
+
+## A second reading
+
+**Played on 0.3 and on 0.4.**
+
+- Sums across `amend` and `rollback --amend`, with late devices, new figures and increments. The two commands now end alike. A sum that 0.3 had already left wrong stays so after the upgrade, and the changelog says to check those.
+- Saves of an array with each kind of cursor, read before and after an amendment, also across a move and a restore, and a save of an entity.
+- The time that a rollback takes with 200,000 records.
+
+**Played on 0.4, or beside 0.3.**
+
+- A cluster with one node of 0.4 and two of 0.3, and 48 saves that were read and written through either. None wrote a wrong figure. Those that had been read before the amendment and lost their revision at a node of 0.3 were applied rightly, or refused and kept.
+- A former space's history after a late edit, a cut-off, a second move, a restore, a quarantine, and the erasure of the job, of a child and of a field. It never had a value that the space's own log lacked, nor named a space beyond the next. Tokens for other spaces were refused.
+
+**Found and mended.** Each has a test that failed first.
+
+| Bug | Now |
+|---|---|
+| A refused amendment also stopped its rollback, and any search delayed it | [The version is withdrawn first](../refusing-amendments.md#a-rollback-does-not-wait) |
+| A save of an array that was read after an amendment, with a cursor of 0.3, was refused although 0.3 applies it rightly | [It is refused only if it may depend on the wrong lens](../revision-in-cursors.md#a-cursor-that-names-no-revision) |
+| A restore did not wait for the repairs of a rollback that amends, and reported success while reads could be wrong | It waits, as for an amendment: [repair_test.go](../../internal/ops/repair/repair_test.go) |
+
+**Changed tests.** We read each test that the refusal of moves had changed.
+
+- A held text and a held photo that follow their record had lost their stories. Both are back, in [held_moves_test.go](../../internal/edge/api/held_moves_test.go).
+- The lifecycle check had accepted `rule_undecided` for any job on which a rule might ever have held an edit. The edit that the refusal names must now be one to that family, and still be held. If it has just been decided, the move is asked for again and must not name it twice.
+- The judge of clashes still accepts a kept edit to the job that has since been decided. The lifecycle check covers that.
+- With a bug planted, or on 0.3, we saw these fail: the refusals of amendments, the cursors of each kind and release, the history after an erasure and after its copy has expired, and N14's test.
+
+**N14** stays closed in the second way. We looked for a way to count the retry once, by the op's key in the record's history. That helps only while the history has outlived the log, so the warning would be needed all the same.
+A retry that somebody asks for still counts twice. The SDK's guide had promised that a retry takes effect only once, and now states the exception.
