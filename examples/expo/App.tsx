@@ -1,15 +1,17 @@
 import type { Frozen } from "@shapeshift-sync/client";
 import { ShapeshiftProvider, useDetails, usePending } from "@shapeshift-sync/react";
-import { useSpace, useStatus } from "@shapeshift-sync/react";
+import { useRecord, useSpace, useStatus } from "@shapeshift-sync/react";
 import { useSearch } from "@shapeshift-sync/react/search";
-import { Suspense, use, useState } from "react";
+import { Suspense, use, useEffect, useState } from "react";
 import { Button, FlatList, StyleSheet, Text, TextInput, View } from "react-native";
 import { opening, SPACE } from "./device";
+import { newDraft, storedDraft, storeDraft, type Draft } from "./draft";
 import type { Collections, Inspections } from "./schema";
 
 type Inspection = Frozen<Inspections>;
 
 const PAGE = 50;
+const GONE = "This inspection has been deleted or reassigned. Your text is not saved, so copy it.";
 const URGENT = { or: [{ priority: 1 }, { title: { contains: "leak" } }] };
 
 export function App() {
@@ -21,15 +23,15 @@ export function App() {
 }
 
 function Tablet() {
-  const [shown, setShown] = useState<Inspection>();
+  const [draft, setDraft] = useState(storedDraft);
   return (
     <ShapeshiftProvider db={use(opening)}>
       <View style={styles.screen}>
         <StatusLine />
-        {shown ? (
-          <Form shown={shown} close={() => setShown(undefined)} />
+        {draft ? (
+          <Form opened={draft} close={() => setDraft(undefined)} />
         ) : (
-          <List open={setShown} />
+          <List open={(record) => setDraft(newDraft(record))} />
         )}
       </View>
     </ShapeshiftProvider>
@@ -67,26 +69,34 @@ function List({ open }: { open(record: Inspection): void }) {
   );
 }
 
-/** `shown` is the record as it was when the form opened, so saving undoes no colleague's change. */
-function Form({ shown, close }: { shown: Inspection; close(): void }) {
+function Form({ opened, close }: { opened: Draft; close(): void }) {
   const { inspections } = useSpace<Collections>(SPACE);
-  const [title, setTitle] = useState(shown.title);
-  const [notes, setNotes] = useState(shown.notes);
+  const { shown } = opened;
+  const [values, setValues] = useState(opened.values);
   const [problem, setProblem] = useState("");
+  // An inspection that has gone may have been erased, so its text then stays only on the screen.
+  const isHere = !!useRecord(inspections, shown.id);
+  useEffect(() => storeDraft(isHere ? { shown, values } : undefined), [isHere, shown, values]);
+  const end = () => (storeDraft(undefined), close());
   const save = () =>
-    inspections.update(shown, { title, notes }).then(close, (error) => setProblem(error.message));
+    inspections.update(shown, values).then(end, (error) => setProblem(error.message));
   return (
     <>
-      <TextInput style={styles.row} placeholder="Title" value={title} onChangeText={setTitle} />
+      <TextInput
+        style={styles.row}
+        placeholder="Title"
+        value={values.title}
+        onChangeText={(title) => setValues({ ...values, title })}
+      />
       <TextInput
         style={styles.row}
         placeholder="Notes"
-        value={notes ?? ""}
-        onChangeText={setNotes}
+        value={values.notes ?? ""}
+        onChangeText={(notes) => setValues({ ...values, notes })}
       />
-      <Text>{problem}</Text>
+      <Text>{isHere ? problem : GONE}</Text>
       <Button title="Save" onPress={save} />
-      <Button title="Cancel" onPress={close} />
+      <Button title="Cancel" onPress={end} />
     </>
   );
 }

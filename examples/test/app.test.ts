@@ -299,10 +299,7 @@ test("a reload saves what is being typed, and an upgrade outlasts its tab", asyn
   await ana.press("Upgrade to v3");
   await ana.shows({ Street: "4 Mill Lane" });
   await page.getByLabel("Street", { exact: true }).first().fill("9 Foss Bank");
-  const isHeldUp = await page.evaluate(
-    () => !dispatchEvent(new Event("beforeunload", { cancelable: true })),
-  );
-  expect(isHeldUp).toBe(true);
+  await page.reload();
   await ben.shows({ Street: "9 Foss Bank" });
 
   await page.close();

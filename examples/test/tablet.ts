@@ -45,6 +45,8 @@ export function tablet(page: Page, name: string) {
       button(text).and(screen.locator(":disabled")).and(screen.getByTitle(reason)).waitFor(),
     setOnline: (online: boolean) => screen.getByRole("switch").setChecked(online),
     choose: (label: string, option: string) => field(label).selectOption(option),
+    /** Types, and stays in the field. */
+    begin: (label: string, text: string) => field(label).fill(text),
     async type(label: string, text: string) {
       await field(label).fill(text);
       await field(label).press("Enter");
@@ -70,7 +72,7 @@ export function tablet(page: Page, name: string) {
         PATIENCE,
       ),
     /** Waits for the outbox to hold exactly these entries of a kind, each given by part of its text. */
-    holds: (kind: "pending" | "rejected" | "conflict", ...texts: string[]) =>
+    holds: (kind: "pending" | "rejected" | "conflict" | "unsaved", ...texts: string[]) =>
       expect
         .poll(() => screen.locator(`.${kind}`).allTextContents(), PATIENCE)
         .toEqual(texts.map((text) => expect.stringContaining(text))),

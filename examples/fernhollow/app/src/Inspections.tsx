@@ -28,7 +28,8 @@ export function Inspections(props: Selection & { Form: ComponentType<{ id: strin
             <Text
               label="Title"
               value={current.title}
-              save={(title) => inspections.update(current, { title })}
+              shown={current}
+              toValues={(title) => ({ title })}
             />
           </div>
           <Form id={selected} />

@@ -11,6 +11,7 @@ import {
 } from "@shapeshift-sync/react";
 import { Check, CircleX, Clock } from "lucide-react";
 import { Clash } from "./Clash";
+import { UnsavedTexts } from "./Unsaved";
 import { describe } from "./words";
 
 export function Outbox() {
@@ -18,6 +19,7 @@ export function Outbox() {
   const setAside = useSetAside();
   return (
     <ul className="outbox" aria-label="Outbox">
+      <UnsavedTexts />
       {rejected.map((edit) => (
         <Rejection key={edit.key} edit={edit} />
       ))}

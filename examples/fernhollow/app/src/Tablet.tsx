@@ -6,6 +6,7 @@ import { BUILDS, type Version } from "./builds";
 import type { Cluster } from "./cluster";
 import { CrewContext, crewName } from "./crew";
 import { useDevice } from "./device";
+import { DraftsContext } from "./drafts";
 import { Inspections, type Selection } from "./Inspections";
 import { Outbox } from "./Outbox";
 
@@ -33,7 +34,7 @@ type Props = Selection & { cluster: Cluster; name: string; version: Version };
 
 export function Tablet({ cluster, name, version: firstVersion, ...selection }: Props) {
   const device = useDevice(cluster, name, firstVersion);
-  const { db, version, install, online, setOnline, person, signIn, signOut } = device;
+  const { db, drafts, version, install, online, setOnline, person, signIn, signOut } = device;
   const { Form, next } = BUILDS[version];
   const [chosen, choose] = useState("");
   const space = person?.crews.find((crew) => crew === chosen) ?? person?.crews[0];
@@ -49,7 +50,7 @@ export function Tablet({ cluster, name, version: firstVersion, ...selection }: P
           </button>
         </div>
       )}
-      {db && person && space && (
+      {db && drafts && person && space && (
         <ShapeshiftProvider db={db}>
           <header>
             <span className="avatar">v{version}</span>
@@ -82,11 +83,13 @@ export function Tablet({ cluster, name, version: firstVersion, ...selection }: P
               <LogOut /> Sign out
             </button>
           </div>
-          <CrewContext value={{ person, space }}>
-            <Inspections key={space} Form={Form} {...selection} />
-          </CrewContext>
-          <Advice />
-          <Outbox />
+          <DraftsContext value={drafts}>
+            <CrewContext value={{ person, space }}>
+              <Inspections key={space} Form={Form} {...selection} />
+            </CrewContext>
+            <Advice />
+            <Outbox />
+          </DraftsContext>
         </ShapeshiftProvider>
       )}
     </section>

@@ -14,13 +14,18 @@ export interface Cluster {
   operatorToken: string;
 }
 
-/** Calls the HTTP API as the operator, on the first node that answers. With a body, the call is a POST. */
-export async function call<T>(cluster: Cluster, path: string, body?: object): Promise<T> {
+/** Calls the HTTP API on the first node that answers. With a body, the call is a POST. The token is the operator's, unless another is given. */
+export async function call<T>(
+  cluster: Cluster,
+  path: string,
+  body?: object,
+  token = cluster.operatorToken,
+): Promise<T> {
   const request = {
     method: body ? "POST" : "GET",
     headers: {
       "Content-Type": "application/json",
-      Authorization: `Bearer ${cluster.operatorToken}`,
+      Authorization: `Bearer ${token}`,
     },
     body: body && JSON.stringify(body),
   };
@@ -32,4 +37,21 @@ export async function call<T>(cluster: Cluster, path: string, body?: object): Pr
     return answer;
   }
   throw new Error("No node of the cluster answers.");
+}
+
+/** Reports whether the server says that an inspection has been erased. With no answer, it does not. */
+export async function isErased(
+  cluster: Cluster,
+  token: () => Promise<string>,
+  space: string,
+  id: string,
+  version: number,
+): Promise<boolean> {
+  const path = `/v1/spaces/${space}/records/inspections/${encodeURIComponent(id)}`;
+  try {
+    await call(cluster, `${path}?version=${version}`, undefined, await token());
+    return false;
+  } catch (error) {
+    return error instanceof Error && error.message.endsWith("has been erased");
+  }
 }

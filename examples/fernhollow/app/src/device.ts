@@ -4,7 +4,8 @@ import { open, type Database } from "@shapeshift-sync/client";
 import { indexeddb } from "@shapeshift-sync/client/indexeddb";
 import { useEffect, useMemo, useState } from "react";
 import { BUILDS, type Version } from "./builds";
-import type { Cluster } from "./cluster";
+import { isErased, type Cluster } from "./cluster";
+import { Drafts } from "./drafts";
 import { Session, type Person } from "./session";
 
 /** Like useState, but it outlasts a reload of the tab, and in `localStorage` the tab itself. */
@@ -58,11 +59,23 @@ export function useDevice(cluster: Cluster, name: string, firstVersion: Version)
   useEffect(() => (online ? opened?.connect() : opened?.disconnect()), [opened, online]);
 
   const db = opened?.version === version ? opened : undefined;
+  const drafts = useMemo(() => {
+    if (!db || !person) return undefined;
+    const ask = (space: string, id: string) =>
+      isErased(cluster, session.token, space, id, db.version);
+    return new Drafts(db, store, person.sub, ask);
+  }, [cluster, db, store, session, person]);
+  useEffect(() => drafts?.recover(), [drafts]);
+
   const signIn = () => session.signIn(name.toLowerCase());
   const signOut = async () => {
-    setUnsent((await db!.signOut()).unsent);
+    const hasDrafts = (await drafts!.count()) > 0;
+    if (hasDrafts && !confirm("Some text is not saved. Sign out, and discard it?")) return;
+    const signingOut = db!.signOut();
+    drafts!.clear();
+    setUnsent((await signingOut).unsent);
     await session.signOut();
     setPerson(null);
   };
-  return { db, version, install, online, setOnline, person, unsent, signIn, signOut };
+  return { db, drafts, version, install, online, setOnline, person, unsent, signIn, signOut };
 }

@@ -37,12 +37,13 @@ function Since5({ id, children }: { id: string; children: ReactNode }) {
   const { inspections, photos } = useCrew<v5.Collections>();
   const { record, field } = useForm(inspections, id);
   const site = (part: keyof v5.Inspections["site"]) => ({
+    shown: record,
     value: record.site[part],
-    save: (value: string | null) => inspections.update(record, { site: { [part]: value } }),
+    toValues: (value: string | null) => ({ site: { [part]: value } }),
   });
-  const saveInspectors = (text: string | null) => {
+  const toInspectors = (text: string | null) => {
     const names = new Set(text?.split(",").flatMap((name) => name.trim() || []));
-    return inspections.update(record, { inspectors: names.size > 0 ? [...names] : null });
+    return { inspectors: names.size > 0 ? [...names] : null };
   };
   return (
     <>
@@ -53,7 +54,8 @@ function Since5({ id, children }: { id: string; children: ReactNode }) {
       <Text
         label="Inspectors"
         value={record.inspectors?.join(", ") ?? null}
-        save={saveInspectors}
+        shown={record}
+        toValues={toInspectors}
       />
       <Amount label="Priority" whole {...field("priority")} />
       <Amount label="Pressure" unit="kPa" {...field("pressure_kpa")} />

@@ -1,5 +1,6 @@
-import type { Collection, CollectionTypes, FormValues, Frozen } from "@shapeshift-sync/client";
+import type { Collection, CollectionTypes, Frozen } from "@shapeshift-sync/client";
 import { useRecord } from "@shapeshift-sync/react";
+import type { Shown } from "../drafts";
 
 /**
  * Returns a record, and `field(name)`, which ties an input to one of its fields. A name that the
@@ -9,9 +10,9 @@ export function useForm<T extends CollectionTypes>(collection: Collection<T>, id
   type Record = Frozen<T["record"]>;
   const record = useRecord(collection, id)!;
   const field = <K extends keyof Record>(name: K) => ({
+    shown: record as Record & Shown,
     value: record[name],
-    save: (value: Record[K] | null) =>
-      collection.update(record, { [name]: value } as FormValues<T>),
+    toValues: (value: Record[K] | null) => ({ [name]: value }),
   });
   return { record, field };
 }

@@ -1,12 +1,19 @@
-// Inputs that show a record's value, and save one edit when the user has finished with them.
+// Inputs that show a record's value. They store a draft as it is typed, and save one edit when the
+// user has finished with them, or when they go away.
 
-import { useEffect, useState } from "react";
+import { useDatabase } from "@shapeshift-sync/react";
+import { useContext, useEffect, useState } from "react";
+import { CrewContext } from "../crew";
+import { DraftsContext, type Shown, type Typing } from "../drafts";
 import { figure } from "../words";
 
 interface Props<T> {
   label: string;
+  /** The inspection that has the value. */
+  shown: Shown;
   value: T | null;
-  save(value: T | null): unknown;
+  /** Returns the fields to write for a new value. */
+  toValues(value: T | null): object;
   /** Of the form's six columns. */
   span?: number;
 }
@@ -17,37 +24,47 @@ interface TextProps extends Props<string> {
   objection?(text: string): string | undefined;
 }
 
+/** Returns the drafts, and what each draft of an input has in common. */
+function useDrafts(label: string) {
+  const [{ space }, { version }] = [useContext(CrewContext), useDatabase()];
+  return { drafts: useContext(DraftsContext), place: { space, version, label } };
+}
+
 export function Text(props: TextProps) {
-  const { label, value, save, span = 2, unit, objection } = props;
-  // What is being typed stays put, even if a change arrives meanwhile. So does `save`, which holds
-  // the record as it was shown when the typing began: overwriting that change is then a conflict.
-  const [typing, setTyping] = useState<{ text: string; save: typeof save }>();
+  const { label, shown, value, toValues, span = 2, unit, objection } = props;
+  const { drafts, place } = useDrafts(label);
+  // What is being typed stays put, even if a change arrives meanwhile. So does the record as it
+  // was shown when the typing began: overwriting that change is then a conflict.
+  const [typed, setTyped] = useState<{ text: string; was: string; shown: Shown; typing: Typing }>();
   const [error, setError] = useState<string>();
-  const finish = () => {
-    if (!typing) return;
-    const refusal = objection?.(typing.text);
-    if (!refusal && typing.text !== (value ?? "")) typing.save(typing.text || null);
-    setError(refusal);
-    setTyping(undefined);
+  const type = (text: string) => {
+    const now = { ...(typed ?? { was: value ?? "", shown, typing: drafts.begin() }), text };
+    setTyped(now);
+    const problem = objection?.(text);
+    // A figure is shown rounded, so to write back the same text could change it.
+    const change = () => (text === now.was ? {} : toValues(text || null));
+    const values = problem ? undefined : change();
+    now.typing.store({ ...place, text, shown: now.shown, values, problem });
   };
-  // A reload gives no blur. The browser asks before it leaves, since the save takes a moment.
-  useEffect(() => {
-    if (!typing) return undefined;
-    const leave = (event: Event) => {
-      event.preventDefault();
-      finish();
-    };
-    addEventListener("beforeunload", leave);
-    return () => removeEventListener("beforeunload", leave);
-  });
+  const finish = () => {
+    if (!typed) return;
+    const refusal = objection?.(typed.text);
+    if (refusal || typed.text === (value ?? "")) typed.typing.cancel();
+    else void typed.typing.finish();
+    setError(refusal);
+    setTyped(undefined);
+  };
+  // An input that goes away gets no blur.
+  const typing = typed?.typing;
+  useEffect(() => () => void typing?.finish(), [typing]);
   return (
     <label className="field" style={{ gridColumn: `span ${span}` }}>
       <span>{label}</span>
       <input
         aria-label={label}
         aria-invalid={!!error}
-        value={typing?.text ?? value ?? ""}
-        onChange={(event) => setTyping({ save, ...typing, text: event.target.value })}
+        value={typed?.text ?? value ?? ""}
+        onChange={(event) => type(event.target.value)}
         onBlur={finish}
         onKeyDown={(event) => event.key === "Enter" && event.currentTarget.blur()}
       />
@@ -72,23 +89,29 @@ function unlessWhole(text: string) {
 type AmountProps = Props<number> & { unit?: string; whole?: boolean };
 
 /** It takes text, because an input of type number reports "53-" as empty and "1,5" as 15. */
-export function Amount({ value, save, whole, ...props }: AmountProps) {
-  const saveText = (text: string | null) => save(text?.trim() ? Number(text) : null);
+export function Amount({ value, toValues, whole, ...props }: AmountProps) {
+  const parse = (text: string | null) => toValues(text?.trim() ? Number(text) : null);
   const text = value === null ? null : figure(value, props.unit);
   return (
-    <Text {...props} value={text} save={saveText} objection={whole ? unlessWhole : unlessNumber} />
+    <Text {...props} value={text} toValues={parse} objection={whole ? unlessWhole : unlessNumber} />
   );
 }
 
 export function Choice<T extends string>(props: Props<T> & { options: readonly NoInfer<T>[] }) {
-  const { label, value, save, span = 2, options } = props;
+  const { label, shown, value, toValues, span = 2, options } = props;
+  const { drafts, place } = useDrafts(label);
+  const choose = (text: string) => {
+    const typing = drafts.begin();
+    typing.store({ ...place, text, shown, values: toValues((text as T) || null) });
+    return typing.finish();
+  };
   return (
     <label className="field" style={{ gridColumn: `span ${span}` }}>
       <span>{label}</span>
       <select
         aria-label={label}
         value={value ?? ""}
-        onChange={(event) => save((event.target.value as T) || null)}
+        onChange={(event) => choose(event.target.value)}
       >
         {["", ...options].map((option) => (
           <option key={option}>{option}</option>

@@ -1,0 +1,45 @@
+// Text that was typed and could not be saved. Its user can copy it, save it later, or discard it.
+
+import { useDatabase, useQuery, useRecord, useSpace, useStatus } from "@shapeshift-sync/react";
+import { PencilOff } from "lucide-react";
+import { useContext, useEffect, useSyncExternalStore } from "react";
+import { DraftsContext, type Unsaved } from "./drafts";
+
+/** How often to ask about an inspection that has left, since no sync would bring its erasure. */
+const ASK_MS = 60_000;
+
+export function UnsavedTexts() {
+  const drafts = useContext(DraftsContext);
+  const all = useSyncExternalStore(drafts.subscribe, drafts.unsaved);
+  return all.map((draft) => <UnsavedText key={draft.key} draft={draft} />);
+}
+
+function UnsavedText({ draft }: { draft: Unsaved }) {
+  const { key, space, shown, label, text, problem } = draft;
+  const [drafts, db, status] = [useContext(DraftsContext), useDatabase(), useStatus()];
+  const { inspections } = useSpace(space);
+  const live = useRecord(inspections, shown.id);
+  const [deleted] = useQuery(inspections, { where: { id: shown.id }, deleted: true });
+  const record = live ?? deleted;
+  const shouldAsk = !record && text !== undefined && status === "synced";
+  useEffect(() => {
+    if (!shouldAsk) return undefined;
+    const ask = () => void drafts.blankIfErased(draft);
+    ask();
+    const timer = setInterval(ask, ASK_MS);
+    return () => clearInterval(timer);
+  }, [drafts, draft, shouldAsk]);
+  const maySave = live && draft.values && draft.version === db.version;
+  return (
+    <li className="unsaved">
+      <PencilOff />
+      <p>
+        {record && <cite>{String(record.title)}</cite>}
+        <b>Not saved. {problem}</b>
+        {text === undefined ? label : `${label}: ${text || "nothing"}`}
+      </p>
+      {maySave && <button onClick={() => drafts.retry(draft)}>Save it now</button>}
+      <button onClick={() => drafts.discard(key)}>Discard</button>
+    </li>
+  );
+}
