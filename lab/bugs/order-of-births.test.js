@@ -77,7 +77,7 @@ story("they keep them through a move, and through another restore", async () => 
   await assertAllRead(w, 2, "captions", "d c b a last");
 });
 
-story("a list keeps its own order while its entries make way for one that returns", async () => {
+story("a list keeps its own order while an entry that returns passes others", async () => {
   const w = await World.start([TABLES, VISITORS]);
   const change = (user, edit) => user.s.jobs.update("j", ({ visits }) => void edit(visits));
   const add = (user, who) => change(user, (visits) => visits.push({ who }));
@@ -90,7 +90,7 @@ story("a list keeps its own order while its entries make way for one that return
   const fresh = (user) => order(user).filter((who) => who !== "lost");
   await ana.sync();
   assert.deepEqual(fresh(ana), ["one", "between", "two"]);
-  // Cy has not heard that her entries have made way.
+  // Cy has not heard of the entry that has returned.
   cy.off();
   await change(cy, (visits) => visits.reverse());
   await assertAllRead(w, 2, "visitors", "lost one two between");
@@ -98,14 +98,14 @@ story("a list keeps its own order while its entries make way for one that return
   assert.deepEqual(order(ana), order(cy));
 });
 
-story("the history of a child that has made way still begins with its create", async () => {
-  const w = await World.start([TABLES, CAPTIONS]);
-  const [ana, bo] = await loseChildren(w, 2, ["b", "a"]);
-  await bo.sync();
-  const history = () => w.http("records/photos/a/history?version=2");
+story("the history of a child that has been put in its turn begins with its create", async () => {
+  const w = await World.start([TABLES]);
+  const [ana, bo] = await loseChildren(w, 1, ["b", "a"]);
+  for (const user of [bo, ana]) await user.sync();
+  const history = () => w.http("records/photos/b/history?version=1");
   const before = await history();
-  await ana.sync();
-  assert.equal((await w.get(2, "jobs", "j")).captions, "b a");
+  w.publish(2, CAPTIONS);
+  await w.until(async () => (await w.get(2, "jobs", "j")).captions === "b a");
   assert.deepEqual(await history(), before);
   assert.ok(before.complete);
 });

@@ -95,7 +95,7 @@ func (sh *shape) hasOlderItems(id string, src Source) bool {
 	now := src.Record(sh.Slot, id)
 	for _, list := range sh.lists {
 		for _, item := range src.Children(list.Slot, list.Link.Slot, id) {
-			if !now.Exists() || item != nil && item.Born < now.Born {
+			if !now.Exists() || item != nil && item.Birth() < now.Birth() {
 				return true
 			}
 		}

@@ -77,7 +77,7 @@ type Record struct {
 	// Born orders the children that a formula reads, and the entries of a list that nobody has placed. It is 0 while the record is missing.
 	// It starts as the position of the edit that created the record, times MaxOps, plus the index of the op.
 	Born uint64
-	// FirstBorn is 0 unless the leader has raised Born, to let another record come before this one. It is then what Born started as.
+	// FirstBorn is 0 unless the leader has changed Born, to put the record in its turn. It is then what Born started as.
 	FirstBorn uint64
 	// Arrived is the position at which the record last moved into its space, or 0 if it has never moved.
 	Arrived uint64

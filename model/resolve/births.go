@@ -27,17 +27,17 @@ func (c Creation) Precedes(other Creation) bool {
 	return c.by != nil && other.by != nil && c.by.Turn().Before(other.by.Turn())
 }
 
-// Raise returns a copy of a record that has a higher Born. If it is an entry that nobody has placed, it gets a cell with the position
+// WithBirth returns a copy of a record that has another Born. If it is an entry that nobody has placed, it gets a cell with the position
 // that it has had so far, since others may have been placed around that. The cell has the stamp of the log's entry that has the copy.
-func (res *Resolver) Raise(key lens.Key, r *Record, born uint64, stamp lens.Stamp) *Record {
+func (res *Resolver) WithBirth(key lens.Key, r *Record, born uint64, stamp lens.Stamp) *Record {
 	var placing lens.Effect
 	for _, slot := range res.t.Slots(key.Table) {
 		if slot.IsOrder() && r.Text(slot.ID) == "" {
 			placing.Cells = append(placing.Cells, lens.Cell{Set: lens.Set{Slot: slot.ID, Value: encode(r.Position(slot.ID))}})
 		}
 	}
-	raised := r.fork()
-	Install(raised, &lens.Step{Key: key, Effect: &placing, Stamp: stamp}, res.revision, "")
-	raised.Born, raised.FirstBorn = born, r.Birth()
-	return raised
+	changed := r.fork()
+	Install(changed, &lens.Step{Key: key, Effect: &placing, Stamp: stamp}, res.revision, "")
+	changed.Born, changed.FirstBorn = born, r.Birth()
+	return changed
 }

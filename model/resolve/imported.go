@@ -23,7 +23,7 @@ func Imported(t *lens.Translator, table schema.Slot, r *Record) (imported *lens.
 	if len(cells) == 0 && !r.wasCreatedByImport() {
 		return nil, false
 	}
-	return &lens.Record{Home: r.Home, Born: r.Born, Cells: cells}, false
+	return &lens.Record{Home: r.Home, Born: r.Born, FirstBorn: r.FirstBorn, Cells: cells}, false
 }
 
 func (r *Record) isAllImported() bool {

@@ -2,13 +2,16 @@
 //
 // Every reader, of any release, orders such records by [lens.Record.Born], which comes from the position of the create. Two things upset that.
 // A create that was held, or that returns after a restore, lands behind others that were made later. And a record that moves in may
-// have the same Born as one that is there. The leader then raises the Born of each record that must come later, and logs the record anew.
+// have the same Born as one that is there. The leader then lowers the Born of a late record, adds one to that of a tied one,
+// and logs each anew.
 //
-// Born is never lowered, and stays below that of any later create. journal/order-of-births.md has the reasons.
+// Releases 0.2 and 0.3 also date a record by Born. Too early a date can only cost them a needless conflict, but too late a one hides
+// a real one. So Born stays within the position of the create, or below it. journal/order-of-births.md has the reasons.
 package births
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -25,7 +28,7 @@ var rows = space.NewKind('b', "tables out of order") // a table -> the first pos
 // adoptedRow says that the space has had [Adopt]. It sorts before the rows of tables.
 var adoptedRow = space.Number(0)
 
-// entryBytes is about the most that one entry of the log has of raised records.
+// entryBytes is about the most that one entry of the log has of such records.
 const entryBytes = 256 << 10
 
 // Note notes that a table has gained a record at a position, which may be out of order.
@@ -92,21 +95,21 @@ func Due(r *space.Reader) (names []string) {
 	return names
 }
 
-// Order puts in order the noted tables on whose order a formula depends. It leaves a table for later if a record that it must raise
+// Order puts in order the noted tables on whose order a formula depends. It leaves a table for later if a record whose birth must change
 // is moving out, since the other space may have taken that already.
-func Order(tx *lead.Tx) (hasRaised, isDone bool) {
+func Order(tx *lead.Tx) (hasChanged, isDone bool) {
 	isDone = true
 	for _, d := range due(tx.View) {
-		raised := toRaise(inTurn(tx.View, d))
-		if slices.ContainsFunc(raised, func(s sibling) bool { return s.isFrozen }) {
+		changed := respace(inTurn(tx.View, d))
+		if slices.ContainsFunc(changed, func(s sibling) bool { return s.isFrozen }) {
 			isDone = false
 			continue
 		}
 		tx.Delete(rows, space.Number(uint64(d.table)))
-		log(tx, raised)
-		hasRaised = hasRaised || len(raised) > 0
+		log(tx, changed)
+		hasChanged = hasChanged || len(changed) > 0
 	}
-	return hasRaised, isDone
+	return hasChanged, isDone
 }
 
 // A sibling is one of a table's records. Deleted ones count, since they may be restored.
@@ -144,30 +147,44 @@ func inTurn(v *space.View, d disorder) (all []sibling) {
 	return all
 }
 
-// toRaise returns those of some records whose births do not rise in this order, each with the lowest birth that does.
-func toRaise(all []sibling) (raised []sibling) {
-	var last uint64
-	for _, s := range all {
-		if s.born <= last {
-			s.born = last + 1
-			raised = append(raised, s)
-		}
-		last = s.born
+// room is how far below its limit a birth is put when it must fall. That is half-way into the position before the record that it
+// passes, so that those which return next can follow it without moving either.
+const room = lens.MaxOps * 3 / 2
+
+// respace returns those of some records whose births must change so that all rise in this order, each with its new birth.
+// None is put beyond the position of its create, unless the log up to there has too few births for all that come before it.
+func respace(all []sibling) (changed []sibling) {
+	limits, limit := make([]uint64, len(all)), uint64(math.MaxUint64)
+	for i, s := range slices.Backward(all) {
+		limit = min(max(limit, 1), (s.createdAt+1)*lens.MaxOps) - 1
+		limits[i] = limit
 	}
-	return raised
+	var last uint64
+	for i, s := range all {
+		born := s.born
+		if born > limits[i] {
+			born = max(limits[i], room) - room
+		}
+		last = max(born, last+1)
+		if last != s.born {
+			s.born = last
+			changed = append(changed, s)
+		}
+	}
+	return changed
 }
 
 // log puts some records again, with their new births.
-func log(tx *lead.Tx, raised []sibling) {
+func log(tx *lead.Tx, changed []sibling) {
 	resolver := tx.Facts().Resolver
-	for len(raised) > 0 {
+	for len(changed) > 0 {
 		var effects []lens.Effect
 		var notes []space.Note
 		// The log skips ahead if it must, so that the next create is born after all of these.
-		position := max(tx.Head()+1, raised[len(raised)-1].born/lens.MaxOps)
-		for size := 0; len(raised) > 0 && size < entryBytes && len(effects) < lens.MaxOps; raised = raised[:len(raised)-1] {
-			s := raised[len(raised)-1]
-			record := resolver.Raise(s.key, tx.Whole(s.key), s.born, lens.Stamp{Epoch: tx.Epoch(), Position: position})
+		position := max(tx.Head()+1, changed[len(changed)-1].born/lens.MaxOps)
+		for size := 0; len(changed) > 0 && size < entryBytes && len(effects) < lens.MaxOps; changed = changed[:len(changed)-1] {
+			s := changed[len(changed)-1]
+			record := resolver.WithBirth(s.key, tx.Whole(s.key), s.born, lens.Stamp{Epoch: tx.Epoch(), Position: position})
 			ledger := resolver.Pack(s.key.Table, record)
 			put := lens.Effect{Kind: lens.Put, Op: len(effects), Record: lens.Address{Key: s.key}, Whole: &record.Record}
 			effects, notes = append(effects, put), append(notes, space.Note{Op: put.Op, Text: ledger})

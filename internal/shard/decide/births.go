@@ -30,8 +30,8 @@ type Ordering struct{ hasUnblocked, isUnfinished bool }
 
 // OrderBirths puts a space's records in order. A formula may then give the figure, or pass the rule, for which an edit was held.
 func OrderBirths(tx *lead.Tx) Ordering {
-	hasRaised, isDone := births.Order(tx)
-	return Ordering{hasUnblocked: hasRaised && wake(tx, resolve.AnyReturn), isUnfinished: !isDone}
+	hasChanged, isDone := births.Order(tx)
+	return Ordering{hasUnblocked: hasChanged && wake(tx, resolve.AnyReturn), isUnfinished: !isDone}
 }
 
 // Welcome follows the arrival of some records in a transaction's space. It ends any tie of births, and makes the edits due that await them.

@@ -49,11 +49,11 @@ func TestATieOfBirthsIsEnded(t *testing.T) {
 	}
 }
 
-// A birth is raised only if a formula needs that, and every node keeps it.
-func TestARecordMakesWayForOneThatReturns(t *testing.T) {
+// A birth is changed only if a formula needs that, and every node keeps it.
+func TestARecordThatReturnsTakesItsTurn(t *testing.T) {
 	for _, c := range []struct {
 		formula            string
-		isGateOpen, raises bool
+		isGateOpen, passes bool
 	}{
 		{"photos.url.last()", true, true},
 		{"photos.url.last()", false, false},
@@ -72,8 +72,9 @@ func TestARecordMakesWayForOneThatReturns(t *testing.T) {
 			r.View(crew, func(v *space.View) {
 				table := lost.Ops[0].Table
 				fresh := v.Record(table, "fresh")
-				r.expect(fresh.Born > v.Record(table, "lost").Born, c.raises)
-				r.expect(fresh.CreatedAt(), created)
+				r.expect(fresh.Born > v.Record(table, "lost").Born, c.passes)
+				r.expect(fresh.Born/lens.MaxOps, created) // by which the SDKs of 0.2 and 0.3 date it
+				r.expect(v.Record(table, "lost").CreatedAt(), created+1)
 			})
 		})
 	}

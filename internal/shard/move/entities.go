@@ -35,7 +35,7 @@ func entitiesOf(v *space.View, travellers []Traveller) (puts []lens.Effect) {
 		}
 		isKnown[key] = true
 		if r := v.Record(key.Table, key.ID); r.IsLive() {
-			puts = append(puts, lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &lens.Record{Born: r.Born, Cells: r.Cells}})
+			puts = append(puts, lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &lens.Record{Born: r.Born, FirstBorn: r.FirstBorn, Cells: r.Cells}})
 		}
 	}
 	follow := func(from lens.Key, r *lens.Record) {

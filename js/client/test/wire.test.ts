@@ -338,7 +338,7 @@ test.each([false, true])("a record goes back to the same bytes (lazy: %s)", (laz
   expect(encodeRecord(decodeRecord(body, lazy))).toEqual(body);
 });
 
-test("a record whose birth has been raised is still dated by its create", () => {
+test("a record whose birth has been changed is still dated by its create", () => {
   const body = bytes("raised record body");
   const raised = decodeRecord(body);
   expect([raised.born, createdAt(raised)]).toEqual([9 * MAX_OPS + 1, 7]);

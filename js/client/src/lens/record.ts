@@ -66,7 +66,7 @@ export interface StoredRecord {
   home: string;
   /** It orders records, and starts as the position of the create times MAX_OPS, plus that op's index. It is 0 while the record is missing. */
   born: number;
-  /** What `born` started as, if the server has raised that to let another record come first. Otherwise it is 0. */
+  /** What `born` started as, if the server has changed that to put the record in its turn. Otherwise it is 0. */
   firstBorn: number;
   /** The position at which it last moved into its space, or 0. */
   arrived: number;
