@@ -17,7 +17,7 @@ A file that changed a job's title, and still said `open`, reopened the job with 
 
 The table is reasoned, and only the last row was built. The history over HTTP also scans the log once for each record. A hidden field would double what devices download.
 
-Every release has named its runs `import-` and something random, and the ledger has each op as it was written. So the base is the record that those ops alone would leave, and the ordinary lenses show it at any version.
+Every release has named its runs `import-` and twelve random digits of base 32, and the ledger has each op as it was written. So the base is the record that those ops alone would leave, and the ordinary lenses show it at any version.
 It costs no bytes until an op expires, and then only if somebody has overwritten an import's value, or that was merged. The kept writes are the cells of an entry of a kind that 0.3 already carries, moves and erases, so no format changes.
 
 We first planned to let the base expire. An unknown base cannot satisfy both demands: to write is a conflict from an unchanged file, and to leave the value drops the file's changes for good.
@@ -30,14 +30,34 @@ A record that only imports have written takes the old path. For any other, the r
 - **A change that the record already has is written too.** Otherwise the base stays `open` after the office has caught up with `closed`, and a later `open` looks unchanged.
 - **All runs are one author to the shard,** if the op has no cursor. We had expected bases to suffice. But a parent, an undelete and a plain entry of a list have none, and the law showed conflicts between two imports in most of its seeds.
 - **An import's base speaks only for itself.** For other writers, a base that equals what their version shows has seen what lies behind that. A test with a status that the old version reads as `true` showed an overwrite with no conflict.
-- **Arrays are merged by the import.** We wrongly thought that the shard merges every array by its items. By default an array is one value, so the first attempt took away the parts that technicians had added. The import now lays its changes on the stored array, and the ledger lays only those on the base.
+- **Arrays are merged by the import.** We wrongly thought that the shard merges every array by its items. By default an array is one value, so the first attempt took away the parts that technicians had added. The import now lays its changes on the stored array, and [then says what its row has](#what-a-row-only-repeats).
 - **A sum is set, and not added to.** With a base, a file that had caught up from 10 to 7 would give 4.
 - **A change to something deleted is a bad row.** To restore it would undo the delete, and to write it out of sight would tell nobody.
+
+## What a row only repeats
+
+The base of a list or an array at first learned only of the changes that an import had really made. If a technician added or removed an item and the file then caught up, the base stayed behind.
+So the unchanged file brought back what she next removed, and removed what she next added or restored, with no conflict.
+
+| Option for an array | |
+|---|---|
+| A write whose base lacks the item | The item gets a new hidden id, so an offline edit to it misses |
+| A write whose base has only the item's label | The ledger cannot tell the label from the fields that only she has written, and an item may have no other field |
+| **A second write, whose value and base are both the row's array** | It changes nothing, and the ledger takes it whole as the base. It costs the array's bytes twice more in the log, only if the row has changed that array in a record that others have written to |
+
+The first two were reasoned. Any other writer's write that equals its base is still dropped.
+
+An entry of a list is a record, so the import writes it again, or deletes it again, by its id. A list of plain values shows no ids, so they are found in the record's history.
+Our first attempt only restated those entries, and left the rest to a write of the whole list. A random test showed that the base's order then drifts from the row's, which gave repeated writes and a refusal of an unchanged row.
+A row that places an entry now numbers them all, with those that somebody has deleted.
+
+The order of a list opens no conflict for any writer. So a row that would replace somebody's order is bad, and for one rule's sake that holds for arrays too.
 
 ## Twins in another space
 
 A row whose space has changed is bad, and its record is not moved. Crews may number their jobs alike, so the file cannot say which is meant. The search asks each other space that has records of the collection about the new ids, and listing the spaces takes a quarter of a second.
-A plain import into one named space does not search, since to load one price list into every crew's space is ordinary, and 900 such runs would make 810,000 requests.
+At first a plain import into one named space did not search, since to load one price list into every crew's space is ordinary, and 900 such runs would make 810,000 requests.
+But its twin blocks a move for good, just as an upsert's does. It now searches too. The price list needs `--twins new`, with which nothing is searched.
 
 ## Cost
 
@@ -55,7 +75,6 @@ We also had 0.3 import 2,000 rows, closed 200 jobs, and started 0.4 on that data
 
 ## What is left
 
-- An array's item that a technician added, and that a row then only repeats, gets no base, since a write would give it a new hidden id. If she changes it again, the same file overwrites that once, with a conflict. An entry of a list of plain values is added again once in the same way.
-- If both the file and a technician reorder one list, the file's order stands with no conflict.
+- An import cannot search the spaces that its token may not read, since the answer would tell of their ids. Both records are kept, and a move of one to the other's space is refused.
 - Two sources that write one field share one base, so each counts the other's value as its own.
 - A row is not compared while a node of release 0.3 runs, since that node cannot read a base. The upsert stops, and says so.

@@ -185,7 +185,7 @@ func TestASinkAndAQueryWorkThroughPgBouncerAndLeaveNothingBehind(t *testing.T) {
 	s.run(append(sink, "--once")...)
 	must.Do(t, agree())
 	for range 2 {
-		s.run("import", "--from", pooled, "--query", "SELECT id, notes FROM jobs", "--version", "1", "--collection", "jobs", "--space", "north:b")
+		s.run("import", "--from", pooled, "--query", "SELECT id, notes FROM jobs", "--version", "1", "--collection", "jobs", "--space", "north:b", "--twins", "new")
 	}
 
 	for range 2 { // an open transaction on each of the pool's connections

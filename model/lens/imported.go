@@ -6,11 +6,20 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// ImportPrefix begins the name under which each run of an import writes.
-const ImportPrefix = "import-"
+// In every release, each run of an import has written under the name ImportPrefix, followed by ImportDigits random digits of base 32.
+const (
+	ImportPrefix = "import-"
+	ImportDigits = 12
+)
+
+// IsImport reports whether a writer is a run of an import. A program may well have a name that only begins like one.
+func IsImport(writer string) bool {
+	run, hasPrefix := strings.CutPrefix(writer, ImportPrefix)
+	return hasPrefix && len(run) == ImportDigits && strings.Trim(run, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
+}
 
 // IsImport reports whether the op is an import's.
-func (s *Stamp) IsImport() bool { return strings.HasPrefix(s.Author, ImportPrefix) }
+func (s *Stamp) IsImport() bool { return IsImport(s.Author) }
 
 // Contents is [Translator.Document] for a record that the version need not show. It returns nil only if the record is missing.
 func (t *Translator) Contents(version uint32, table schema.Slot, id string, r *Record, src Source) map[string]any {

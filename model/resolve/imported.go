@@ -99,7 +99,9 @@ func (e *entry) ownCells(t *lens.Translator, own, logged []lens.Cell) (added []l
 		return added
 	}
 	for _, w := range e.op.Writes {
-		if s := t.Slot(w.Slot); s != nil && w.Base != "" && items.IsCut(s.Def.Type) { // the write also has what others had put in the items
+		// A change to an array also has what others had put in the items. A write that changes nothing has just what its row has.
+		isChange := w.Base != "" && w.Base.Apply(w.Value) != w.Value
+		if s := t.Slot(w.Slot); s != nil && isChange && items.IsCut(s.Def.Type) {
 			lay(s, w.Base.Apply(w.Value).Decode(), w.Value.Decode())
 		} else {
 			added = append(added, lens.Cell{Stamp: e.stamp, Set: w.Set, Fill: w.Fill && !w.Retyped})

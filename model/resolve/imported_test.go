@@ -2,6 +2,7 @@ package resolve_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -20,7 +21,7 @@ func TestWhatImportsWroteOutlastsTheHistoryButNoErasure(t *testing.T) {
 				importer = step.Author
 			}
 			if step.Author != "" && step.Author == importer {
-				step.Author = lens.ImportPrefix + step.Author
+				step.Author = lens.ImportPrefix + strings.Repeat("A", lens.ImportDigits)
 			}
 			must.Get(player.Do(step))
 		}

@@ -41,6 +41,6 @@ func TestAnArraysItemThatHasLeftIsNotImportedAgain(t *testing.T) {
 
 		far.edit(lens.NamedOp{Op: "create", ID: "c"})
 		far.succeed("a.csv", header+"namesake,c,theirs\n", "1 record imported", flags...)
-		d.succeed("a.csv", header+"namesake,b,ours\n", "1 record imported", flags...)
+		d.succeed("a.csv", header+"namesake,b,ours\n", "1 record imported", append(flags, "--twins=new")...)
 	})
 }

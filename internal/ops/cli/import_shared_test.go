@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +23,7 @@ import (
 // These tests are of upserts to records that people work on too.
 
 func (d importDesk) cursor() model.Cursor {
-	_, at, err := d.client.Records(d.Context(), d.space, d.collection, 1, "")
+	_, at, err := d.client.Records(d.Context(), d.space, "parts", 1, "")
 	must.Do(d, err)
 	return at.Cursor
 }
@@ -30,7 +31,7 @@ func (d importDesk) cursor() model.Cursor {
 // writeAs applies an edit of somebody who has seen everything.
 func (d importDesk) writeAs(writer string, version uint32, op lens.NamedOp) {
 	d.Helper()
-	edits := model.Edits{Version: version, Writer: writer + rand.Text(), Edits: []model.Edit{{Seq: 1, Seen: d.cursor(), Ops: []lens.NamedOp{op}}}}
+	edits := model.Edits{Version: version, Writer: writer + rand.Text()[:12], Edits: []model.Edit{{Seq: 1, Seen: d.cursor(), Ops: []lens.NamedOp{op}}}}
 	if verdict := must.Get(d.client.Submit(d.Context(), d.space, edits))[0]; verdict.Status != model.Applied {
 		d.Fatal(verdict.Reason)
 	}
@@ -51,7 +52,12 @@ func (d importDesk) upsert(file string, conflicts int, flags ...string) {
 	}
 	before := d.cursor()
 	d.succeed(name, file, " 0 bad", flags...)
-	opened := must.Get(d.client.Conflicts(d.Context(), d.space, 1, before.Position)).Conflicts
+	version := uint32(1) // a version lists no conflict in a list that it lacks
+	if slices.Contains(flags, "--version=2") {
+		version = 2
+	}
+	opened := must.Get(d.client.Conflicts(d.Context(), d.space, version, 0)).Conflicts
+	opened = slices.DeleteFunc(opened, func(c model.Conflict) bool { return max(c.Lost.Position, c.Won.Position) <= before.Position })
 	for _, conflict := range opened {
 		if !strings.HasPrefix(conflict.Lost.Author, "ana") {
 			d.Errorf("%q gave a conflict that %s has lost", file, conflict.Lost.Author)
@@ -99,6 +105,24 @@ func TestAnUpsertOfARecordThatNoImportHasWrittenIsAConflict(t *testing.T) {
 		d.work(1, "j", map[string]any{"litres": 3})
 		d.upsert(file, 0)
 		d.holds("{hours:2,litres:3,notes:Mine,title:Valve}")
+	})
+}
+
+func TestAProgramWhoseNameBeginsLikeAnImportsIsAnyOtherWriter(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		write := func(writer, status string) {
+			op := lens.NamedOp{Op: "update", Collection: "parts", ID: "j", Set: map[string]any{"status": status}}
+			must.Get(d.client.Submit(d.Context(), d.space, model.Edits{Version: 1, Writer: writer, Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}))
+		}
+		d.upsert("id,status\nj,open\n", 0)
+		write("import-from-billing", "done")
+		d.upsert("id,status\nj,open\n", 0)
+		d.holds("{status:done}")
+		before := d.cursor()
+		write("import-from-stores", "none")
+		if opened := must.Get(d.client.Conflicts(d.Context(), d.space, 1, before.Position)).Conflicts; len(opened) != 1 {
+			d.Errorf("one program overwrote another, with the conflicts %+v", opened)
+		}
 	})
 }
 
@@ -267,6 +291,7 @@ func TestARowThatChangesItsSpaceMakesNoTwin(t *testing.T) {
 		b.space = "north:b"
 		b.refuse("a.csv", "id,crew,title\nj,b,Valve\n", `north:a has a record with the id "j"`, byCrew)
 		b.refuse("a.csv", "id,title\nj,Valve\n", `north:a has a record with the id "j"`, "--upsert")
+		b.refuse("a.csv", "id,title\nj,Valve\n", `north:a has a record with the id "j"`)
 		must.Get(d.client.Move(d.Context(), d.space, "parts", "j", 1, b.space))
 		b.succeed("a.csv", "id,crew,title\nj,b,Valve\n", "1 already there", byCrew, "--upsert")
 		d.succeed("a.csv", "id,crew,title\nj,c,Pump\nj,b,Valve\n", "1 record imported, 1 already there", byCrew)
@@ -295,6 +320,22 @@ func TestANullIsStoredOrReported(t *testing.T) {
 				d.Errorf("got %v", record)
 			}
 		}
+	})
+}
+
+func TestANullIsBadOnlyIfItWouldBeWritten(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		const file = `{"id":"k","title":"K","stock":null,"steps":[{"id":"1","done":null}]}`
+		d.succeed("a.ndjson", file, "1 record imported", "--null-is-default") // as release 0.3 stored it
+		d.succeed("a.ndjson", file, "stock of kits cannot be null")
+		d.succeed("a.ndjson", strings.Replace(file, "K", "L", 1), "1 updated", "--upsert")
+		d.work(1, "k", map[string]any{"stock": 7})
+		d.upsert(strings.Replace(file, "K", "M", 1), 0)
+		d.holds("{site:{city:null,street:null},steps:[{done:false,id:1,label:null}],stock:7,title:M}")
+		d.refuse("a.ndjson", `{"id":"k","steps":[{"id":"1"},{"id":"2","done":null}]}`, "done of kits.steps cannot be null", "--upsert")
+		d.upsert(`{"id":"k","stock":7}`, 0)
+		d.refuse("a.ndjson", file, "stock of kits cannot be null", "--upsert")
 	})
 }
 

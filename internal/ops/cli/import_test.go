@@ -139,7 +139,7 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 			{"title,notes\nnotes,title\n", "--keep-totals", "{notes:title,title:notes}"},
 			{"title,hours\nTotal,2\n", "--keep-totals", "{hours:2,title:Total}"},
 		} {
-			d.space = fmt.Sprint("read:", i)
+			d.space = fmt.Sprint("read", i, ":a")
 			if d.succeed("parts.csv", c.file, " 0 bad", strings.Fields(c.flags)...); d.records() != c.want {
 				d.Errorf("%q gave %s, want %s", c.file, d.records(), c.want)
 			}

@@ -137,7 +137,7 @@ func TestAnUpsertDoesNotGuessAtAnItemThatSomebodyHasWorkedOn(t *testing.T) {
 			return `{"id":"p","uses":[{"name":"Seal","unit":"each"},{"name":"Bolt","unit":"each"},{` + item + `}]}`
 		}
 		for i, work := range []string{`"note":"leaks"`, `"secret":"leaks"`, `"photos":[{"url":"a.jpg"}]`} {
-			d.space = fmt.Sprint("work:", i)
+			d.space = fmt.Sprint("work", i, ":a")
 			d.succeed("a.ndjson", row(`"name":"Pipe","unit":"m","count":1`), "1 record imported", "--version=2")
 			d.succeed("a.ndjson", row(`"name":"Hose","unit":"m","count":1`), "1 updated", "--version=2", "--upsert")
 			d.succeed("a.ndjson", row(`"name":"Hose",`+work), "1 updated", "--version=3", "--upsert")

@@ -17,29 +17,29 @@ type rebased struct {
 	// claimed is the stored value, but with the base wherever the changes replace what others have written.
 	// As the base of the write, it makes that a conflict.
 	claimed any
-	// agreed is the stored value, but with the base wherever others have made the same change.
-	agreed any
+	// losesOrder says that the changes replace an order that somebody else has given to some items.
+	losesOrder bool
 }
 
 // rebase makes the changes from base to wanted in a stored value.
 func (o overlay) rebase(t schema.Type, base, wanted, stored any) rebased {
 	switch {
 	case same(t, base, wanted):
-		return rebased{stored, stored, stored}
+		return rebased{value: stored, claimed: stored}
 	case same(t, base, stored):
-		return rebased{wanted, stored, stored}
+		return rebased{value: wanted, claimed: stored}
 	case items.IsList(t):
 		return o.rebaseItems(t, base, wanted, stored)
 	case items.IsCut(t) && wanted != nil && stored != nil:
 		return o.rebaseMembers(t, base, wanted, stored)
 	case same(t, wanted, stored):
-		return rebased{stored, stored, base}
+		return rebased{value: stored, claimed: stored}
 	}
-	return rebased{wanted, base, stored}
+	return rebased{value: wanted, claimed: base}
 }
 
 func (o overlay) rebaseMembers(t schema.Type, base, wanted, stored any) rebased {
-	value, claimed, agreed := maps.Clone(membersOf(stored)), maps.Clone(membersOf(stored)), maps.Clone(membersOf(stored))
+	value, claimed, isLost := maps.Clone(membersOf(stored)), maps.Clone(membersOf(stored)), false
 	put := func(members map[string]any, name string, v any) {
 		if members[name] = v; v == nil {
 			delete(members, name)
@@ -53,9 +53,9 @@ func (o overlay) rebaseMembers(t schema.Type, base, wanted, stored any) rebased 
 		member := inner.rebase(items.TypeAt(t, name), membersOf(base)[name], membersOf(wanted)[name], membersOf(stored)[name])
 		put(value, name, member.value)
 		put(claimed, name, member.claimed)
-		put(agreed, name, member.agreed)
+		isLost = isLost || member.losesOrder
 	}
-	return rebased{value, claimed, agreed}
+	return rebased{value, claimed, isLost}
 }
 
 func (o overlay) rebaseItems(t schema.Type, base, wanted, stored any) rebased {
@@ -67,14 +67,14 @@ func (o overlay) rebaseItems(t schema.Type, base, wanted, stored any) rebased {
 	inStored := o.findInStored(t, want, have, inBase, baseInStored)
 
 	// value has the stored items, and then those that are added. listed has the source's, as indexes of that.
-	value, claimed, agreed := slices.Clone(have), slices.Clone(have), slices.Clone(have)
+	value, claimed, isLost := slices.Clone(have), slices.Clone(have), false
 	var listed []int
 	for i, item := range want {
 		at := inStored[i]
 		switch {
 		case at >= 0 && inBase[i] >= 0:
 			merged := o.rebaseMembers(*t.Of, was[inBase[i]], item, have[at])
-			value[at], claimed[at], agreed[at] = merged.value, merged.claimed, merged.agreed
+			value[at], claimed[at], isLost = merged.value, merged.claimed, isLost || merged.losesOrder
 		case at >= 0: // somebody else has added it, so it has no base
 			value[at] = o.value(*t.Of, have[at], item)
 			claimed[at] = without(have[at], items.Differing(*t.Of, have[at], value[at]))
@@ -95,18 +95,18 @@ func (o overlay) rebaseItems(t schema.Type, base, wanted, stored any) rebased {
 			staying = append(staying, at)
 		}
 	}
-	order := interleave(listed, staying)
-	if slices.IsSorted(slices.DeleteFunc(slices.Clone(inBase), func(at int) bool { return at < 0 })) {
-		order = interleave(staying, listed)
+	order := interleave(staying, listed)
+	if isReordered := !slices.Equal(among(baseInStored, listed), among(listed, baseInStored)); isReordered {
+		order, isLost = interleave(listed, staying), isLost || losesOrder(baseInStored, listed, staying)
 	}
 	if len(order) == 0 && wanted == nil {
-		return rebased{nil, orNull(claimed, stored), orNull(agreed, stored)}
+		return rebased{claimed: orNull(claimed, stored)}
 	}
 	ordered := make([]any, len(order))
 	for i, at := range order {
 		ordered[i] = value[at]
 	}
-	return rebased{ordered, orNull(claimed, stored), orNull(agreed, stored)}
+	return rebased{ordered, orNull(claimed, stored), isLost}
 }
 
 // findInStored returns which stored item each of a source's is, or a negative number. One that is new to the source may be one

@@ -16,7 +16,7 @@ import (
 
 // This file asks a record's history what the record itself does not show.
 
-func isByImport(event *model.Event) bool { return strings.HasPrefix(event.Author, lens.ImportPrefix) }
+func isByImport(event *model.Event) bool { return lens.IsImport(event.Author) }
 
 // judgeAbsence decides on a row whose id is taken by a record that the collection does not show. Whoever has deleted, moved or
 // erased that, or made it leave the collection, meant it to be gone. Otherwise the row is bad, unless the record has its values.
@@ -87,6 +87,13 @@ func (r *run) hasMore(ctx context.Context, space string, stored recordID, item *
 
 // allItems returns, by id, the items that a parent has in a list, of which the version may show only one.
 func (r *run) allItems(ctx context.Context, space string, parent recordID, list *schema.Table) (map[string]model.Document, error) {
+	all, err := r.itemsEver(ctx, space, parent, list)
+	maps.DeleteFunc(all, func(_ string, item model.Document) bool { return item == nil })
+	return all, err
+}
+
+// itemsEver is allItems with nil for each item that has been deleted.
+func (r *run) itemsEver(ctx context.Context, space string, parent recordID, list *schema.Table) (map[string]model.Document, error) {
 	all := map[string]model.Document{}
 	err := r.eachEvent(ctx, space, parent, func(event *model.Event) {
 		if table := r.tableOf(event); table != nil && table.Slot == list.Slot {
@@ -98,7 +105,6 @@ func (r *run) allItems(ctx context.Context, space string, parent recordID, list 
 			all[id], _, err = r.Client.Record(ctx, space, list.Name, id, r.Version)
 		}
 	}
-	maps.DeleteFunc(all, func(_ string, item model.Document) bool { return item == nil })
 	return all, err
 }
 

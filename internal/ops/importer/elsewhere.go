@@ -76,7 +76,7 @@ func (r *run) lookUpEverywhere(ctx context.Context, rows []*item) error {
 }
 
 // findNeighbours returns the spaces in which the source may have had a row before: those that its rows could name, or else those of the
-// group of an upsert's one space. It leaves out those that have no record of the collection, or that the token may not read.
+// group of its one space. It leaves out those that have no record of the collection, or that the token may not read.
 func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
 	pattern := r.Space
 	if group, _, _ := strings.Cut(r.Space, ":"); !placeholder.MatchString(pattern) {
@@ -110,10 +110,9 @@ func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
 
 // findNamesakes gives each new row the other spaces that show a record with its id.
 func (r *run) findNamesakes(ctx context.Context, rows []*item) error {
-	mayHaveMoved := r.Twins != NewRecord && (r.Upsert || placeholder.MatchString(r.Space))
 	byID := map[string][]*item{}
 	for _, it := range rows {
-		if mayHaveMoved && it.err == nil && !it.exists && !it.hasMadeID() {
+		if r.Twins != NewRecord && it.err == nil && !it.exists && !it.hasMadeID() {
 			byID[it.row.id] = append(byID[it.row.id], it)
 		}
 	}

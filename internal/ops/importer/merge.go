@@ -6,7 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -23,8 +26,10 @@ type merger struct {
 type change struct {
 	// bases has, by path, what a value replaces. One that has none replaces whatever is stored, as a conflict.
 	bases map[string]any
-	// rebased has the values with items, as they are to be. agreed has the bases with which to restate them first.
-	rebased, agreed map[string]any
+	// rebased has the values with items as they are to be, and arrays has them as the source alone would leave them.
+	rebased, arrays map[string]any
+	// entries has the ops for the plain lists that are written entry by entry.
+	entries map[string][]lens.NamedOp
 	// restated has the paths to write even if they are stored already, so that the next import has them as its base.
 	restated map[string]bool
 	// isOrdered has the lists whose order is to be written, and isPlaced says that of the item's parent.
@@ -50,10 +55,10 @@ func (p *plan) merge() {
 // node merges a record or an item. Its base is nil if no import has written it, and stored is nil if it is new or yet to be brought.
 func (m merger) node(given, base, stored *node) *node {
 	merged := given.newNode(given.id)
-	merged.nulls = given.nulls
+	merged.nulls, merged.defaulted = given.nulls, given.defaulted
 	merged.change = change{
-		bases: map[string]any{}, rebased: map[string]any{}, agreed: map[string]any{},
-		restated: map[string]bool{}, isOrdered: map[string]bool{},
+		bases: map[string]any{}, rebased: map[string]any{}, arrays: map[string]any{},
+		entries: map[string][]lens.NamedOp{}, restated: map[string]bool{}, isOrdered: map[string]bool{},
 	}
 	if stored == nil {
 		maps.Copy(merged.values, given.values)
@@ -76,7 +81,10 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 		was = base.values[path]
 	}
 	if f.list != nil && !showsFirst(f.list) {
-		was = f.withAgreed(was, v, have)
+		was, v = m.plainList(path, merged, stored, was, v)
+	}
+	if merged.entries[path] != nil {
+		return
 	}
 	// Where no import has written, a row's value is a change even if it is the default.
 	isUnchanged := f.has(was, v) && (base != nil || v == nil || isStored || f.list != nil)
@@ -107,9 +115,10 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 func (m merger) array(path string, merged *node, wanted, base, stored any) {
 	f := merged.fields[path]
 	result := f.overlay(nil).rebase(f.Type, base, wanted, stored)
-	if !same(f.Type, result.agreed, stored) {
-		merged.agreed[path], merged.restated[path] = result.agreed, true
+	if result.losesOrder {
+		m.refuseOrder(path)
 	}
+	merged.arrays[path], merged.restated[path] = wanted, true
 	if !same(f.Type, result.value, stored) {
 		merged.rebased[path], merged.bases[path] = result.value, result.claimed
 		m.it.isContested = m.it.isContested || !same(f.Type, result.claimed, stored)
@@ -124,29 +133,6 @@ func (f *field) has(have, given any) bool { return same(f.Type, have, f.wanted(h
 func (m merger) movesItem(given, base *node) bool {
 	source := given.source
 	return source != nil && base != nil && given.values[source.Parent] != nil && given.values[source.Parent] != base.values[source.Parent]
-}
-
-// withAgreed returns the base of a list of plain values, after the additions and removals that both a row and the record have made.
-// Nothing can restate those, and they would otherwise be made twice.
-func (f *field) withAgreed(base, given, stored any) any {
-	was, _ := base.([]any)
-	want, _ := given.([]any)
-	have, _ := stored.([]any)
-	count := func(list []any, v any) int {
-		return len(slices.DeleteFunc(slices.Clone(list), func(other any) bool { return !same(*f.Of, other, v) }))
-	}
-	agreed := []any{}
-	for _, v := range was {
-		if count(agreed, v) < max(count(want, v), count(have, v)) {
-			agreed = append(agreed, v)
-		}
-	}
-	for i, v := range want {
-		if count(agreed, v) < min(count(want[:i+1], v), count(have, v)) {
-			agreed = slices.Insert(agreed, min(i, len(agreed)), v)
-		}
-	}
-	return agreed
 }
 
 // list merges the items of one list. Those that others have added stay, and those that others have taken away stay away.
@@ -178,12 +164,16 @@ func (m merger) list(path string, merged *node, given, imported []*node, parent 
 	for _, item := range imported {
 		if found := m.stored[item.key()]; !isListed[item.id] && found.node != nil {
 			found.base = item
+		} else if found.node == nil && !slices.Contains(ids, item.id) {
+			m.restateDelete(item.key())
 		}
 	}
 	isOthers := func(item *node) bool { return !isListed[item.id] && !isImported[item.id] }
 	m.it.isKept = m.it.isKept || slices.ContainsFunc(stored, isOthers)
 	if m.keepsOrder(listed, imported) {
 		merged.items[path] = inStoredOrder(listed, stored, isOthers)
+	} else if losesOrder(idsOf(imported), idsOf(listed), idsOf(stored)) {
+		m.refuseOrder(path)
 	} else {
 		merged.items[path], merged.isOrdered[path], merged.restated[path] = withOthers(listed, stored, isOthers), true, true
 	}
@@ -237,6 +227,18 @@ func (m merger) leaveAway(item, base *node, isInPlace bool) {
 	}
 }
 
+// restateDelete has the import delete an item that its row has dropped, if somebody else has deleted it already.
+// That changes nothing but the base, in which the item would otherwise be dropped again if she restored it.
+func (m merger) restateDelete(item recordID) {
+	deleted, err := m.Client.DeletedRecord(m.ctx, m.it.space, item.collection, item.id, m.Version)
+	if err == nil { // an edit that names only deleted records is rejected, so this one names the row's too
+		again := lens.NamedOp{Op: lens.Delete.String(), Collection: item.collection, ID: item.id, Base: deleted}
+		m.restating = append(m.restating, m.it.record.op(lens.Update), again)
+	} else if !admin.Is(err, model.NoRecord) {
+		m.failure = cmp.Or(m.failure, err)
+	}
+}
+
 // keepsOrder reports whether a row has its items in the order of its base, followed by any that are new.
 func (m merger) keepsOrder(listed, imported []*node) bool {
 	last := 0
@@ -251,6 +253,35 @@ func (m merger) keepsOrder(listed, imported []*node) bool {
 		last = at
 	}
 	return true
+}
+
+func idsOf(items []*node) []string {
+	ids := make([]string, len(items))
+	for i, item := range items {
+		ids[i] = item.id
+	}
+	return ids
+}
+
+// losesOrder reports whether somebody has reordered the members that a row and its base share with a record, and not as the row has them.
+func losesOrder[T comparable](base, row, stored []T) bool {
+	base, row, stored = among(base, row, stored), among(row, base, stored), among(stored, base, row)
+	return !slices.Equal(stored, base) && !slices.Equal(stored, row)
+}
+
+// among returns the members of a sequence that all of some others have too.
+func among[T comparable](members []T, others ...[]T) []T {
+	members = slices.Clone(members)
+	for _, other := range others {
+		has := lens.SetOf(other)
+		members = slices.DeleteFunc(members, func(member T) bool { return !has[member] })
+	}
+	return members
+}
+
+// refuseOrder makes a row bad that would replace somebody's order. No conflict can hold the order of a list.
+func (m merger) refuseOrder(path string) {
+	m.refusal = cmp.Or(m.refusal, fmt.Errorf("it changes the order of %s, which somebody has changed too: give the row and the record one order", path))
 }
 
 // inStoredOrder returns the items of a row and those of others as the record has them, and then the row's new ones.

@@ -1,9 +1,12 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 )
 
 // An empty cell leaves a field to its default or its formula. A null says that the value is not known, which neither may replace.
@@ -20,18 +23,26 @@ func (n *node) noteNull(path string) {
 	n.nulls[path] = true
 }
 
-// settleNulls refuses a row that gives a null to a field which cannot hold one, or else has each null count as an empty cell.
-func (r *run) settleNulls(row *node) error {
+// settleNulls has each null count as an empty cell if its field cannot hold one, or if the run says so.
+// It returns why a row with the former cannot be a new record.
+func (r *run) settleNulls(row *node) (unfit error) {
 	for _, n := range slices.AppendSeq([]*node{row}, row.below()) {
 		if r.NullIsDefault {
 			n.nulls = nil
 		}
 		maps.DeleteFunc(n.nulls, func(path string, _ bool) bool { return n.values[path] != nil })
 		for _, path := range slices.Sorted(maps.Keys(n.nulls)) {
-			if f := n.fields[path]; f.fallback != nil {
-				return fmt.Errorf("%s of %s cannot be null: give it a value, or give --null-is-default to store its default, %.60v", path, n.name, f.fallback)
+			if n.fields[path].fallback != nil {
+				delete(n.nulls, path)
+				n.defaulted = append(n.defaulted, path)
+				unfit = cmp.Or(unfit, n.errNull(path))
 			}
 		}
 	}
-	return nil
+	return unfit
+}
+
+func (n *node) errNull(path string) error {
+	return fmt.Errorf("%s of %s cannot be null: give it a value, or give --null-is-default to store its default, %.60s",
+		path, n.name, expr.ToJSON(n.fields[path].fallback))
 }

@@ -68,14 +68,15 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	} else if it.row.id == "" {
 		return errors.New("it has no id")
 	}
-	if err := r.settleNulls(it.row); err != nil {
-		return err
-	}
+	nullErr := r.settleNulls(it.row)
 	it.row.leaveOutEmpty(r.shape.implied...)
 	create := it.row.op(lens.Create)
 	create.Set = it.row.whole()
 	if it.ops, it.unfit = []lens.NamedOp{create}, r.check(create); it.unfit != nil && !r.Upsert {
 		return it.unfit
+	}
+	if nullErr != nil {
+		it.unfit, it.doubt = cmp.Or(it.unfit, nullErr), fmt.Sprint("records that are there already keep their values, although ", nullErr)
 	}
 	if !hasID && r.firstID != 0 {
 		it.unfit = fmt.Errorf("it has no id, although line %d has one", r.firstID)

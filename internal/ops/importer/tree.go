@@ -131,6 +131,8 @@ type node struct {
 	items  map[string][]*node // by the path of their list
 	// nulls has the paths at which nil stands for a null, where an empty cell would give a default or a formula's value.
 	nulls map[string]bool
+	// defaulted has the paths of the nulls that their fields cannot hold. A row is bad if it would write one.
+	defaulted []string
 	// change is set in a merged row, and base in a stored item that such a row does not list where imports had put it.
 	change
 	base *node

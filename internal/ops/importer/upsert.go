@@ -21,7 +21,7 @@ type plan struct {
 	it  *item
 	// listed has each item that the row names, as it is stored. That is nil for a new one.
 	listed map[recordID]*node
-	// restating are the ops that write arrays as they are stored. They come before the others.
+	// restating are the ops that repeat what others have done to a list, so that the base has it. They come before the rest.
 	ops, restating []lens.NamedOp
 	// dropped are the items that leave the record's lists.
 	dropped []*node
@@ -82,22 +82,26 @@ func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 }
 
 func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
-	f, have, given := row.fields[path], stored.values[path], row.values[path]
+	f, have := row.fields[path], stored.values[path]
 	base, hasBase := row.bases[path]
 	if !hasBase {
 		base = have
 	}
 	rebased, isRebased := row.rebased[path]
-	agreed, isAgreed := row.agreed[path]
-	if isAgreed {
+	given, isRestated := row.arrays[path]
+	if isRestated { // this follows the op that changes the array, and changes nothing
 		restating := stored.op(lens.Update)
-		restating.Set, restating.Base = map[string]any{path: have}, map[string]any{path: agreed}
-		p.restating = append(p.restating, restating)
+		restating.Set, restating.Base = map[string]any{path: given}, map[string]any{path: given}
+		p.ops = append(p.ops, restating)
+	} else if given = row.values[path]; slices.Contains(row.defaulted, path) {
+		p.refusal = cmp.Or(p.refusal, row.errNull(path))
 	}
 	switch {
 	case isRebased:
 		op.Set[path] = rebased
-	case isAgreed:
+	case isRestated:
+	case row.entries[path] != nil:
+		p.ops = append(p.ops, row.entries[path]...)
 	case given == nil && f.list != nil && showsFirst(f.list):
 		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.key(), have) {
 			p.checkDrop(f.list, stored.key())
@@ -146,7 +150,7 @@ func (p *plan) changeList(list *shape, parent recordID, given, stored []*node, i
 			op.Parent = parent.id
 		}
 		if !isInOrder {
-			op.Position = fmt.Sprintf("d%04d", i) // in a fractional index, 'd' announces four digits
+			op.Position = positionOf(i)
 		}
 		if delete(places, found[i]); found[i] == nil {
 			p.create(item, op)
@@ -229,6 +233,9 @@ func (n *node) likeness() any {
 func (p *plan) create(item *node, op lens.NamedOp) {
 	op.Op, op.Collection, op.ID, op.Set = lens.Create.String(), item.name, cmp.Or(item.id, rand.Text()), item.filled()
 	p.ops = append(p.ops, op)
+	for _, path := range item.defaulted {
+		p.refusal = cmp.Or(p.refusal, item.errNull(path))
+	}
 	for _, path := range slices.Sorted(maps.Keys(item.items)) {
 		p.changeList(item.lists[path], recordID{op.Collection, op.ID}, item.items[path], nil, false)
 	}
