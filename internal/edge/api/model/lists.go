@@ -77,6 +77,8 @@ func Lacking(known, wanted []Erasure) []Erasure {
 // Due returns what a cluster that has some erasures needs in order to repeat others: those that it lacks, and with them every file that was kept.
 func Due(done, wanted []Erasure) []Erasure {
 	due := Lacking(slices.DeleteFunc(slices.Clone(done), func(e Erasure) bool { return e.Kept }), wanted)
+	// A backup that was made during the upgrade from release 0.2 may have the line of a file without its hash.
+	due = slices.DeleteFunc(due, func(e Erasure) bool { return e.ID == "" && e.Field == "" && e.File == "" })
 	if !slices.ContainsFunc(due, func(e Erasure) bool { return !e.Kept }) {
 		return nil
 	}
