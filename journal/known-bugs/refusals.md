@@ -48,7 +48,7 @@ The test plays a sum to the end: 15 after the rejection, and 20 after a retry.
 **Changed tests.** We read each test that the refusal of moves had changed.
 
 - A held text and a held photo that follow their record had lost their stories. Both are back, in [held_moves_test.go](../../internal/edge/api/held_moves_test.go).
-- The lifecycle check had accepted `rule_undecided` for any job on which a rule might ever have held an edit. The edit that the refusal names must now be one to that family, and still be held. If it has just been decided, the move is asked for again and must not name it twice.
+- The lifecycle check had accepted `rule_undecided` for any job on which a rule might ever have held an edit. The edit that the refusal names must now be one to that family, and still be held. If it has just been decided, the move is asked for again and must not name it twice. With a bug planted that went on refusing after the release, the check failed on 8 moves.
 - The judge of clashes still accepts a kept edit to the job that has since been decided. The lifecycle check covers that.
 - With a bug planted, or on 0.3, we saw these fail: the refusals of amendments, the cursors of each kind and release, the history after an erasure and after its copy has expired, and N14's test.
 
