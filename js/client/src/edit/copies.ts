@@ -25,6 +25,7 @@ export const pathsOf = ({ fields, lists }: Shape): (readonly string[])[] =>
 /** Reports whether two records have the same at one of their paths. */
 export function isCopiedAt(shape: Shape, keys: readonly string[], ...records: unknown[]): boolean {
   const [copy, original] = records.map((each) => valueAt(each, keys));
+  if (copy === original) return true;
   const field = shape.fields.find((each) => each.keys === keys);
   if (field) return isCopyOfValue(field.def.type, copy, original);
   const list = shape.lists.find((each) => each.keys === keys);

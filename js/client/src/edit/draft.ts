@@ -119,3 +119,12 @@ export function detach(value: unknown, depth = 0): unknown {
   const present = Object.entries(value).filter(([, v]) => v !== undefined);
   return Object.fromEntries(present.map(([key, v]) => [key, detach(v, depth + 1)]));
 }
+
+/** Is `detach`, except that it shares what the SDK has given out, which is frozen. */
+export const kept = (value: unknown) => (Object.isFrozen(value) ? value : detach(value));
+
+/** Returns a form's values as they are now, without copying the lists that it has left alone. */
+export function keptForm(values: object): Plain {
+  const given = Object.entries(values).filter(([, value]) => value !== undefined);
+  return Object.fromEntries(given.map(([name, value]) => [name, kept(value)]));
+}

@@ -55,9 +55,13 @@ export function after(shape: Shape, shown: Shown, writes: readonly SlotWrite[]):
   return saved;
 }
 
-/** Puts the lists of a saved record in its fields, once every entry has been added. */
-export function withLists(shape: Shape, saved: Shown): Shown {
+/**
+ * Puts the lists of a saved record in its fields, once every entry has been added. One that the save has left alone stays the array
+ * that was shown, so the next save need not compare its entries.
+ */
+export function withLists(shape: Shape, saved: Shown, shown?: Shown): Shown {
   shape.lists.forEach((list, i) => {
+    if (saved.lists![i] === shown?.lists?.[i]) return;
     const entries = saved.lists![i].map((each) =>
       withLists(list, { ...each, fields: { ...each.fields } }),
     );
