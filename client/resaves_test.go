@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -18,7 +20,7 @@ import (
 // resavers runs each case with an empty job.
 func resavers(t *testing.T) func(name string, story func(*crew)) {
 	t.Parallel()
-	node := worldOf(t, `{create: jobs, fields: {site.gate: string, site.key: string, valves: {type: map, of: bool}, tags: {type: array, of: string, merge: set},
+	node := worldOf(t, `{create: jobs, fields: {site.gate: string, site.key: string, stock: {type: int, merge: sum}, valves: {type: map, of: bool}, tags: {type: array, of: string, merge: set},
 		due: {type: array, of: {text: string}}, steps: {type: list, of: {text: string, note: string, checks: {type: array, of: {text: string}}}}}},
 		{alter: jobs.steps, type: array}`)
 	spaces := 0
@@ -63,6 +65,17 @@ func TestASecondSaveFromOneBaseEndsAsItWasGivenOnceRetriedOrIsRefused(t *testing
 			}
 		})
 	}
+	run("one edit cannot change a list twice from one Base", func(c *crew) {
+		shown := c.job()
+		save := func(set fields) lens.NamedOp {
+			return lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: set, Base: shown}
+		}
+		steps := save(fields{"steps": checks("Red")})
+		if _, err := c.hers.Edit(steps, steps); err == nil {
+			c.Errorf("the job is %v", c.job())
+		}
+		must.Get(c.hers.Edit(steps, save(fields{"site.key": "Blue", "steps": shown["steps"]})))
+	})
 	run("another nested field is no taking back", func(c *crew) {
 		shown := c.job()
 		c.save(shown, fields{"site": fields{"gate": "Red"}, "tags": []any{"a"}})
@@ -160,6 +173,30 @@ func TestARestoredFormIsJudgedWithoutItsNote(t *testing.T) {
 				c.Errorf("%d edits are listed", len(listed))
 			}
 		})
+		later := func(c *crew, values fields) fields {
+			c.save(c.job(), values)
+			c.sync(c.ana, c.bo)
+			shown := copyOf(c.job())
+			lose(c)
+			return shown
+		}
+		run(name+": a later form adds its entry beside a colleague's equal one, and lists nothing", func(c *crew) {
+			shown := later(c, fields{"steps": checks("Red")})
+			values := fields{"steps": append(shown["steps"].([]any), checks("Blue")...)}
+			c.boWrites(jobs, "j", values)
+			c.save(shown, values)
+			if steps := c.job()["steps"].([]any); len(steps) != 3 || len(c.ana.Rejected()) > 0 {
+				c.Errorf("the steps are %v, and %d edits are listed", steps, len(c.ana.Rejected()))
+			}
+		})
+		run(name+": a later form's withdrawal counts beside a colleague's equal one", func(c *crew) {
+			shown := later(c, fields{"stock": 9})
+			c.boWrites(jobs, "j", fields{"stock": 8})
+			c.save(shown, fields{"stock": 8})
+			if stock := fmt.Sprint(c.job()["stock"]); stock != "7" {
+				c.Errorf("the stock is %s", stock)
+			}
+		})
 		run(name+": a copy that this launch has made lists nothing", func(c *crew) {
 			restore(c, fields{"due": checks("Red")})
 			shown := copyOf(c.job())
@@ -181,6 +218,43 @@ func TestAnErasureLeavesNoDigestInANote(t *testing.T) {
 		c.rewrite(func(edit fields) { forms, _ := edit["forms"].([]any); notes = append(notes, forms...) })
 		if got := fmt.Sprint(notes); got != "[map[blank:true fields:map[site.gate:map[]] id:j]]" {
 			c.Errorf("the notes are %s", got)
+		}
+	})
+}
+
+// A fillingStorage takes nothing while it is full.
+type fillingStorage struct {
+	client.Storage
+	isFull atomic.Bool
+}
+
+func (s *fillingStorage) Commit(writes map[string][]byte) error {
+	if s.isFull.Load() {
+		return syscall.ENOSPC
+	}
+	return s.Storage.Commit(writes)
+}
+
+func TestASecondSaveIsStoredWithItsListedPartOrNotAtAll(t *testing.T) {
+	resavers(t)("on a full storage", func(c *crew) {
+		storage := &fillingStorage{Storage: c.storage}
+		c.storage = storage
+		c.relaunch(1)
+		shown := copyOf(c.job())
+		c.save(shown, fields{"steps": checks("Red")})
+		c.sync(c.ana)
+		second := lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"steps": checks("Blue")}, Base: shown}
+		storage.isFull.Store(true)
+		if _, err := c.hers.Edit(second); err == nil || len(c.ana.Rejected())+len(c.ana.Pending()) > 0 {
+			c.Fatalf("the error is %v, with %d listed edits", err, len(c.ana.Rejected()))
+		}
+		storage.isFull.Store(false)
+		must.Get(c.hers.Edit(second))
+		c.relaunch(1)
+		must.Get(c.ana.Retry(c.ana.Rejected()[0]))
+		c.sync(c.ana)
+		if steps := fmt.Sprint(c.job()["steps"]); strings.Count(steps, "Blue") != 1 || strings.Contains(steps, "Red") {
+			c.Errorf("the steps are %s", steps)
 		}
 	})
 }

@@ -21,8 +21,17 @@ On release 0.3, 17 of its first 50 stories break it in the SDK, and 29 in the Go
 | Ids that are derived from content | A corrected row is still doubled |
 | In Go, go on refusing what the SDK lists | That was tolerable while each `Get` gave another map. A stored note makes equal copies one form, so two forms would have been refused |
 
-A keystroke on a record with 500 entries, on busy cores, takes 15 to 17 ms of CPU in both releases if the form goes on from its saved values. From its first `shown` it took 3 ms, and now takes 17.
-We did not profile that. Its base is now a copy too, which the device must find by its values.
+The rule at first made a keystroke from the first `shown` six times dearer on a record with 500 entries. Its base had become a copy, which fits a document whose list is another array, so each entry was compared and built again.
+A list that is the very array of what the form passed is now left alone, and frozen values are shared. These are milliseconds of CPU for each of 200 keystrokes, on busy cores:
+
+| The form saves from | Release 0.3 | The rule at first | Now |
+|---|---|---|---|
+| Its first `shown` | 3.5 to 3.6 | 19 to 20 | 5.7 to 6.2 |
+| Its saved values | 18 to 20 | 13 | 3.2 to 3.5 |
+| A deep copy of its first `shown` | 33 to 35 | 22 | 15 to 16 |
+
+To keep the array in the saved document gained nothing by itself, since the copy is matched with the present document first. The test of identity took 20 ms to 8, and sharing gave the rest.
+What remains is comparing the list twice with the present one, which is made anew after each write, and reading the notes.
 
 ## What a note holds
 
@@ -42,9 +51,9 @@ If an app is put back to the SDK of 0.3, an erasure there leaves the digests unt
 
 A record lists its writers. So a field that differs from `shown` counts as saved before if a writer whose notes are missing may have changed it.
 For a plain field that writer must have written last. For one that merges, it need only have written the record or an entry, since a colleague's later write hides who added what.
-None of this applies to a copy that this launch has made, or to values that a noted save has left.
+If a list has only gained entries, only their writers count. None of this applies to a copy that this launch has made, or to values that a noted save has left.
 
-Its cost is a needless listed edit, or a refusal, for a form that is restored, has no noted save, and meets a colleague's change to a list that its device had written too.
+Its cost is a needless listed edit, or a refusal, for a form that is restored, has no noted save, and meets a colleague's change to a field that merges, in a record that its device had written too.
 We weighed listing nothing there. That is quieter, but a form that takes back its own item would then leave it in silence.
 
 The SDK knows its last 1,000 writers, and marks each one's first edit, since notes are lost oldest first. The Go client stores a writer when it forgets a form's edit.
@@ -58,4 +67,7 @@ So it cannot know a writer whose edits release 0.3 had already dropped. A form t
 - **A note for the first `shown` is not enough.** A form may go on from its saved values, and then be restored with its first. So notes are followed from one save to the next.
 - **We first read notes only for fields that had changed.** A save that a rule holds changes nothing on show, so a restored form repeated it, and both would be applied once the rule was mended. Held notes now count, unless an erasure has blanked them or release 0.3 made the save. Such a repeat is like entering the work again.
 - **We refused only plain arrays that a second save would replace.** A map of plain values shows as written too, so nothing was listed, and the server kept both members. An old test of the Go client caught that. The SDK had the same bug.
+- **A note outlived the undoing of its save.** Ana saved 9 over 10, and Bo restocked to 10. She opened a new form, he took one, and her own 9 was dropped in silence as a repeat. Notes from before the launch last found the record at those values no longer count.
+  That cannot be known after a relaunch. So a sum that already has the form's figure is a repeat only if the device wrote it last. Otherwise its difference is added, and the figure is listed.
+- **A text that merges shows as it was written,** so the rest of its difference from the record seemed to be nothing, while the server kept both saves' words. To refuse it, as for a map, would have broken two forms that type in one text. It is listed as a write with no base. A save that only types on is made from the earlier one.
 - **To forget a save whose part was only listed** made each later save of a second form list it again. It is now remembered, unless the later save would double an item whose removal was never retried.

@@ -30,3 +30,30 @@ In Go, the map of a list's entry counts as such a copy.
 
 **S18.** With 500 on show, a count of 300 and a withdrawal of 200 are both `update(id, { count: 300 })`. The test compares their ops. Two withdrawals must give 100, and [a conflict for each such pair was tried and taken back](../bugs/racing-withdrawals-are-a-conflict.md).
 So `update` goes on adding its difference, which is what `merge: sum` is defined to mean. An app that has not been changed to call `recount` still gets 100, and no conflict.
+
+## A second reading
+
+We played about 50 written stories and 200 seeded ones in each client, on release 0.3 and on this code. The seeded ones follow 0.3's guide: a form goes on from its saved values, is opened again, or is tied to its record as in React, while values return to earlier ones.
+The written ones cover two forms, transactions, rows, unions, and stores that the real clients of 0.3 had written.
+
+| Found | Kind | Now | Test |
+|---|---|---|---|
+| A new form's withdrawal was dropped as a repeat, if the record had returned to the values of an earlier save and a colleague then took as much. In other fields his change was listed for undoing | A new silent loss | Fixed | [second-saves](../../lab/bugs/second-saves.test.js), and [for rows](../../lab/bugs/forms-that-save-again.test.js) |
+| After an upgrade or with other lost notes, a restored form's withdrawal or entry was dropped if a colleague had made an equal one | A new silent loss | Fixed | [The SDK's](../../js/client/test/lost-notes.test.ts) and [Go's](../../client/resaves_test.go) |
+| With lost notes, a colleague's new entry was listed for removal if the device had written any entry of that list | New and needless | Fixed | The same |
+| A second save of a text that merges kept both saves' words, as in "ga gate", and listed nothing | A silent wrong answer, in 0.3 too | Typing on is fixed, and the rest is told and kept | [second-saves](../../lab/bugs/second-saves.test.js) |
+| Two saves from one `Base` in one Go edit added their entry twice | A silent wrong answer, in 0.3 too | Refused | [Go's](../../client/resaves_test.go) |
+| A keystroke from the first `shown` cost six times as much | A regression | [Most of it is gone](../second-saves.md#the-rule) | Measured only |
+
+Each of those tests failed before its fix. Listed edits of both clients came through a restore and a move, before and after their retry, and Go's through a full storage. Only the last of those has a test.
+Of the seeded stories, one in each client now has a listed edit that 0.3 had not. Its record had returned to earlier values, the app relaunched, and a colleague changed the field. That is the very call of a restored form, so it stays.
+Six others in the SDK have lost a needless conflict or listed edit.
+
+**What the rule costs.** Two forms that show equal copies are one form to the device. So if both take 1 from 10, the sum is 9, where 0.3 gave 8 with a conflict. That is row S3 seen from the other side, and an app that means two withdrawals calls `increment`.
+With lost notes, an item that a colleague has added to an array is likewise taken for the form's equal one.
+
+**Still open.** A restored form repeats a save of which no trace is left, such as [a held one whose note an erasure has blanked](../../lab/bugs/known-repeated-saves.test.js). The record then shows the form's first values, so a new form makes the same call.
+To refuse both would keep a user from that field for as long as the hold lasts.
+
+We read the changed tests: moves.test.ts, resaves_test.go, hidden_values_test.go, copies-of-unknown-age, forms-that-save-again and open-forms. Each demands what the new rule gives.
+One had become too loose: a sequence of saves in forms-that-save-again ended at any refusal. It now allows only the one that the rule's last row demands.

@@ -6,6 +6,7 @@ import { show, SPACE, story, World } from "./world.js";
 const PART = "{name: string, note: string}";
 const FIELDS = {
   notes: "string",
+  report: "{type: string, merge: text}",
   isolated: "bool",
   valves: "{type: map, of: bool}",
   hours: "{type: int, merge: sum}",
@@ -173,6 +174,67 @@ for (const client of Object.keys(CLIENTS)) {
     await c.save({ notes: "Done" });
     const [job, told] = await c.outcome();
     assert.deepEqual([job.notes, told], ["Done", [1, 0]]);
+  });
+
+  for (const who of ["ana", "bo"])
+    play(`a form that is opened after ${who} has undone a save is a new one`, async (c) => {
+      await c.save({ hours: 9, notes: "Done" });
+      await c.writes(c[who], (job) => Object.assign(job, { hours: 10, notes: null }));
+      assert.deepEqual(await c.ana.read("j"), c.shown);
+      await c.writes(c.bo, (job) => Object.assign(job, { hours: 9, notes: "Wait" }));
+      await c.save({ hours: 9 });
+      const [job, [, listed]] = await c.outcome();
+      assert.deepEqual([job.hours, job.notes, listed], [8, "Wait", 0]);
+    });
+
+  play("a colleague's equal figure is not taken for a restored form's own", async (c) => {
+    await c.save({ hours: 9 });
+    await c.writes(c.bo, (job) => (job.hours = 10));
+    await c.writes(c.bo, (job) => (job.hours = 9));
+    await c.ana.relaunch();
+    await c.save({ hours: 9 });
+    const [job, [, listed]] = await c.outcome();
+    assert.deepEqual([job.hours, listed], [8, 1]);
+    await c.retry();
+    assert.equal((await c.outcome())[0].hours, 9);
+  });
+
+  for (const relaunches of [false, true]) {
+    const types = async (c, ...reports) => {
+      await c.writes(c.bo, (job) => (job.report = "The gate"));
+      const shown = await c.ana.read("j");
+      for (const report of reports) {
+        assert.equal(await c.ana.save(copyOf(shown), { report }), undefined);
+        if (relaunches) await c.ana.relaunch();
+      }
+      const [job, told] = await c.outcome();
+      return [job.report, told];
+    };
+    const form = relaunches ? "a restored form" : "a form";
+
+    play(`${form} goes on typing in a text that merges`, async (c) => {
+      const typed = ["The gate is r", "The gate is red", "The gate is red and shut"];
+      assert.deepEqual(await types(c, ...typed), [typed[2], [0, 0]]);
+    });
+
+    play(`a word that ${form} has replaced in such a text is listed`, async (c) => {
+      const [merged, [, listed]] = await types(c, "The gate is red", "The gate is blue");
+      assert.deepEqual([/red/.test(merged), /blue/.test(merged), listed], [true, true, 1]);
+      await c.retry();
+      const [job, told] = await c.outcome();
+      assert.deepEqual([job.report, told], ["The gate is blue", [0, 0]]);
+    });
+  }
+
+  play("to retry a listed text over a colleague's words is a conflict", async (c) => {
+    await c.save({ report: "Red" });
+    await c.writes(c.bo, (job) => (job.report = "Red and shut"));
+    await c.save({ report: "Blue" });
+    await settle(c.ana, c.bo);
+    for (const conflict of await c.bo.conflicts()) await conflict.dismiss();
+    await c.retry();
+    assert.equal((await c.outcome())[0].report, "Blue");
+    assert.equal((await c.bo.conflicts()).length, 1);
   });
 
   for (const isOnline of [true, false])

@@ -15,6 +15,8 @@ import (
 type Saved struct {
 	Path        string
 	Base, Value value.Raw
+	// Rule is its own merge setting. A list has none, and nor has a row's field.
+	Rule schema.MergeRule
 	// Merges says that two changes to it, or to something in it, would both stay.
 	Merges bool
 	// ShowsWhole says that it is an array or a map of plain values. A pending write may show in place of an earlier one, although
@@ -54,8 +56,9 @@ func (t *Translator) SavedBy(version uint32, n *NamedOp, src Space) (all []Saved
 	}
 	for _, f := range sh.fields {
 		hasParts := f.Def.Type.Kind == schema.Array || f.Def.Type.Kind == schema.Map
-		showsWhole := hasParts && !f.hasItems && t.MergeRule(f.Slot, version) == ""
-		add(Saved{Path: f.path, Merges: t.keepsBoth(f, version), ShowsWhole: showsWhole, slot: f.Slot})
+		rule := t.MergeRule(f.Slot, version)
+		showsWhole := hasParts && !f.hasItems && rule == ""
+		add(Saved{Path: f.path, Rule: rule, Merges: t.keepsBoth(f, version), ShowsWhole: showsWhole, slot: f.Slot})
 	}
 	for _, list := range sh.lists {
 		add(Saved{Path: list.List.Path, Merges: t.keepsBothIn(list, version), list: list})
@@ -74,22 +77,39 @@ func (t *Translator) keepsBothIn(sh *shape, version uint32) bool {
 }
 
 // MayHoldWorkOf reports whether what a field now shows may have a change by one of some writers.
-func (t *Translator) MayHoldWorkOf(writers map[uint64]bool, version uint32, f *Saved, src Source) bool {
+// If it is a list that has only gained entries, added has their ids, and it does not matter who wrote the others.
+func (t *Translator) MayHoldWorkOf(writers map[uint64]bool, f *Saved, added []string, src Source) bool {
 	r := src.Record(f.record.Table, f.record.ID)
 	switch {
 	case r == nil || len(writers) == 0:
 		return false
+	case f.list != nil && added != nil:
+		return slices.ContainsFunc(added, func(id string) bool { return src.Record(f.list.Slot, id).hasOpBy(writers) })
 	case f.list != nil:
 		return f.list.hasEntryBy(writers, f.record.ID, src)
-	case !f.isRow && (f.slot.hasItems || t.MergeRule(f.slot, version) != ""): // a later write keeps what was put in it
+	case !f.isRow && (f.slot.hasItems || f.Rule != ""): // a later write keeps what was put in it
 		return r.hasOpBy(writers)
 	}
-	for _, c := range slices.Backward(r.Cells) {
+	last := t.LastWrite(f, src)
+	return last != nil && writers[last.Op.Writer]
+}
+
+// LastWrite returns the stamp of the last write to a field, or nil.
+func (t *Translator) LastWrite(f *Saved, src Source) *Stamp {
+	for _, c := range slices.Backward(src.Record(f.record.Table, f.record.ID).Cells) {
 		if t.cellSets(&c, f.slot) {
-			return writers[c.Op.Writer]
+			return &c.Stamp
 		}
 	}
-	return false
+	return nil
+}
+
+// IsCumulative reports whether to make one change to a field twice may differ from making it once.
+func (f *Saved) IsCumulative() bool { return f.list != nil || f.Rule != "" || f.slot.hasItems }
+
+// Replacement returns an op that gives a field its saved value. The write has no base, so it merges with nothing.
+func (f *Saved) Replacement() Op {
+	return Op{Address: Address{Key: f.record}, Writes: []Write{{Set: Set{f.slot.ID, f.Value}}}}
 }
 
 func (sh *shape) hasEntryBy(writers map[uint64]bool, parent string, src Source) bool {

@@ -87,7 +87,7 @@ func (note FieldNote) given(shown, later, present any) (_ any, ok bool) {
 	if i < 0 {
 		return nil, false
 	}
-	return candidates[i], leeway{mayChangeNew: true}.goesOn(shown, candidates[i], present)
+	return candidates[i], note.Left == digestOf(present) || leeway{mayChangeNew: true}.goesOn(shown, candidates[i], present)
 }
 
 // A lastNote is the latest about one field.
@@ -116,6 +116,17 @@ func (p Past) notesFrom(shown uint32) (found map[string]lastNote, isNoted bool) 
 		}
 	}
 	return found, isNoted
+}
+
+// since leaves out the edits that had been seen at an opening.
+func (p Past) since(o lens.Opening) Past {
+	p.Edits = slices.DeleteFunc(slices.Clone(p.Edits), func(e *Edit) bool {
+		if v := e.Verdict; v != nil && v.At.Position > 0 && v.At.Epoch == o.Cursor.Epoch && v.At.Position <= o.Cursor.Position {
+			return true
+		}
+		return slices.ContainsFunc(o.Mine, func(n lens.Numbered) bool { return n.Writer == e.Writer && n.Seq >= e.Seq })
+	})
+	return p
 }
 
 // heldNotesFrom returns, by path, the last note of the saves from some values that are held.

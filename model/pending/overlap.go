@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -90,6 +91,43 @@ func itemsIn(v any) []any {
 		all = append(all, itemsIn(members[name])...)
 	}
 	return all
+}
+
+// typesOn reports whether a saved text only has one more piece than was shown, and a later one has one more again.
+func typesOn(shown, saved, later any) bool {
+	if shown == nil {
+		shown = ""
+	}
+	return isOneInsertion(shown, saved) && isOneInsertion(saved, later)
+}
+
+func isOneInsertion(before, after any) bool {
+	was, wasText := before.(string)
+	is, isText := after.(string)
+	if !wasText || !isText || len(is) < len(was) {
+		return false
+	}
+	start := 0
+	for start < len(was) && was[start] == is[start] {
+		start++
+	}
+	return strings.HasSuffix(is, was[start:])
+}
+
+// addedIDs returns the ids of the entries that a list has gained, if it still has those that were shown, unchanged and in their order.
+func addedIDs(shown, present any) (added []string) {
+	was := itemsOf(shown)
+	for _, item := range itemsOf(present) {
+		if len(was) > 0 && isPartOf(was[0], item) {
+			was = was[1:]
+		} else {
+			added = append(added, idOf(item))
+		}
+	}
+	if len(was) > 0 || slices.Contains(added, "") {
+		return nil
+	}
+	return added
 }
 
 // pair returns the index that each item has among some others, or -1. They pair by id, or else by value, and never by a guess.

@@ -8,6 +8,7 @@ import (
 	"weak"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -84,10 +85,13 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 			continue
 		}
 		was, is, how := field.Base.Decode(), field.Value.Decode(), leeway{before.isOwn && !field.Merges, before.isOwn || before.isAsLeft}
+		now := lens.ValueAt(present, field.Path)
 		switch {
-		case isCopyOf(is, lens.ValueAt(present, field.Path)):
+		case f.isEqualByChance(&field, now):
+			f.doubts = append(f.doubts, doubt{field, false})
+		case isCopyOf(is, now):
 			f.judged.Base = lens.WithValue(f.judged.Base, field.Path, is)
-		case how.goesOn(was, before.saved, is):
+		case how.goesOn(was, before.saved, is), field.Rule == schema.MergeText && typesOn(was, before.saved, is):
 			f.judged.Base = lens.WithValue(f.judged.Base, field.Path, before.saved)
 		case leeway{}.goesOn(was, is, before.saved):
 			f.judged.Base, f.doubts = lens.WithValue(f.judged.Base, field.Path, is), append(f.doubts, doubt{field, true})
@@ -98,6 +102,29 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		}
 	}
 	return f, nil
+}
+
+// isEqualByChance reports whether a sum already has a form's new figure, but not because the form has saved that.
+// Its difference must then be added.
+func (f *form) isEqualByChance(field *lens.Saved, present any) bool {
+	if field.Rule != schema.MergeSum || field.Value != encoded(present) || field.Value == field.Base {
+		return false
+	} else if before := f.earlier[field.Path]; before.isAsLeft || encoded(before.saved) != field.Value {
+		return true
+	}
+	last := f.device.t.LastWrite(field, f.Space)
+	return last != nil && last.Author != f.device.Author
+}
+
+// lastShown returns when this launch last found the record at the values of the Base. The saves before that have been undone,
+// and the form may have been opened since.
+func (f *form) lastShown() lens.Opening {
+	for _, v := range slices.Backward(f.views.of(lens.Name{Collection: f.op.Collection, ID: f.op.ID})) {
+		if !v.isSaved && f.agrees(f.version, &f.op, v) {
+			return v.opened.Opening
+		}
+	}
+	return lens.Opening{}
 }
 
 func (f *form) findEarlier(present map[string]any) {
@@ -119,10 +146,14 @@ func (f *form) findEarlier(present map[string]any) {
 	}
 	past := f.device.Past()
 	f.findHeld(past, present)
-	notes, isNoted := past.notesFrom(f.from)
+	notes, isNoted := past.since(f.lastShown()).notesFrom(f.from)
 	isKnown := isNoted || f.isLatestShown()
 	mayBeForgotten := func(field *lens.Saved) bool {
-		return !isKnown && f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), f.version, field, f.Space)
+		if isKnown {
+			return false
+		}
+		added := addedIDs(field.Base.Decode(), lens.ValueAt(present, field.Path))
+		return f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), field, added, f.Space)
 	}
 	for _, field := range stale {
 		note, hasNote := notes[field.Path]
@@ -182,6 +213,14 @@ func (f *form) isLatestShown() bool {
 	return f.recall(f.version, &f.op) != nil && !slices.ContainsFunc(f.saved, func(r remembered) bool { return r.from == f.from })
 }
 
+// overlaps reports whether two saves from the same values both change a field whose changes would both stay.
+func (f *form) overlaps(other *form) bool {
+	return f.from == other.from && slices.ContainsFunc(f.fields, func(a lens.Saved) bool {
+		isChangedToo := func(b lens.Saved) bool { return b.Path == a.Path && b.Value != b.Base }
+		return a.Value != a.Base && a.IsCumulative() && slices.ContainsFunc(other.fields, isChangedToo)
+	})
+}
+
 // addsAnew reports whether the save is written whole, beside an earlier one.
 func (f *form) addsAnew() bool {
 	return slices.ContainsFunc(f.doubts, func(d doubt) bool { return !d.takesBack })
@@ -225,7 +264,10 @@ func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
 	writer := fnv.New64a()
 	fmt.Fprint(writer, e.Writer, e.Seq, len(e.Withheld))
 	trial := &Edit{Writer: 1 + writer.Sum64()%value.MaxSafeInt, Seq: 1, Version: e.Version, Time: e.Time}
-	if _, err := f.lower(trial, []lens.NamedOp{n}, []*View{view}); err != nil {
+	if d.Rule == schema.MergeText && !d.takesBack { // it shows as it was written, but the server will merge it with the earlier save's
+		trial.Space, trial.Ops = f.name, []lens.Op{d.Replacement()}
+		saving{f.Space, map[lens.Key]sight{}}.complete(queued{trial, 0}, view)
+	} else if _, err := f.lower(trial, []lens.NamedOp{n}, []*View{view}); err != nil {
 		return nil, err
 	}
 	for i := range trial.Ops {

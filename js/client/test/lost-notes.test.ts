@@ -14,7 +14,7 @@ import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const PART = "{name: string}";
-const JOBS = `{create: jobs, fields: {notes: string, status: string, isolated: bool, list: {type: list, of: ${PART}},
+const JOBS = `{create: jobs, fields: {notes: string, status: string, isolated: bool, stock: {type: int, merge: sum}, list: {type: list, of: ${PART}},
   array: {type: array, of: ${PART}}}}`;
 
 /** Ana's form has saved some changes. Her device then loses something, and she relaunches. */
@@ -26,13 +26,14 @@ async function restored(changes: object, lose: (tx: Transaction) => void) {
   const online = { url, schema: generate(1, dir) };
   const storage = memory();
   const [first, bo] = [await launch(1, { ...online, storage }), await launch(1, online)];
-  await bo.jobs.create({ id: "j", isolated: false, array: [] });
+  await bo.jobs.create({ id: "j", isolated: false, stock: 10, array: [] });
   for (const { db } of [bo, first]) await db.synced();
   const shown = structuredClone(first.jobs.get("j"));
   await first.jobs.update(shown, { ...shown, ...changes });
   for (const { db } of [first, bo]) await db.synced();
   const { store } = places.get(first.jobs)!;
   await store.transact(lose);
+  const later = structuredClone(first.jobs.get("j"));
   const notes = keptNotes(store.rows, SPACE).map(({ note }) => note);
   await first.db.close();
   const ana = await launch(1, { ...online, storage });
@@ -40,7 +41,7 @@ async function restored(changes: object, lose: (tx: Transaction) => void) {
     await bo.jobs.update("j", (job: any) => void change(job));
     for (const { db } of [bo, ana]) await db.synced();
   };
-  return { ana, boWrites, shown, notes };
+  return { ana, boWrites, shown, later, notes };
 }
 
 const eraseAField = (tx: Transaction) => erase(tx, [{ space: SPACE, table: 9999, id: "" }]);
@@ -71,6 +72,20 @@ describe.each(Object.entries(LOSSES))("if %s", (_, lose) => {
     await boWrites((job) => (job.status = "urgent"));
     await ana.jobs.update(shown, { ...shown, notes: "Still live" });
     expect(ana.db.rejected).toMatchObject([{ ops: [{ set: { isolated: false } }] }]);
+  });
+
+  test("a later form adds its entry beside a colleague's equal one, and lists nothing", async () => {
+    const { ana, boWrites, later } = await restored({ list: [{ name: "Valve" }] }, lose);
+    await boWrites((job) => job.list.push({ name: "Pump" }));
+    await ana.jobs.update(later, { ...later, list: [...later.list, { name: "Pump" }] });
+    expect([ana.jobs.get("j").list.length, ana.db.rejected]).toEqual([3, []]);
+  });
+
+  test("a later form's withdrawal counts beside a colleague's equal one", async () => {
+    const { ana, boWrites, later } = await restored({ stock: 9 }, lose);
+    await boWrites((job) => (job.stock = 8));
+    await ana.jobs.update(later, { ...later, stock: 8 });
+    expect(ana.jobs.get("j").stock).toBe(7);
   });
 
   test("a copy that this launch has made lists nothing", async () => {

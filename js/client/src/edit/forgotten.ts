@@ -2,7 +2,7 @@
 // each only its paths. But a record lists its writers, so a field that has changed counts as saved before if such a save's writer may
 // have changed it.
 
-import type { Plain } from "../base/data.js";
+import { valueAt, type Plain } from "../base/data.js";
 import type { Cell, Key, Shape } from "../lens/index.js";
 import type { NotedEdit } from "../store/history.js";
 import { WRITERS } from "../store/layout.js";
@@ -10,6 +10,8 @@ import { isOwn } from "../store/queue.js";
 import type { SpaceView } from "../view/space-view.js";
 import { hasPassed } from "../wire/writers.js";
 import { mayBeCopyOf } from "./copies.js";
+import { addedIds } from "./overlap.js";
+import { isAt, lastWrite, storedAs } from "./stored-field.js";
 import { descendants } from "./unseen.js";
 
 /** Returns a test of whether a save whose note is missing may have changed a path since a form showed some values. */
@@ -17,14 +19,13 @@ export function forgottenSaves(
   view: SpaceView,
   shape: Shape,
   shown: Plain,
+  present: Plain,
   noted: NotedEdit[],
 ): (path: readonly string[]) => boolean {
   const { reader, version } = view.lenses;
   const id = shown.id as string;
-  const row = shape.sources && view.composed(shape).get(id);
-  const stored = row?.source ?? shape;
-  const root = { table: stored.slot, id: row?.record ?? id };
-  if (!row?.item && isLatestShown(view, stored, root.id, { ...shown, id: root.id }))
+  const { stored, root, isItem } = storedAs(view, shape, id);
+  if (!isItem && isLatestShown(view, stored, root.id, { ...shown, id: root.id }))
     return () => false;
   const unnoted = unnotedWriters(view, noted);
   const blanked = noted.filter(({ note, stands }) => stands && note.id === id && !note.from);
@@ -40,17 +41,17 @@ export function forgottenSaves(
       const isListed = (writer: number) => hasPassed(record, { writer, seq: 1 });
       return record.cells.some(isTheirs) || [...writers].some(isListed);
     };
-    const isAt = (each: { keys: readonly string[] }) => each.keys.join(".") === path;
-    const field = row?.item ? stored.fields[0] : stored.fields.find(isAt);
+    const field = isItem ? stored.fields[0] : stored.fields.find(isAt(keys));
     if (!field) {
-      const [, ...entries] = descendants(view, root, stored.lists.filter(isAt).flatMap(listsIn));
-      return entries.some(haveWritten);
+      const lists = stored.lists.filter(isAt(keys)).flatMap(listsIn);
+      // If the list has only gained entries, it does not matter who wrote the others.
+      const added = addedIds(valueAt(shown, keys), valueAt(present, keys));
+      if (added) return added.some((id) => haveWritten({ table: lists[0].slot, id }));
+      return descendants(view, root, lists).slice(1).some(haveWritten);
     }
     // A colleague's later write keeps what the device had put in a value that merges.
     const merges = field.node.hasIds || reader.rules.of(field.slot, version);
-    if (merges && !row?.item) return haveWritten(root);
-    const { cells } = view.record(root.table, root.id);
-    return isTheirs(cells.findLast((cell) => reader.isWritten(field.slot, [cell])));
+    return merges && !isItem ? haveWritten(root) : isTheirs(lastWrite(view, root, field));
   };
 }
 

@@ -1,13 +1,17 @@
 // What a device remembers of its forms' saves across launches. Each save leaves a note of digests in its edit, so the note is stored,
 // shared between tabs and rejected with that. It is never sent.
 
-import { entry, sharedEnds } from "../base/data.js";
+import { entry, sharedEnds, type Plain } from "../base/data.js";
 import { hashText } from "../base/hash.js";
+import { rowsOf, type Shape, type View } from "../lens/index.js";
 import { keptNotes, type NotedEdit } from "../store/history.js";
 import { REJECTED, SPACES, type FieldNote, type SaveNote } from "../store/layout.js";
 import { isHold, isOwn } from "../store/queue.js";
+import { openingOf } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
+import { mayBeCopyOf } from "./copies.js";
 import { goesOn, itemsOf } from "./overlap.js";
+import { storedAs } from "./stored-field.js";
 
 /** Deeper than any valid value, so a cycle ends here. */
 const MAX_DEPTH = 40;
@@ -57,7 +61,9 @@ export function givenBy(
     candidates.push([...was.slice(0, start), ...items, ...was.slice(was.length - end)]);
   }
   const given = candidates.find((each) => digestOf(each) === note.given);
-  const stands = given !== undefined && goesOn(shown, given, present, { mayChangeNew: true });
+  if (given === undefined) return undefined;
+  const stands =
+    note.left === digestOf(present) || goesOn(shown, given, present, { mayChangeNew: true });
   return stands ? given : undefined;
 }
 
@@ -72,6 +78,25 @@ export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
     .sort((a, b) => a.stamp.position - b.stamp.position)
     .map(({ layer, op }) => ({ ...layer, user: replica.user, note: op.note!, stands: true }));
   return [...decided, ...reapplied, ...pending].filter((edit) => isOwn(edit, replica.user));
+}
+
+/**
+ * Leaves out the edits after which this launch has found a record back at some values. Those edits have been undone, and a form that
+ * shows the values may have been opened since.
+ */
+export function sinceShown(view: SpaceView, shape: Shape, shown: Plain, edits: NotedEdit[]) {
+  const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
+  const fits = (document: View) =>
+    isItem
+      ? rowsOf(stored, root.id, document).some((row) => mayBeCopyOf(shape, shown, row.view.fields))
+      : mayBeCopyOf(stored, { ...shown, id: root.id }, document.fields);
+  const latest = view.given(stored.name, root.id).find((each) => !("save" in each) && fits(each));
+  if (!latest) return edits;
+  const { cursor, mine } = openingOf(latest);
+  const wasSeen = ({ writer, seq, at }: NotedEdit) =>
+    mine.some((each) => each.writer === writer && each.seq >= seq) ||
+    (!!at && at.epoch === cursor?.epoch && at.position <= cursor.position);
+  return edits.filter((edit) => !wasSeen(edit));
 }
 
 /** Returns, by path, the last note of the saves from some values that are held. They do not show, and the server may yet apply them. */

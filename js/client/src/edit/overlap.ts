@@ -1,6 +1,6 @@
 // How the changes of two saves from the same values relate. model/pending/overlap.go has the same tests.
 
-import { equal, isPlain, valueAt, type Plain } from "../base/data.js";
+import { equal, isPlain, sharedEnds, valueAt, type Plain } from "../base/data.js";
 
 interface Leeway {
   /** A later value may replace one that was saved. */
@@ -56,6 +56,28 @@ export function addsAgain(shown: unknown, saved: unknown, later: unknown): boole
       : [];
   });
   return pair(added, fresh).some((at) => at >= 0);
+}
+
+/** Reports whether a saved text only has one more piece than was shown, and a later one has one more again. */
+export const typesOn = (shown: unknown, saved: unknown, later: unknown): boolean =>
+  isOneInsertion(shown ?? "", saved) && isOneInsertion(saved, later);
+
+function isOneInsertion(before: unknown, after: unknown): boolean {
+  if (typeof before !== "string" || typeof after !== "string") return false;
+  const [start, end] = sharedEnds(before, after);
+  return start + end === before.length;
+}
+
+/** Returns the ids of the entries that a list has gained, if it still has those that were shown, unchanged and in their order. */
+export function addedIds(shown: unknown, present: unknown): string[] | undefined {
+  const was = itemsOf(shown);
+  const added: unknown[] = [];
+  let kept = 0;
+  for (const item of itemsOf(present))
+    if (kept < was.length && isPartOf(was[kept], item)) kept++;
+    else added.push(valueAt(item, ["id"]));
+  const areKnown = added.length > 0 && added.every((id) => typeof id === "string");
+  return kept === was.length && areKnown ? (added as string[]) : undefined;
 }
 
 /** Returns the index that each item has among some others, or -1. They pair by id, or else by value, and never by a guess. */

@@ -1,0 +1,28 @@
+// Where a field of a form's record is stored, and who wrote it last.
+
+import type { Cell, Key, Shape, ShapeField } from "../lens/index.js";
+import type { SpaceView } from "../view/space-view.js";
+
+/** A record of a composite is stored in one of its sources, and a row in an item of that. */
+export function storedAs(view: SpaceView, shape: Shape, id: string) {
+  const row = shape.sources && view.composed(shape).get(id);
+  const stored = row?.source ?? shape;
+  const root: Key = { table: stored.slot, id: row?.record ?? id };
+  return { stored, root, isItem: !!row?.item };
+}
+
+export const isAt = (path: readonly string[]) => (each: { keys: readonly string[] }) =>
+  each.keys.join(".") === path.join(".");
+
+export const lastWrite = (view: SpaceView, root: Key, { slot }: ShapeField): Cell | undefined =>
+  view
+    .record(root.table, root.id)
+    .cells.findLast((cell) => view.lenses.reader.isWritten(slot, [cell]));
+
+/** Returns the field at a path with its merge setting, unless that is a list or is in an item. */
+export function storedField(view: SpaceView, shape: Shape, id: string, path: readonly string[]) {
+  const { stored, root, isItem } = storedAs(view, shape, id);
+  const field = isItem ? undefined : stored.fields.find(isAt(path));
+  const { reader, version } = view.lenses;
+  return field && { stored, root, field, rule: reader.rules.of(field.slot, version) };
+}
