@@ -45,13 +45,24 @@ func (s *site) holderOf(shard uint32) *local.Node {
 	if slices.ContainsFunc(others, func(other cluster.ShardStatus) bool { return other.Replicas[0].Address == address }) {
 		s.t.Fatalf("shard %d shares its node", shard)
 	}
+	return s.nodeAt(address)
+}
+
+func (s *site) nodeAt(address string) *local.Node {
 	return s.cluster.Nodes[slices.IndexFunc(s.cluster.Nodes, func(n *local.Node) bool { return n.Peer == address })]
 }
 
-// copyDisk returns a copy of a node's data directory.
-func (s *site) copyDisk(n *local.Node) string {
+// copyOf ends a node, and returns a copy of its data directory.
+func (s *site) copyOf(n *local.Node) string {
 	saved := filepath.Join(s.t.TempDir(), "disk")
-	must.Do(s.t, errors.Join(n.Kill(), os.CopyFS(saved, os.DirFS(n.Dir)), n.Start(), n.WaitReady(s.ctx)))
+	must.Do(s.t, errors.Join(n.Kill(), os.CopyFS(saved, os.DirFS(n.Dir))))
+	return saved
+}
+
+// copyDisk is [site.copyOf], after which the node goes on.
+func (s *site) copyDisk(n *local.Node) string {
+	saved := s.copyOf(n)
+	must.Do(s.t, errors.Join(n.Start(), n.WaitReady(s.ctx)))
 	return saved
 }
 
@@ -211,6 +222,27 @@ func TestARestoreSendsEveryPartAgainAfterAnUnsafeRecovery(t *testing.T) {
 	s.putBack(map[*local.Node]string{survivor: saved})
 	s.abandon(false, "A restore is unfinished", "--without-shard", "0,1")
 	s.run(true, "Restored backup", "restore", dir)
+	s.serves(spaces, func(string) int { return 1 })
+}
+
+// The shard is closed for the first attempt, whose id the second must outrank.
+func TestARefillOutlivesASecondRecovery(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Shards: 1, Migrations: migrations})
+	spaces, dir := old.fill(), old.backUpTo()
+	s, b := start(t, local.Config{Nodes: 3, Shards: 2, Replicas: 1}), must.Get(backup.Open(dir))
+	s.run(true, "Restored backup", "restore", dir)
+	survivor := s.holderOf(1)
+	s.putBack(map[*local.Node]string{survivor: ""})
+	s.abandon(false, "To refill from backup")
+	must.Get(s.BeginRestore(s.ctx, b.ID, machine.BackupFormat, 1))
+	saved := s.copyOf(survivor)
+	must.Do(t, errors.Join(survivor.Start(), s.RestorePart(s.ctx, b.ID, 0, backup.PartPath(dir, 0))))
+	must.Do(t, errors.Join(s.cluster.Kill(), s.cluster.Start())) // or the next command would only prolong the last
+	s.putBack(map[*local.Node]string{survivor: saved})
+	must.Do(t, s.cluster.WaitReady(s.ctx))
+	s.abandon(false, "To refill from backup")
+	s.run(true, "Filled shard 1 again", "restore", dir)
 	s.serves(spaces, func(string) int { return 1 })
 }
 
