@@ -89,6 +89,7 @@ func (s *Server) evolveOne(c *call, version uint32, done string, command command
 		if err := s.Files.Note(c.ctx, model.Lists{Erased: s.Eraser.Fields()}); err != nil {
 			return err
 		}
+		result.FormerStores = s.Files.Unreached(c.ctx)
 	} else if strings.HasPrefix(done, "amended") {
 		result.MayMissItems = check.HasWrongLenses(s.Shards.Translator(), version)
 		if !s.awaitRepairs(c.ctx) {

@@ -61,7 +61,7 @@ func (s *Server) erase(c *call) error {
 	if isRefused {
 		return model.Refused.With("%s %.80q has been erased, but %v", q.Collection, q.ID, err)
 	}
-	return c.reply(model.ErasedRecord{Spaces: append([]string{}, spaces...)})
+	return c.reply(model.ErasedRecord{Spaces: append([]string{}, spaces...), FormerStores: s.Files.Unreached(ctx)})
 }
 
 // eraseField adds the entry to the catalog. Each shard's leader then takes its spaces through the erasure.

@@ -270,6 +270,7 @@ paths:
                 required: [spaces]
                 properties:
                   spaces: { type: array, items: { type: string } }
+                  formerStores: &formerStores { type: array, items: { type: string }, description: File stores that the node used before. Erased files stay in them. }
         default: *problem
 
   /v1/spaces/{space}/changes:
@@ -1320,7 +1321,8 @@ paths:
                   backup: { type: string, description: The backup from which the cluster was restored. }
                   emptied: { type: array, items: { type: integer }, description: Shards that this request has had begin again empty. }
                   empty: { type: array, items: { type: integer }, description: Shards that the recovery has left with no space. }
-                  listed: { type: boolean, description: A file store had every revocation and erasure. }
+                  listed: { type: boolean, description: The file store had been given all the revocations and erasures that the cluster knew of. }
+                  listedSince: { type: string, format: date-time, description: It has had every addition since this time. }
                   unerased: { type: string, description: Why some erasures are not in force. }
                   checksTokens: { type: boolean }
                   damagedNote: { type: boolean, description: A note in the store was damaged. Every token was therefore revoked. }
@@ -1742,7 +1744,7 @@ components:
           items:
             type: object
             required: [version, changed, note]
-            properties: { version: *version, changed: { type: boolean }, note: { type: string } }
+            properties: { version: *version, changed: { type: boolean }, note: { type: string }, formerStores: *formerStores }
         warnings: { type: array, items: { type: string }, description: Each rule that does not fit the catalog as it now is. }
 
     Rules:

@@ -149,6 +149,6 @@ func (s *Service) deleteFolder(ctx context.Context, folder string) error {
 	}
 	ctx, cancel := withStoreTimeout(ctx, 0)
 	defer cancel()
-	s.deleteFromFormerStores(ctx, folder)
+	s.deleteFromFormerStore(ctx, folder)
 	return s.failed(s.Store.Remove(ctx, folder))
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
@@ -18,21 +19,25 @@ import (
 
 // A store that has been copied elsewhere still says that its lists are complete, and a restore looks for it at its old path.
 // So a node remembers the directories that it has used, and takes that word back before it notes anything in another store.
-// The copy also has the bytes of files that are erased later, so the node deletes there whatever the present store has deleted.
+// It also has the bytes of files that are erased later. The node deletes those only from its own data directory, and names any other
+// former store in the answer to an erasure. That may be in use: a cluster that was started on copies of another's disks has its memory too.
 
-// formerStoresFile is in the data directory, and has a path on each line.
+// formerStoresFile is in the data directory, and has a path or the URL of a bucket on each line.
 const formerStoresFile = "file-stores"
+
+// openPoll is how often a node that has started looks whether the cluster is open.
+const openPoll = time.Second
 
 // formerStores returns those that the node has used, and adds the present one. It must not be called during an upgrade, which can be undone.
 func (s *Service) formerStores() []string {
 	s.remembering.Do(func() {
 		path := filepath.Join(s.DataDir, formerStoresFile)
 		listed, err := os.ReadFile(path)
-		s.remembered = append(strings.FieldsFunc(string(listed), func(r rune) bool { return r == '\n' }), filepath.Join(s.DataDir, "files"))
+		s.remembered = append(strings.FieldsFunc(string(listed), func(r rune) bool { return r == '\n' }), s.innerStore().Path)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
-		if own := s.Directory(); err == nil && own != "" && !s.InDataDirectory && !slices.Contains(s.remembered, own) {
+		if own := s.location(); err == nil && own != "" && !s.InDataDirectory && !slices.Contains(s.remembered, own) {
 			err = os.WriteFile(path, append(listed, own+"\n"...), 0o600)
 		}
 		if err != nil {
@@ -42,17 +47,45 @@ func (s *Service) formerStores() []string {
 	return s.remembered
 }
 
-// ownFormerStores returns the former stores that exist, and that no other cluster has adopted since.
-func (s *Service) ownFormerStores(ctx context.Context) (stores []filestore.Dir) {
+// location returns the present store's path or URL.
+func (s *Service) location() string {
+	if bucket, ok := s.Store.(interface{ URL() string }); ok {
+		return bucket.URL()
+	}
+	return s.Directory()
+}
+
+func (s *Service) innerStore() filestore.Dir {
+	return filestore.Dir{Path: filepath.Join(s.DataDir, "files")}
+}
+
+// hasLeftInnerStore reports whether the data directory has a former store that is this node's alone.
+// One behind a link may be shared, and a restored cluster may have adopted one.
+func (s *Service) hasLeftInnerStore(ctx context.Context) bool {
+	inner := s.innerStore()
+	if !slices.Contains(s.otherStores(), inner) {
+		return false
+	} else if info, err := os.Lstat(inner.Path); err != nil || !info.IsDir() {
+		return false
+	}
+	marks, err := inner.List(ctx, ownership.Folder)
+	return err == nil && !ownership.HasForeign(marks, s.foundingID())
+}
+
+// Unreached returns this node's former stores that may have files, and from which it deletes none.
+func (s *Service) Unreached(ctx context.Context) (locations []string) {
 	for _, store := range s.otherStores() {
-		marks, err := store.List(ctx, ownership.Folder)
-		if err != nil {
-			s.Logger.Warn("erased files may stay in this former file store, so delete it", "path", store.Path, "error", err)
-		} else if !ownership.HasForeign(marks, s.foundingID()) {
-			stores = append(stores, store)
+		isSwept := store == s.innerStore() && s.hasLeftInnerStore(ctx)
+		if hasFiles, err := store.HasFiles(ctx); !isSwept && (hasFiles || err != nil) {
+			locations = append(locations, store.Path)
 		}
 	}
-	return stores
+	for _, location := range s.formerStores() {
+		if filestore.IsBucket(location) && location != s.location() {
+			locations = append(locations, location)
+		}
+	}
+	return locations
 }
 
 // otherStores returns the former stores that exist, and are not the present one under another name.
@@ -76,35 +109,37 @@ func (s *Service) leaveFormerStores(ctx context.Context, cluster uint64) {
 	}
 }
 
-// deleteFromFormerStores only logs a failure, since a store that has been left may well be read-only.
-func (s *Service) deleteFromFormerStores(ctx context.Context, folder string) {
-	for _, store := range s.ownFormerStores(ctx) {
-		if err := store.Remove(ctx, folder); err != nil {
-			s.Logger.Warn("a deleted file stays in this former file store, so delete that", "path", store.Path, "error", err)
-		}
+// deleteFromFormerStore only logs a failure, since the sweep tries again.
+func (s *Service) deleteFromFormerStore(ctx context.Context, folder string) {
+	if !s.hasLeftInnerStore(ctx) {
+		return
+	} else if err := s.innerStore().Remove(ctx, folder); err != nil {
+		s.Logger.Warn("a deleted file stays in this former file store, so delete that", "path", s.innerStore().Path, "error", err)
 	}
 }
 
-// RunFormerSweeps calls [Service.SweepFormerStores] a few times within the deadline of an erasure, until ctx ends.
+// RunFormerSweeps calls [Service.SweepFormerStore] once the cluster is open, which also has the node remember its present store.
+// It then does so a few times within the deadline of an erasure, until ctx ends.
 func (s *Service) RunFormerSweeps(ctx context.Context) {
-	for pause.For(ctx, s.EraseWithin/deleteAgainShare) {
-		if err := s.SweepFormerStores(ctx); err != nil && ctx.Err() == nil {
-			s.Logger.Warn("erased files may stay in a former file store until its next sweep", "error", err)
+	for rest := openPoll; pause.For(ctx, rest); {
+		if !s.isOpen(ctx) {
+			continue
+		}
+		rest = s.EraseWithin / deleteAgainShare
+		if err := s.SweepFormerStore(ctx); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("erased files may stay in a former file store until its next sweep", "path", s.innerStore().Path, "error", err)
 		}
 	}
 }
 
-// SweepFormerStores deletes from this node's former stores what another node, or an earlier release, has deleted from the present one.
-// A single node that keeps its files in its data directory makes no sweep: it may only have been started without its --files.
-func (s *Service) SweepFormerStores(ctx context.Context) error {
-	if s.Owner == nil || !s.isOpen(ctx) {
+// SweepFormerStore deletes from the data directory's former store what another node, or an earlier release, has deleted from the present one.
+func (s *Service) SweepFormerStore(ctx context.Context) error {
+	if s.Owner == nil || !s.hasLeftInnerStore(ctx) {
 		return nil
 	}
-	for _, store := range s.ownFormerStores(ctx) {
-		for first := range 256 {
-			if err := s.sweepFormerStore(ctx, store, fmt.Sprintf("%02x/", first)); err != nil {
-				return fmt.Errorf("%s: %w", store.Path, err)
-			}
+	for first := range 256 {
+		if err := s.sweepFormerStore(ctx, s.innerStore(), fmt.Sprintf("%02x/", first)); err != nil {
+			return err
 		}
 	}
 	return nil

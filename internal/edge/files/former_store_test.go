@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
@@ -38,34 +39,52 @@ func TestAnErasedPhotoLeavesEveryFormerStore(t *testing.T) {
 	s.erase(crew, "x")
 	s.chores()
 	for i, former := range formers {
-		must.Do(t, s.nodes[i].Files.SweepFormerStores(s.ctx))
+		must.Do(t, s.nodes[i].Files.SweepFormerStore(s.ctx))
 		if left := [3]int{len(copiesIn(former, erased)), len(copiesIn(former, kept)), len(copiesIn(former, uncopied))}; left != [3]int{0, 1, 1} {
 			t.Errorf("of the erased, the kept and the uncopied file, node %d has %v", i, left)
 		}
 	}
 }
 
-func TestAnErasureReachesAFormerStoreAtOnceUnlessAnotherClusterHasAdoptedIt(t *testing.T) {
-	for name, isAdopted := range map[string]bool{"left": false, "adopted": true} {
+func TestAnErasureReachesAFormerStoreAtOnceUnlessAnotherClusterMayUseIt(t *testing.T) {
+	for name, isShared := range map[string]bool{"left": false, "adopted": true, "behind a link": true} {
 		t.Run(name, func(t *testing.T) {
-			present, former := t.TempDir(), t.TempDir()
+			present, former := t.TempDir(), ""
 			s := start(t, 1, files.Options{Store: filestore.Dir{Path: present}}, func(config *node.Config) {
-				must.Do(t, os.Symlink(former, filepath.Join(config.Cluster.Dir, "files")))
+				former = filepath.Join(config.Cluster.Dir, "files")
 			})
+			if name == "behind a link" {
+				must.Do(t, os.Symlink(t.TempDir(), former))
+			}
 			photo := s.put(crew, newFile(100))
 			s.write(1, 0, "create", "x", fields{"photo": photo.String()})
 			must.Do(t, os.CopyFS(filepath.Join(former, photo.Hash[:2]), os.DirFS(filepath.Join(present, photo.Hash[:2]))))
-			if isAdopted {
+			if name == "adopted" {
 				must.Do(t, errors.Join(os.Mkdir(former+"/owner", 0o700), os.WriteFile(former+"/owner/1-other", nil, 0o600)))
 			}
 			s.erase(crew, "x")
 			s.chores()
-			if isAdopted {
-				must.Do(t, s.nodes[0].Files.SweepFormerStores(s.ctx))
+			if isShared {
+				must.Do(t, s.nodes[0].Files.SweepFormerStore(s.ctx))
 			}
-			if stays := len(copiesIn(former, photo)) > 0; stays != isAdopted {
+			if stays := len(copiesIn(former, photo)) > 0; stays != isShared {
 				t.Errorf("the photo stays in the former store: %v", stays)
 			}
+			if named := s.nodes[0].Files.Unreached(s.ctx); slices.Contains(named, former) != isShared {
+				t.Errorf("the erasure names %v", named)
+			}
 		})
+	}
+}
+
+// No request is made of the buckets.
+func TestAFormerBucketIsNamed(t *testing.T) {
+	const first, second = "http://127.0.0.1:1/photos/prod", "http://127.0.0.1:1/photos"
+	data := t.TempDir()
+	for _, step := range [][]string{{first}, {first + "/"}, {second, first}, {t.TempDir(), first, second}} {
+		service := files.Service{Config: files.Config{DataDir: data, Options: files.Options{Store: must.Get(filestore.OpenStore(step[0]))}}}
+		if named := service.Unreached(t.Context()); !slices.Equal(named, step[1:]) {
+			t.Errorf("a node on %s names %v", step[0], named)
+		}
 	}
 }

@@ -63,6 +63,9 @@ func openBucket(location string, tries int) (*bucket, error) {
 	return b, err
 }
 
+// URL returns the location from which the bucket was opened. It has no key in it.
+func (b *bucket) URL() string { return b.client.EndpointURL().JoinPath(b.name, b.prefix).String() }
+
 // A strictTransport turns a 404 that S3 did not write into a failure that may pass. A gateway answers so while the service behind it
 // restarts, and the library would report that the object does not exist.
 type strictTransport struct{ http.RoundTripper }

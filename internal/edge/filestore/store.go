@@ -43,8 +43,11 @@ func OpenStore(location string) (Store, error) { return open(location, nodeTries
 // OpenPatientStore is [OpenStore] for long work that one failed request would end.
 func OpenPatientStore(location string) (Store, error) { return open(location, patientTries) }
 
+// IsBucket reports whether a location is a URL, and not a directory.
+func IsBucket(location string) bool { return strings.Contains(location, "://") }
+
 func open(location string, tries int) (Store, error) {
-	if strings.Contains(location, "://") {
+	if IsBucket(location) {
 		return openBucket(location, tries)
 	}
 	return Dir{Path: location}, nil

@@ -48,6 +48,7 @@ changed. To run the command again is safe.`,
 			if err != nil {
 				return err
 			}
+			warnOfFormerStores(cmd, done.FormerStores)
 			out := cmd.OutOrStdout()
 			return r.print(out, done, func() {
 				if len(done.Spaces) == 0 {
@@ -65,6 +66,12 @@ changed. To run the command again is safe.`,
 
 const erasureFollows = "The nodes' disks are rid of it within an hour, and each device when it next syncs."
 
+func warnOfFormerStores(cmd *cobra.Command, locations []string) {
+	for _, location := range locations {
+		cmd.PrintErrf("Erased files stay in %s, which this node used as its file store before. Delete it, unless a cluster still uses it.\n", printable(location))
+	}
+}
+
 func newEraseFieldCommand(r *remote) *cobra.Command {
 	var field model.EraseField
 	return withVersion(&cobra.Command{
@@ -80,6 +87,7 @@ the field back. It is refused while a rule, or a version that is not retired, de
 			if err != nil {
 				return err
 			}
+			warnOfFormerStores(cmd, done.Results[0].FormerStores)
 			return r.print(cmd.OutOrStdout(), done, func() {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s is %s. %s\n", printable(args[0]), done.Results[0].Note, erasureFollows)
 			})

@@ -75,6 +75,8 @@ type Result struct {
 	Note    string `json:"note"`
 	// MayMissItems says that an amendment may have left some values as they were. [UnrepairedRecords] lists any such records.
 	MayMissItems bool `json:"mayMissItems,omitempty"`
+	// FormerStores is that of [ErasedRecord], for the erasure of a field.
+	FormerStores []string `json:"formerStores,omitempty"`
 }
 
 // Spaces is a page of the cluster's spaces, by shard and then by name.

@@ -27,6 +27,8 @@ type Erase struct {
 type ErasedRecord struct {
 	// Spaces are those in which this request found something to erase. A repeat finds none.
 	Spaces []string `json:"spaces"`
+	// FormerStores are those that the node has used as its file store, and from which it erases nothing.
+	FormerStores []string `json:"formerStores,omitempty"`
 }
 
 // EraseField asks for the values of a field to be erased in every space.
