@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -144,16 +145,24 @@ func (s *Server) finishRestore(c *call) error {
 			if body, err := io.ReadAll(io.LimitReader(pieces, MaxRequestBytes)); err != nil {
 				return err
 			} else if err := decodeExactly(body, &in); err != nil {
-				return model.BadRequest.With("the body cannot be read: %s", explainJSON(err))
+				return withReleaseHint(model.BadRequest.With("the body cannot be read: %s", explainJSON(err)))
 			}
 			return s.endRestore(ctx, by, in)
 		})
 	} else if err := c.decode(&in); err != nil {
-		return err
+		return withReleaseHint(err)
 	} else if err := s.endRestore(c.ctx, by, in); err != nil {
 		return err
 	}
 	return c.reply(struct{}{})
+}
+
+// withReleaseHint explains a member that the node does not know, such as the command of release 0.3 sends.
+func withReleaseHint(err error) error {
+	if problem, ok := errors.AsType[*model.Problem](err); ok && strings.Contains(problem.Detail, "unknown field") {
+		problem.Detail += ". Run the restore again with the command of this node's release. It goes on from here"
+	}
+	return err
 }
 
 func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.RestoreEnd) error {
