@@ -62,3 +62,12 @@ func TestAbandonTakesNoEditThatAnUnfinishedSplitWouldDrop(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitLongAfterARecoveryNeedsNoUnrelatedShard(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Config{Nodes: 3, Shards: 2, Replicas: 1, Migrations: migrations, Args: []string{"--files", ""}})
+	s.abandon(true, "The cluster serves")
+	unrelated := s.holderOf(1)
+	must.Do(t, errors.Join(unrelated.Kill(), s.away(unrelated).SplitShard(s.ctx, 0)))
+	s.away(unrelated).awaitShards(3)
+}
