@@ -1,11 +1,13 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
@@ -68,7 +70,7 @@ func (th *theft) putDiskBack() {
 func (th *theft) recoversWithBothInForce() {
 	th.t.Helper()
 	th.putDiskBack()
-	th.abandon(true, "The file store had every revocation and erasure")
+	th.abandon(true, "Every revocation and erasure in the file store is in force")
 	if records := must.Get(admin.New(th.URLs[0], th.Token).AllRecords(th.ctx, crew, "inspections", 1)); len(records) != 1 {
 		th.t.Errorf("the space has %v", records)
 	}
@@ -147,6 +149,35 @@ func TestAbandonWaitsForAMissingMountEvenIfTheDirectoryIsLost(t *testing.T) {
 		}
 	}
 	must.Get(s.AllRecords(s.ctx, crew, "inspections", 1))
+}
+
+// The disk is from before the cluster had an outside store, so nothing shows that the mount is missing.
+func TestAbandonSaysWhenTheListsWereBegunAndThenTakesTheRealStore(t *testing.T) {
+	t.Parallel()
+	key, store := newIssuer(t), t.TempDir()
+	s := key.admit(start(t, local.Config{Shards: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", ""}}))
+	node, stolen := s.cluster.Nodes[0], key.sign(auth.Grant{Subject: "thief"})
+	saved := s.copyOf(node)
+	node.Args = append(node.Args, "--files", store)
+	must.Do(t, errors.Join(node.Start(), node.WaitReady(s.ctx)))
+	s.awaitSeal(store)
+	must.Get(s.Revoke(s.ctx, "thief"))
+	begun := func() string {
+		var note model.Note
+		must.Do(t, json.Unmarshal(must.Get(os.ReadFile(sinceNotes(store)[0])), &note))
+		return "Its lists were begun at " + note.CompleteSince.Format(time.RFC3339)
+	}
+
+	must.Do(t, errors.Join(node.Kill(), os.Rename(store, store+".away")))
+	s.putBack(map[*local.Node]string{node: saved})
+	s.awaitSeal(store)
+	key.admit(s).abandon(true, begun())
+
+	must.Do(t, errors.Join(node.Kill(), os.RemoveAll(store), os.Rename(store+".away", store), node.Start(), node.WaitReady(s.ctx)))
+	key.admit(s).abandon(true, begun())
+	if !s.isRevokedAt(s.URLs[0], stolen) {
+		t.Error("the revoked token works again")
+	}
 }
 
 func TestAbandonWithNoLastingStoreSaysWhatItHasDoneWithTokens(t *testing.T) {

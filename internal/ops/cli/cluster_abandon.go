@@ -18,6 +18,7 @@ import (
 
 const (
 	recoveryPoll = 250 * time.Millisecond
+	releaseWait  = 2 * time.Second
 	// unansweredWait is how long the nodes may fail to say how a recovery stands, and recoveryWait how long it may take.
 	unansweredWait, recoveryWait = 30 * time.Second, 30 * time.Minute
 
@@ -54,13 +55,23 @@ revoked or what was erased. Every token but yours is then revoked, and you must 
 		return nil
 	}
 	membersCommand(r, func(client *admin.Client, ctx context.Context, addresses ...string) error {
-		if err := client.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}, KeepTokens: *keepTokens}); err != nil {
+		if isOfFormerRelease(ctx, client) {
+			return errors.New("this node runs an earlier release, whose recovery could lose more than it must. Upgrade the nodes first")
+		} else if err := client.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}, KeepTokens: *keepTokens}); err != nil {
 			return err
 		}
 		return finishAbandon(cmd, client, *without, *keepTokens)
 	}, cmd)
 	cmd.Args = cobra.ArbitraryArgs
 	return cmd
+}
+
+// isOfFormerRelease reports whether a node lacks the endpoint that says how a recovery stands. One that lacks it says so at once.
+func isOfFormerRelease(ctx context.Context, client *admin.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, releaseWait)
+	defer cancel()
+	_, err := client.Recover(ctx)
+	return admin.Is(err, model.NoRoute)
 }
 
 func finishAbandon(cmd *cobra.Command, client *admin.Client, without []uint, keepTokens bool) error {
@@ -143,9 +154,9 @@ func describeRecovery(r model.Recovery, keepTokens bool) []string {
 	}
 	switch {
 	case r.Listed && r.Unerased == "":
-		return append(lines, "The file store had every revocation and erasure, and they are in force.")
+		return append(lines, "Every revocation and erasure in the file store is in force."+sinceWhen(r.ListedSince))
 	case r.Listed:
-		return append(lines, "The file store had every revocation, and they are in force.")
+		return append(lines, "Every revocation in the file store is in force."+sinceWhen(r.ListedSince))
 	case !r.ChecksTokens:
 	case r.DamagedNote:
 		lines = append(lines, "A note in the file store is damaged, so every earlier token is now revoked.")
@@ -155,6 +166,12 @@ func describeRecovery(r model.Recovery, keepTokens bool) []string {
 		lines = append(lines, tokensRevoked)
 	}
 	return append(lines, erasuresUnknown)
+}
+
+// sinceWhen is for disks from before the cluster had any outside store. Their nodes take an empty mount point for a first one.
+func sinceWhen(listed time.Time) string {
+	return when(!listed.IsZero(), "\nIts lists were begun at "+listed.Format(time.RFC3339)+", from what the nodes knew then. "+
+		"If you expected an earlier time, this is not the cluster's store: mount that, restart the nodes, and repeat this command.")
 }
 
 func shardList(shards []uint32) string {

@@ -53,8 +53,10 @@ func (k *Keeper) Recover(ctx context.Context, by *auth.Grant, in model.Recover) 
 	case !done.hasTried(epoch):
 		r.Waiting = "the first shard's leader to repeat the erasures"
 	default:
-		r.Open = !r.Restoring
-		return r, nil
+		if r.Open = !r.Restoring; r.Listed {
+			r.ListedSince, err = k.Files.ListedSince(ctx)
+		}
+		return r, err
 	}
 	if err := k.findStoreProblem(ctx, done, epoch); err != nil && ctx.Err() == nil {
 		r.StoreProblem = err.Error()

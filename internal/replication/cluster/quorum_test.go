@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 )
 
 // loseQuorumOfAWrite leaves some acknowledged words on the leader alone, and the leader down: one
@@ -178,6 +179,23 @@ func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
 	must.Do(t, f.node(1).Abandon(f.context(), nil))
 	f.settle()
 	f.verifyReplicas()
+}
+
+func TestAbandonIsRefusedWhileANodeMayRunTheFormerRelease(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, Protocols: peer.Protocols{Oldest: 19, Newest: 20}})
+	f.write(0, 5)
+	f.crash(0, 1)
+	f.base.Protocols = peer.ThisRelease
+	f.start(0, 1)
+	f.settle()
+	refusal := "start this release on " + address(2) + ", or"
+	must.Do(t, wantError(f.node(0).Abandon(f.context(), []string{address(2)}), refusal))
+	f.crash(2)
+	must.Do(t, wantError(f.node(0).Abandon(f.context(), nil), refusal))
+	if f.node(0).Overridden() {
+		t.Error("a recovery has begun")
+	}
+	must.Do(t, f.node(0).Abandon(f.context(), []string{address(2)}))
 }
 
 func TestAbandonReachesNodesThatWereStillStarting(t *testing.T) {

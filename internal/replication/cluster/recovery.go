@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -166,6 +167,9 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 		return err
 	}
 	others := slices.DeleteFunc(n.addresses(), func(addr string) bool { return slices.Contains(silent, addr) })
+	if err := n.requireProof(ctx, others); err != nil {
+		return err
+	}
 	theirs, _ := recoveriesAmong(callAll[greeting](ctx, n.peers, others, methodHello, hello{}), n.layout.Load().Epoch)
 	w := directive{Earlier: union(theirs, n.recovered())}
 	w.Recovery = w.Earlier.nextID()
@@ -177,6 +181,24 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 		w.Recovery = last.Recovery
 	}
 	return n.announce(ctx, w)
+}
+
+// proofGate is for a recovery that stays closed until it has proved its result, which a node of release 0.3 would not wait for.
+var proofGate = Gate{Name: "an unsafe recovery", Protocol: 21}
+
+// requireProof refuses a recovery unless the nodes at addrs run a release that proves it. The gate itself cannot open without the
+// directory, so until it has, the nodes are asked.
+func (n *Node) requireProof(ctx context.Context, addrs []string) error {
+	if n.Require(proofGate) == nil {
+		return nil
+	}
+	states := callAll[state](ctx, n.peers, addrs, methodState, struct{}{})
+	old := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return states[addr].Protocol >= proofGate.Protocol })
+	if len(old) == 0 || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w: the cluster is being upgraded, and a node of the former release could lose more than it must. "+
+		"First start this release on %s, or stop and name any that is gone for good", ErrRefused, strings.Join(old, ", "))
 }
 
 // announce gives a directive to every node. It goes on trying those that were not reached, for as long as the directive

@@ -1,5 +1,7 @@
 package model
 
+import "time"
+
 // A Recover request asks how an unsafe recovery stands.
 type Recover struct {
 	// Without has the shards that are to begin again empty. It has no effect unless it names all that are lacking.
@@ -22,8 +24,9 @@ type Recovery struct {
 	// Emptied are the shards that this request has had begin again. Empty are those that the recovery has left with no space.
 	Emptied []uint32 `json:"emptied,omitempty"`
 	Empty   []uint32 `json:"empty,omitempty"`
-	// Listed says that a file store had every revocation and erasure.
-	Listed bool `json:"listed,omitempty"`
+	// Listed says that a file store had every revocation and erasure: what the cluster knew when it sealed it, and all since ListedSince.
+	Listed      bool      `json:"listed,omitempty"`
+	ListedSince time.Time `json:"listedSince,omitzero"`
 	// Unerased says why some of the listed erasures are not in force.
 	Unerased string `json:"unerased,omitempty"`
 	// ChecksTokens is false if the node takes requests with no token.
