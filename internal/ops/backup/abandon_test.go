@@ -237,10 +237,10 @@ func TestARefillOutlivesASecondRecovery(t *testing.T) {
 	s.abandon(false, "To refill from backup")
 	must.Get(s.BeginRestore(s.ctx, b.ID, machine.BackupFormat, 1))
 	saved := s.copyOf(survivor)
-	must.Do(t, errors.Join(survivor.Start(), s.RestorePart(s.ctx, b.ID, 0, backup.PartPath(dir, 0))))
-	must.Do(t, errors.Join(s.cluster.Kill(), s.cluster.Start())) // or the next command would only prolong the last
+	must.Do(t, errors.Join(survivor.Start(), survivor.WaitReady(s.ctx), s.RestorePart(s.ctx, b.ID, 0, backup.PartPath(dir, 0))))
+	must.Do(t, s.cluster.Kill()) // or the next command would only prolong the last
 	s.putBack(map[*local.Node]string{survivor: saved})
-	must.Do(t, s.cluster.WaitReady(s.ctx))
+	must.Do(t, errors.Join(s.cluster.Start(), s.cluster.WaitReady(s.ctx)))
 	s.abandon(false, "To refill from backup")
 	s.run(true, "Filled shard 1 again", "restore", dir)
 	s.serves(spaces, func(string) int { return 1 })
