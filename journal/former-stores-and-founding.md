@@ -11,7 +11,21 @@ A node that had moved from `DATA/files` to a copy elsewhere left an erased photo
 | Have each node read the list of erased files | It misses a photo that was deleted as unused before its record was erased |
 | Sweep each former store three times within `--erase-within` | Chosen. It deletes what the present store lacks and no row uses, so a file that the operator forgot to copy stays |
 
-A former store with another cluster's mark is left alone, since a restored cluster may have adopted it. A single node on `DATA/files` makes no sweep, because it may only have been started without its flag. A former bucket is not remembered, and the node may no longer have its keys. The guide says to delete it.
+A former store with another cluster's mark is left alone, since a restored cluster may have adopted it. A single node on `DATA/files` makes no sweep, because it may only have been started without its flag.
+
+### The first version deleted a live cluster's files
+
+It deleted from every directory that the node remembered. A second reading played a rehearsal: a node is started on a copy of its store, while the original store stays in use. An erasure in the rehearsal then deleted the original's photo.
+By the same code, the sweep would have deleted every upload that the original took later. A node that had once been pointed by mistake at a single node's `DATA/files`, which has no mark, would have emptied that too.
+
+| Option | Why it lost or won |
+|---|---|
+| Delete only where the store has this cluster's mark | A copy of a cluster has the same mark |
+| Spare the files that are newer than the move | An erasure in the copy still takes the original's older files |
+| Tie the list to the path or the inode of the data directory | A snapshot of a machine keeps both, and release 0.3 noted neither |
+| Delete only from the node's own `DATA/files`, unless that is a link, and name every other former store in the answer to an erasure | Chosen. A store that was left and one that a twin still uses have the same bytes, so only the operator can tell. Buckets are now remembered and named in the same way |
+
+A node names only the stores that it has used itself. Releases 0.2 and 0.3 remembered no buckets, so nothing knows of one that was left under them.
 
 ## Founding a cluster unasked
 

@@ -133,8 +133,11 @@ func TestAnEditReturnsThoughItsOldSpaceHasHeardThatItWasApplied(t *testing.T) {
 	g.sync(ana)
 	must.Do(t, g.setRules("broken"))
 	must.Get(ana.Space(spaces[0]).Update("jobs", "x", fields{"tag": "held", "risk": 1, "total": 5}))
-	g.sync(ana)
 	must.Get(g.Move(g.ctx, spaces[0], "jobs", "x", 1, spaces[1]))
+	g.sync(ana)
+	if len(ana.Rejected()) != 1 {
+		t.Fatalf("the late edit is not held: %v", ana.Rejected())
+	}
 	before := g.backUpTo()
 	must.Do(t, g.setRules("open"))
 	for len(ana.Rejected()) > 0 {
@@ -145,7 +148,9 @@ func TestAnEditReturnsThoughItsOldSpaceHasHeardThatItWasApplied(t *testing.T) {
 	g.site = start(t, local.Config{Shards: 1})
 	g.restoreTorn(after, before, after, after)
 	g.launch(0)
-	g.sync(g.tablets[0])
+	for g.sync(g.tablets[0]); len(g.tablets[0].Rejected()) > 0; { // the new space holds it until it looks at the rules again
+		g.sync(g.tablets[0])
+	}
 	if jobs := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1)); jobs[0]["total"] != 5.0 {
 		t.Errorf("the new space has %v", jobs)
 	}
