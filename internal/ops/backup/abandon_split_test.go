@@ -1,7 +1,10 @@
 package backup_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -70,4 +73,22 @@ func TestASplitLongAfterARecoveryNeedsNoUnrelatedShard(t *testing.T) {
 	unrelated := s.holderOf(1)
 	must.Do(t, errors.Join(unrelated.Kill(), s.away(unrelated).SplitShard(s.ctx, 0)))
 	s.away(unrelated).awaitShards(3)
+}
+
+func TestASplitWaitsUntilARestoreHasFilledItsParentAgain(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Shards: 1, Migrations: migrations})
+	spaces, dir := old.fill(), old.backUpTo()
+	s := start(t, local.Config{Nodes: 3, Shards: 1, Replicas: 1})
+	s.run(true, "Restored backup", "restore", dir)
+	s.putBack(map[*local.Node]string{s.stallSplit(0): ""})
+	s.abandon(false, "To refill from backup")
+	s.eventually("the split has tried", func() bool {
+		return must.Get(s.Cluster(s.ctx)).Shards == 2 || slices.ContainsFunc(s.cluster.Nodes, func(n *local.Node) bool {
+			return bytes.Contains(must.Get(os.ReadFile(n.LogFile())), []byte("have yet to be filled"))
+		})
+	})
+	s.run(true, "Filled shard 0 again", "restore", dir)
+	s.awaitShards(2)
+	s.serves(spaces, func(string) int { return 1 })
 }
