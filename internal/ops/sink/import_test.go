@@ -103,7 +103,11 @@ func TestOnlyAFlagMakesANullOfADatabasesValue(t *testing.T) {
 		t.Errorf("with no flag: %+v", got)
 	}
 	im.Nulls = []string{"none", "NaN"}
+	if got := must.Get(im.Run(t.Context(), source)); got != (importer.Counts{Bad: 2}) {
+		t.Errorf("with nulls that the fields cannot hold: %+v", got)
+	}
+	im.NullIsDefault = true
 	if got := must.Get(im.Run(t.Context(), source)); got != (importer.Counts{Imported: 2}) {
-		t.Errorf("with the flag: %+v", got)
+		t.Errorf("with both flags: %+v", got)
 	}
 }
