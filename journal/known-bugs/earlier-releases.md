@@ -23,8 +23,11 @@ Nothing tested the rolling upgrade against a real earlier release, only against 
 
 ## Likeness
 
-An item that a colleague has renamed from "Valve" to "Pump" looks, in a store of 0.1, just like one that he has removed and replaced. So every match by likeness is now a guess, unless the two items have one key.
-The cost is a conflict for each queued edit of 0.1 whose item has no key and was changed meanwhile. One case of `TestRematch` demanded no guess there, and now demands it.
+An item that a colleague has renamed from "Valve" to "Pump" looks, in a store of 0.1, just like one that he has removed and replaced. So such a match is now a guess, unless the two items have one key.
+
+The proposal was to doubt every match by likeness, and we first did so. The long queues that release 0.1 stored then had 28 more conflicts in 256 edits, and even a colleague's tick made one. An item that has only gained values is as surely the same as one with equal content, which is trusted anyway.
+So a match is doubted only if the two contradict each other in a value of their own, both now and at the upgrade. Leaving out either of those conditions still gave 16 to 18 needless conflicts, which came from the author's own earlier edits and from nested items.
+We had begun to loosen the judge of those queues, and did not need to: they have their former 41 conflicts again. Of six new seeds, five pass, and seed 1 has the same 15 needless conflicts as in release 0.3.
 
 ## What is gone
 

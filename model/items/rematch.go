@@ -29,7 +29,7 @@ func RematchAlone(t schema.Type, keys Keys, first, present, item any) any {
 	if len(guessed) > 0 || at < 0 {
 		return item
 	}
-	if same, different := compareTelling(t, item, now[at]); len(same) <= different && different > 0 && !slices.Contains(same, keys.At(t, nil)) {
+	if same, different := compareTelling(t, item, now[at]); len(same) <= len(different) && len(different) > 0 && !slices.Contains(same, keys.At(t, nil)) {
 		return item
 	}
 	return found
@@ -196,8 +196,7 @@ func pairWithPresent(t schema.Type, key string, isNested bool, then map[string]a
 			continue
 		}
 		pairs[i] = j
-		// Likeness cannot tell an item that a colleague has changed from one that he has put in its place.
-		if !haveOneName(t, key, base[i], present[j]) {
+		if mayHaveReplaced(t, key, base[i], present[j], then[id]) {
 			unsure = append(unsure, j)
 		}
 	}
@@ -255,14 +254,25 @@ func areAlike(t schema.Type, a, b any) bool {
 	return len(same) > 0 && (!t.Keyed || field(a, "id") == field(b, "id"))
 }
 
-// haveOneName reports whether two items that are alike have the same chosen id or key.
-func haveOneName(t schema.Type, key string, a, b any) bool {
-	same, _ := compareTelling(t, a, b)
-	return t.Keyed || slices.Contains(same, key)
+// mayHaveReplaced reports whether a present item that is like that of a base contradicts it, and has no chosen id or key in common with
+// it. Nothing then says whether a colleague has changed the one, or has put the other in its place. first is the present item as it
+// was when it got its id, or nil. A value that it has got only since then is no contradiction, and nor are the items inside it.
+func mayHaveReplaced(t schema.Type, key string, base, present, first any) bool {
+	same, different := compareTelling(t, base, present)
+	if t.Keyed || slices.Contains(same, key) {
+		return false
+	}
+	differedFirst := different
+	if first != nil {
+		_, differedFirst = compareTelling(t, base, first)
+	}
+	return slices.ContainsFunc(different, func(name string) bool {
+		return slices.Contains(differedFirst, name) && !HasIDs(t.Of.Fields[name])
+	})
 }
 
 // compareTelling goes through the fields in which two items both have a value that says something.
-func compareTelling(t schema.Type, a, b any) (same []string, different int) {
+func compareTelling(t schema.Type, a, b any) (same, different []string) {
 	isTelling := func(v any) bool {
 		_, isBool := v.(bool)
 		return !isBool && v != nil && v != "" && v != 0.0
@@ -273,7 +283,7 @@ func compareTelling(t schema.Type, a, b any) (same []string, different int) {
 		} else if Equal(inner, ours, theirs) {
 			same = append(same, name)
 		} else {
-			different++
+			different = append(different, name)
 		}
 	}
 	return same, different

@@ -20,8 +20,8 @@ func TestRematch(t *testing.T) {
 		present, base, value []any
 		want                 string
 	}{
-		"an item that a colleague has changed, or replaced by a similar one, is a guess": {
-			[]any{item("s", "Seal", true)}, []any{item("a", "Seal", false)}, []any{item("a", "New seal", false)}, "[s] [s] [s]",
+		"an item that a colleague has changed is found": {
+			[]any{item("s", "Seal", true)}, []any{item("a", "Seal", false)}, []any{item("a", "New seal", false)}, "[s] [s] []",
 		},
 		"a newcomer in the place of a removed item is not": {
 			[]any{item("v", "Valve", false)}, []any{item("a", "Seal", false)}, []any{item("a", "Seal", true)}, "[a] [a] []",
@@ -63,6 +63,29 @@ func TestAnItemThatCameAfterTheIDsWereGivenIsNotMatchedByLikeness(t *testing.T) 
 	} {
 		if base, _, _ := items.Rematch(list, nil, c.first, c.present, only("v", "Valve"), []any{}); items.IDs(base)[0] != c.want {
 			t.Errorf("%s: got %s, want %s", name, items.IDs(base), c.want)
+		}
+	}
+}
+
+func TestAnItemThatContradictsTheOneThatItIsLikeIsAGuess(t *testing.T) {
+	var list schema.Type
+	const spelled = `{"kind": "array", "of": {"kind": "object", "fields": {"name": {"kind": "string"}, "room": {"kind": "string"}}}}`
+	if err := json.Unmarshal([]byte(spelled), &list); err != nil {
+		t.Fatal(err)
+	}
+	only := func(id string, name any) []any {
+		return []any{items.Item{items.IDKey: id, "name": name, "room": "Cellar"}}
+	}
+	for name, c := range map[string]struct {
+		first, present []any
+		want           string
+	}{
+		"it had another name by the upgrade":  {only("p", "Pump"), only("p", "Pump"), "[p]"},
+		"it had no name":                      {only("p", nil), only("p", nil), "[]"},
+		"it got another name only afterwards": {only("p", nil), only("p", "Pump"), "[]"},
+	} {
+		if _, _, guessed := items.Rematch(list, nil, c.first, c.present, only("v", "Valve"), []any{}); fmt.Sprint(guessed) != c.want {
+			t.Errorf("%s: the guesses are %v", name, guessed)
 		}
 	}
 }
