@@ -20,8 +20,8 @@ import { Technician } from "./technician.ts";
 const MIGRATIONS = fileURLToPath(new URL("migrations", import.meta.url));
 const STEPS_PER_ROUND = 40;
 
-/** A late edit to a child that a restore has lost keeps its values until its leader next looks, which is every ten seconds. */
-const LATE_ERASURE_MS = 20_000;
+/** A late edit to a child that a restore has lost keeps its values for "about ten seconds": a leader's pause, and then its search. */
+const LATE_ERASURE_MS = 12_000;
 
 /** Those with one space are contractors. */
 const USERS = [
@@ -69,6 +69,8 @@ class Game {
   private readonly random: Random;
   private readonly office: Office;
   private backups = 0;
+  /** The addresses that each backup surely has. */
+  private readonly backedUp = new Map<string, Set<string>>();
 
   constructor(
     private readonly setting: Setting,
@@ -145,6 +147,7 @@ class Game {
 
   private async backUp(): Promise<string> {
     const backup = `${this.setting.dir}/backups/${++this.backups}`;
+    this.backedUp.set(backup, new Set(this.ledger.stored));
     await this.cluster.command("backup", backup);
     this.ledger.note("backups", backup);
     return backup;
@@ -155,6 +158,7 @@ class Game {
     await this.backUp();
     await this.cluster.wipe();
     this.ledger.note("restores", backup);
+    this.ledger.restoreOnly(this.backedUp.get(backup)!);
     for (const op of this.ledger.additions.values()) op.reapplied &&= "perhaps";
     for (const job of this.ledger.lately) this.ledger.unmoved.add(job);
     const restore = this.cluster.command("restore", backup, "--keep-tokens");
@@ -179,14 +183,22 @@ class Game {
       await this.everybody((each) => each.sync());
     }
     const deadline = performance.now() + LATE_ERASURE_MS;
-    for (;;) {
-      const isLast = performance.now() > deadline;
-      const ending = await this.observe();
-      const left = erasedValuesIn(this.ledger, ending);
-      if (left.length === 0 || isLast) return ending;
-      this.ledger.note("waits for an erasure", left.join("; "));
-      await sleep(500);
+    const ending = await this.observe();
+    await this.awaitLateErasures(ending, deadline);
+    return ending;
+  }
+
+  /** The ending itself is judged. Only the values that may be late in it are looked for again. */
+  private async awaitLateErasures(ending: Ending, deadline: number): Promise<void> {
+    const { ledger } = this;
+    let left = erasedValuesIn(ledger, ending).filter(({ mayBeLate }) => mayBeLate);
+    for (let isLast = false; left.length > 0 && !isLast;) {
+      ledger.note("waits for an erasure", left.map(({ description }) => description).join("; "));
+      await sleep(Math.min(500, deadline - performance.now()));
+      isLast = performance.now() >= deadline;
+      left = erasedValuesIn(ledger, await this.observe());
     }
+    for (const { description } of left) ledger.find("an erased value stays", description);
   }
 
   private async observe(): Promise<Ending> {

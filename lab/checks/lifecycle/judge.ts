@@ -56,6 +56,7 @@ function judgeSums(ledger: Ledger, who: string, spaces: Spaces): Map<string, num
 export function judgeScreen(ledger: Ledger, screen: Screen): void {
   const codes = codesOf(screen);
   for (const [address, total] of judgeSums(ledger, screen.user, screen.spaces)) {
+    ledger.stored.add(address);
     if (ledger.isErased(address)) continue;
     for (const op of ledger.on(address))
       if (op.user === screen.user && timesCounted(op, total) === 0 && !codes.has(op.tag))
@@ -81,11 +82,21 @@ function placesOfTags({ spaces, kept, traces, screens }: Ending): Map<string, st
   return found;
 }
 
-/** Describes each value of an erased record or of its children that is anywhere, whoever wrote it and whatever its verdict was. */
-export function erasedValuesIn(ledger: Ledger, ending: Ending): string[] {
+interface ErasedValue {
+  description: string;
+  /** It is in an edit to a lost note of an erased job, which docs/erasure.md gives some seconds. No record or conflict has it. */
+  mayBeLate: boolean;
+}
+
+/** Returns each value of an erased record or of its children that is anywhere, whoever wrote it and whatever its verdict was. */
+export function erasedValuesIn(ledger: Ledger, ending: Ending): ErasedValue[] {
   return [...placesOfTags(ending)].flatMap(([tag, places]) => {
     const op = ledger.additions.get(tag)!;
-    return ledger.isErased(op.address) ? `${name(op)}, in ${places.join(" and ")}` : [];
+    if (!ledger.isErased(op.address)) return [];
+    const isOfLostChild = ledger.lostNotes.has(op.address) && !ledger.erased.has(op.address);
+    const isOnlyInEdits = places.every((place) => /(rejected edits|logs)$/.test(place));
+    const description = `${name(op)}, in ${places.join(" and ")}`;
+    return { description, mayBeLate: isOfLostChild && isOnlyInEdits };
   });
 }
 
@@ -96,7 +107,8 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
   const isIn = (jobs: Set<string>, op: Addition) =>
     ledger.family(op.address).some((x) => jobs.has(x));
   const kept = new Set(tagsIn(ending.kept));
-  for (const value of erasedValuesIn(ledger, ending)) ledger.find("an erased value stays", value);
+  for (const { description, mayBeLate } of erasedValuesIn(ledger, ending))
+    if (!mayBeLate) ledger.find("an erased value stays", description);
 
   for (const screen of ending.screens) {
     for (const [space, records] of Object.entries(screen.spaces))

@@ -40,6 +40,9 @@ export class Ledger {
   /** The job of each note. */
   readonly parents = new Map<string, string>();
   readonly erased = new Set<string>();
+  /** The records that a device has shown after a sync, and the notes that a restore may have lost. */
+  stored = new Set<string>();
+  readonly lostNotes = new Set<string>();
   /** The jobs that a move has cut off from their old writers. */
   readonly cutOff = new Set<string>();
   /** The jobs that have moved since the last backup began, and those whose moves a restore may have undone. */
@@ -78,6 +81,12 @@ export class Ledger {
 
   isErased(address: string): boolean {
     return this.family(address).some((each) => this.erased.has(each));
+  }
+
+  /** Notes a restore of a backup that surely has some records. */
+  restoreOnly(addresses: Set<string>): void {
+    for (const note of this.parents.keys()) if (!addresses.has(note)) this.lostNotes.add(note);
+    this.stored = new Set(addresses);
   }
 
   /** Returns the ops that a rule may have held between a time and now. */

@@ -45,7 +45,7 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
     "an applied op is not marked as such": listAllAsRefused,
     "an erased value stays": (copy) => {
       ledger.erased.add(addressOf("jobs", jobsOf(copy)[0]));
-      copy.traces["a log"] = everyTag;
+      copy.traces["the server's logs"] = everyTag;
     },
   };
   for (const [kind, spoil] of Object.entries(ways)) {
