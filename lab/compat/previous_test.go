@@ -4,11 +4,15 @@ package compat
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 )
@@ -34,4 +38,25 @@ func TestAnUnsafeRecoveryIsRefusedBesideThePreviousRelease(t *testing.T) {
 	abandon(2, "this node runs an earlier release")
 	must.Do(t, c.restart(t, 2, stop, this))
 	abandon(2, "The cluster serves")
+}
+
+// A leader of release 0.3 would erase the job, and answer with a caution that this release does not pass on.
+func TestAnErasureAfterARestoreNeedsNowBesideThePreviousRelease(t *testing.T) {
+	lost, c := startMixed(t, *previous, local.Config{}), startMixed(t, *previous, local.Config{Nodes: 3})
+	must.Get(lost.api.Publish(t.Context(), model.File{Name: "1.yaml", Source: `{version: 1, steps: [{create: jobs, fields: {photo: file}}]}`}))
+	backup := filepath.Join(t.TempDir(), "backup")
+	for _, args := range [][]string{{"backup", backup, "--url", lost.URLs()[0]}, {"restore", backup, "--keep-tokens", "--url", c.URLs()[0]}} {
+		if out, err := exec.Command(*previous, args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	must.Do(t, c.restart(t, 0, stop, localtest.Binary(t)))
+	c.api.URLs = c.api.URLs[:1]
+	for i := range 12 { // so that every shard has some
+		space := fmt.Sprintf("group%d:crew", i)
+		if _, err := c.api.EraseRecord(t.Context(), space, "jobs", "j", 1, model.Erase{Reserve: true}); !admin.Is(err, model.DevicesAbsent) {
+			t.Errorf("in %s, the erasure ended with %v", space, err)
+		}
+		must.Get(c.api.EraseRecord(t.Context(), space, "jobs", "j", 1, model.Erase{Reserve: true, Now: true}))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -49,6 +50,22 @@ func (e *Eraser) recentLoss(ctx context.Context) (time.Time, error) {
 		return since, err
 	}
 	return time.Time{}, err
+}
+
+// earlyGate opens once every leader refuses such an erasure. One of release 0.3 lets it pass once the devices that it knows have synced.
+var earlyGate = cluster.Gate{Name: "leaving it to the leader to refuse an early erasure", Protocol: 21}
+
+// refuseForOldLeaders returns the [*Refusal] that a leader of release 0.3 would not give, while the cluster may have one.
+func (e *Eraser) refuseForOldLeaders(ctx context.Context, order Order) error {
+	isAtRisk := order.Patient && canGive(e.Shards.Translator().Catalog(), order.Record.Table)
+	if !isAtRisk || e.Cluster.Require(earlyGate) == nil {
+		return nil
+	}
+	refusal, err := e.refuseIfEarly(ctx)
+	if refusal != nil {
+		return refusal
+	}
+	return err
 }
 
 // refuseIfEarly returns a refusal if devices may have edits that the cluster has lost.

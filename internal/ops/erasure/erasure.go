@@ -133,6 +133,9 @@ func (r *Refusal) Error() string { return r.Reason }
 // Erase returns once no record, log or kept edit has the values, and their files are deleted. It gives the spaces in which it has
 // taken effect. After any error but [ErrUnknown] and a [*Refusal], the erasure may yet be finished. To ask again is safe.
 func (e *Eraser) Erase(ctx context.Context, order Order) (spaces []string, _ error) {
+	if err := e.refuseForOldLeaders(ctx, order); err != nil {
+		return nil, err
+	}
 	if !order.Childless { // a repeat's hour has begun
 		if err := e.AwaitCopies(ctx); err != nil {
 			return nil, err
