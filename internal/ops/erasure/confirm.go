@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -33,10 +34,41 @@ const (
 // A leftover is a space with work to do for some erasure.
 type leftover struct {
 	Space string
-	// Doomed has the hashes of the files whose fate it has yet to decide.
-	Doomed []string
+	// Doomed has the files whose fate it has yet to decide.
+	Doomed []doomed
 	// HasValues says that its log may still have the values of a record that it has marked.
 	HasValues bool
+}
+
+// doomed is what a search tells of a [files.Doom].
+type doomed struct{ Hash, Sender, Via, Stamp string }
+
+// A pursuit tells the dooms that may be one erasure's from those that have come since. Any writer can keep a space supplied with
+// those, by sending edits to an erased record, so an erasure that waited for them might never end.
+type pursuit struct {
+	searches int
+	// hashes are those of the first [cleanSearches]. A doom keeps its hash as it is passed on.
+	hashes map[string]bool
+	// stamps has the first that was seen of each doom of a rejected edit, by its space, hash, sender and via.
+	stamps map[[4]string]string
+}
+
+// sift notes the dooms of a space, and returns them without the later ones.
+func (p *pursuit) sift(left leftover) (earlier []doomed) {
+	for _, d := range left.Doomed {
+		if p.searches < cleanSearches {
+			p.hashes[d.Hash] = true
+		}
+		if !p.hashes[d.Hash] {
+			continue
+		}
+		row := [4]string{left.Space, d.Hash, d.Sender, d.Via}
+		p.stamps[row] = cmp.Or(p.stamps[row], d.Stamp)
+		if isOfLateEdit := d.Sender != "" && d.Stamp != p.stamps[row]; !isOfLateEdit {
+			earlier = append(earlier, d)
+		}
+	}
+	return earlier
 }
 
 // readLeftovers leaves out the quarantined spaces, which serve nothing.
@@ -45,8 +77,8 @@ var readLeftovers = query.Read[struct{}, []leftover]{Name: "leftovers of erasure
 	for _, name := range names {
 		v := r.Space(name)
 		left := leftover{Space: name, HasValues: erase.Searches(v).IsOfRecords && len(newFields(v)) == 0}
-		for doom := range files.Dooms(v) {
-			left.Doomed = append(left.Doomed, strings.Clone(doom.Hash))
+		for d := range files.Dooms(v) {
+			left.Doomed = append(left.Doomed, doomed{strings.Clone(d.Hash), strings.Clone(d.Sender), strings.Clone(d.Via), d.Stamp()})
 		}
 		if hasWork := left.HasValues || len(left.Doomed) > 0; hasWork && !v.Quarantined() {
 			all = append(all, left)
@@ -61,15 +93,17 @@ var readHasErased = query.Read[leftover, bool]{
 	Only: func(q leftover) string { return q.Space },
 	Run: func(r *space.Reader, q leftover) (bool, error) {
 		v := r.Space(q.Space)
-		return slices.ContainsFunc(q.Doomed, func(hash string) bool { return files.Read(v, hash).Erased }), nil
+		return slices.ContainsFunc(q.Doomed, func(d doomed) bool { return files.Read(v, d.Hash).Erased }), nil
 	},
 }
 
 // confirm returns once no space has work left of an erasure that has been finished in some. A repeat no longer knows the record's
 // children, or where they have been, so it also finishes each space that has any record's values to remove.
 func (e *Eraser) confirm(ctx context.Context, finished []string, isRepeat bool) error {
+	seen := &pursuit{hashes: map[string]bool{}, stamps: map[[4]string]string{}}
 	for clean := 0; clean < cleanSearches && e.Cluster.Require(confirmGate) == nil; isRepeat = false {
-		due, err := e.spacesWithWork(ctx, finished, isRepeat)
+		due, err := e.spacesWithWork(ctx, finished, isRepeat, seen)
+		seen.searches++
 		if err != nil {
 			return err
 		} else if len(due) == 0 {
@@ -89,7 +123,7 @@ func (e *Eraser) confirm(ctx context.Context, finished []string, isRepeat bool) 
 }
 
 // spacesWithWork passes over the files of other erasures, so that their troubles fail no call but their own.
-func (e *Eraser) spacesWithWork(ctx context.Context, finished []string, isRepeat bool) (due []string, _ error) {
+func (e *Eraser) spacesWithWork(ctx context.Context, finished []string, isRepeat bool, seen *pursuit) (due []string, _ error) {
 	all, err := askEveryShard(ctx, e.Shards, func(ctx context.Context, shard uint32) ([]leftover, error) {
 		return routing.Ask(ctx, e.Shards, shard, readLeftovers, struct{}{})
 	})
@@ -97,6 +131,7 @@ func (e *Eraser) spacesWithWork(ctx context.Context, finished []string, isRepeat
 		return nil, err
 	}
 	for _, left := range slices.Concat(all...) {
+		left.Doomed = seen.sift(left)
 		isOurs := isRepeat && left.HasValues || len(left.Doomed) > 0 && slices.Contains(finished, left.Space)
 		for i := 0; i < len(finished) && !isOurs && len(left.Doomed) > 0; i++ {
 			isOurs, err = routing.AskAbout(ctx, e.Shards, finished[i], readHasErased, leftover{Space: finished[i], Doomed: left.Doomed})

@@ -86,6 +86,9 @@ func (d *Doom) IsRenewed(v *space.View) bool {
 	return isThere && stored != d.stamp
 }
 
+// Stamp differs each time that the doom is stored.
+func (d *Doom) Stamp() string { return d.stamp }
+
 func (d *Doom) row() string {
 	return wire.Freeze(wire.AppendString(wire.AppendString([]byte(doomRow+d.Hash), d.Sender), d.Via))
 }
