@@ -2,6 +2,7 @@ package sink_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -132,6 +133,15 @@ func TestARowThatATriggerKeepsIsNamedUntilItsErasedItemHasGone(t *testing.T) {
 	if o.copyOrders(); o.hasErasedItem() {
 		t.Error("the erased item is still there")
 	}
+}
+
+func TestAnErasedItemLeavesARowThatATriggerKeepsRefusing(t *testing.T) {
+	o := withRefusedErasure(t, "'no contact'")
+	var symptom error
+	if o.fallsShort(); o.hasErasedItem() {
+		symptom = errors.New("the erased item stays in PostgreSQL, although the trigger would let its row be deleted")
+	}
+	must.KnownBug(t, symptom)
 }
 
 // Windows-1252 has no Ł. It also puts € before é, where the feed's pages have it after.
