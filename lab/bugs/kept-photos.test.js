@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
 import fs from "node:fs";
-import { show, SPACE, story, World } from "./world.js";
+import { knownBug, show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
@@ -102,3 +102,90 @@ story("`erase again` keeps a photo that the first erasure of a field kept", asyn
   assert.ok(!show(await w.http("log")).includes(HASH), "the field is not erased");
   assert.ok((await fetch(photoAt(w))).ok, "the photo is gone");
 });
+
+/** Asks for a field's erasure, which a space takes at its next poll, or with the next erasure of a record. */
+async function eraseField(w, field, again) {
+  const body = show({ version: 1, field, again });
+  const reply = await fetch(`${w.url}/v1/admin/catalog/erase`, { method: "POST", body });
+  assert.equal(reply.status, 200);
+}
+
+/** Holds a photo that only a rejected edit names, while the erasures of two fields and of a job fall due together. */
+async function eraseTogether(fields, isRepeat) {
+  const w = await World.start([
+    `{create: jobs, fields: {photo: file, title: string}}`,
+    [`{remove: jobs.photo}`, `{remove: jobs.title}`],
+  ]);
+  const set = await upload(w);
+  await w.post(1, [job("create", "1", { title: "Pump" }), job("create", "2", {})]);
+  await w.post(1, [job("update", "1", set), job("update", "missing", { photo: null })]);
+  w.cli("migrate", "retire", 1);
+  await take(w, "hold");
+  for (const field of fields) await eraseField(w, `jobs.${field}`, isRepeat[field]);
+  await w.http(
+    "records/jobs/2/erase?version=2",
+    isRepeat.record ? { childless: true, epoch: 1 } : {},
+  );
+  assert.ok(!show(await w.http("rejections?version=2")).includes(HASH), "the field is not erased");
+  return w;
+}
+
+for (const photo of [true, false])
+  for (const fields of [
+    ["photo", "title"],
+    ["title", "photo"],
+  ])
+    for (const record of [true, false])
+      story(
+        `a held photo ${photo ? "outlasts a repeated" : "goes with a new"} erasure of its field, ` +
+          `beside the opposite for another (${fields}) and a ${record ? "repeated" : "new"} one of a job`,
+        async () => {
+          const w = await eraseTogether(fields, { photo, title: !photo, record });
+          assert.equal((await fetch(photoAt(w))).ok, photo);
+        },
+      );
+
+story("a job's new erasure takes a held photo beside a field's repeated one", async () => {
+  const w = await World.start([
+    `{create: jobs, fields: {photo: file, title: string}}`,
+    `{remove: jobs.title}`,
+  ]);
+  await w.post(1, job("create", "1", {}));
+  await w.post(1, [job("update", "1", await upload(w)), job("update", "missing", { photo: null })]);
+  w.cli("migrate", "retire", 1);
+  await take(w, "hold");
+  await eraseField(w, "jobs.title", true);
+  await w.http("records/jobs/1/erase?version=2", {});
+  assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
+});
+
+/** Holds the photo of an array's item, while the erasures of both of the item's fields fall due together, the new one first. */
+async function eraseItemFields(fresh, repeated) {
+  const item = `{type: object, fields: {photo: file, caption: string}}`;
+  const w = await World.start([
+    `{create: jobs, fields: {shots: {type: array, of: ${item}}}}`,
+    [`{remove: jobs.shots}`],
+  ]);
+  await w.post(1, job("create", "1", { shots: [{ ...(await upload(w)), caption: "Pump" }] }));
+  w.cli("migrate", "retire", 1);
+  await take(w, "hold");
+  await eraseField(w, `jobs.shots.${fresh}`, false);
+  await eraseField(w, `jobs.shots.${repeated}`, true);
+  await w.http("records/jobs/none/erase?version=2", { reserve: true });
+  assert.ok(!show(await w.http("log")).includes(HASH), "the field is not erased");
+  return w;
+}
+
+story("a held photo outlasts a repeated erasure of an item's field, beside a new one", async () => {
+  const w = await eraseItemFields("caption", "photo");
+  assert.ok((await fetch(photoAt(w))).ok, "the photo is gone");
+});
+
+knownBug(
+  "a held photo goes with a new erasure of an item's field, beside a repeated one",
+  /can still be downloaded/,
+  async () => {
+    const w = await eraseItemFields("photo", "caption");
+    assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");
+  },
+);

@@ -10,6 +10,28 @@ import (
 // Erased returns the slots whose values have been erased, in the order of their erasure. That of a table stands for an [ItemField].
 func (c *Catalog) Erased() []Slot { return slices.Clip(c.erased) }
 
+// ErasingEntries returns the entry of each slot in [Catalog.Erased].
+func (c *Catalog) ErasingEntries() (all []Entry) {
+	for _, e := range c.entries {
+		if e.Kind == Erase { // that of a field of items erases one slot, which is their table's
+			all = append(all, slices.Repeat([]Entry{e}, max(len(e.Slots), 1))...)
+		}
+	}
+	return all
+}
+
+// ErasedByKind divides the erased slots, from an index on, into those that were erased anew in an epoch and the others.
+// A table's slot stands for all the erased fields of its items, so it is new only if each of those erasures is.
+func (c *Catalog) ErasedByKind(from int, epoch uint64) (repeated, fresh []Slot) {
+	slots := c.erased[from:]
+	for i, e := range c.ErasingEntries()[from:] {
+		if e.Epoch != epoch {
+			repeated = append(repeated, slots[i])
+		}
+	}
+	return repeated, slices.DeleteFunc(slices.Clone(slots), func(s Slot) bool { return slices.Contains(repeated, s) })
+}
+
 // SlotsOf returns the slots that can hold the values of a field, which version n has at a path such as
 // "inspections.phone". A path can also name an object, a list or a collection, and so all the fields that it has in any
 // version, but for those which version n shows somewhere else.

@@ -30,10 +30,10 @@ type targets struct {
 	files map[string]files.Mentions
 }
 
-// readTargets returns every erased field, and the records that had been erased by a position.
-func readTargets(v *space.View, through uint64) *targets {
+// readTargets returns so many of the erased slots, and the records that had been erased by a position.
+func readTargets(v *space.View, through uint64, slots int) *targets {
 	g := &targets{records: map[lens.Address]bool{}, keys: map[lens.Key]bool{}, tables: map[schema.Slot]bool{}, items: map[string]bool{}, files: map[string]files.Mentions{"": {}}}
-	g.fields, g.inside.Fields = v.Translator().Catalog().Erased(), v.Translator().Catalog().ErasedItemFields()
+	g.fields, g.inside.Fields = firstErased(v.Translator().Catalog(), slots)
 	for e := range erase.After(v, 0) {
 		if !e.IsRecord() || e.Position > through {
 			continue

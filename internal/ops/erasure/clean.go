@@ -21,30 +21,6 @@ import (
 // keptAtOnce is how many kept edits one transaction blanks. The space's writers wait for it.
 const keptAtOnce = 64
 
-// newFields returns the slots that the catalog has erased, and the space has not.
-func newFields(v *space.View) []schema.Slot {
-	erased := v.Translator().Catalog().Erased()
-	return erased[min(erase.ReadState(v).Fields, uint64(len(erased))):]
-}
-
-// nextFields returns the first few of the [newFields], of which either all or none are erased anew, and not again after a restore.
-func nextFields(v *space.View) (fields []schema.Slot, isNew bool) {
-	var areNew []bool // of each erased slot
-	for _, e := range v.Translator().Catalog().Entries() {
-		if e.Kind == schema.Erase { // that of a field of items erases one slot, which is their table's
-			areNew = append(areNew, slices.Repeat([]bool{e.Epoch == v.Epoch()}, max(len(e.Slots), 1))...)
-		}
-	}
-	if fields = newFields(v); len(fields) == 0 {
-		return nil, false
-	}
-	areNew = areNew[len(areNew)-len(fields):]
-	if other := slices.Index(areNew, !areNew[0]); other >= 0 {
-		fields = fields[:other]
-	}
-	return fields, areNew[0]
-}
-
 // isYoung reports whether a space's log shows that it began after the last erasure of a field.
 func isYoung(v *space.View) bool {
 	for first := range v.Log(v.Floor()) {
@@ -60,13 +36,14 @@ func (s *site) clean() error {
 		var fields []schema.Slot
 		var due erase.Due
 		var head uint64
+		var taken int
 		var doom files.Doom // for the files of those fields
 		err := s.do(func(tx *lead.Tx) {
 			fields, doom.IsNew = nextFields(tx.View)
 			if len(fields) > 0 {
-				erase.SearchFor(tx, doom.IsNew, isYoung(tx.View))
+				searchForFields(tx, isYoung(tx.View))
 			}
-			due, head = erase.Searches(tx.View), tx.Head()
+			due, head, taken = erase.Searches(tx.View), tx.Head(), countTaken(tx.View)
 		})
 		if err != nil || due.IsEmpty() {
 			return err
@@ -84,8 +61,10 @@ func (s *site) clean() error {
 		if err == nil && due.After == 0 { // the pages lose the erased records, and the log no longer needs its notes
 			err = s.fold(head)
 		}
-		for i := 0; i < len(due.Stages) && err == nil; i++ {
-			err = s.blankEdits(due.After, due.Stages[i], len(fields) > 0)
+		for _, next := range sweepsOf(due, taken, len(fields), doom.IsNew) {
+			if err == nil {
+				err = s.blankEdits(due.After, next)
+			}
 		}
 		if err != nil {
 			return err
@@ -107,6 +86,34 @@ func (s *site) clean() error {
 	}
 }
 
+// searchForFields asks for the search as a new erasure does, since a repeat's would count a record that was just erased as repeated too.
+// The fields' own kind is in their [sweep].
+func searchForFields(tx *lead.Tx, isOnlyEdits bool) { erase.SearchFor(tx, true, isOnlyEdits) }
+
+// A sweep is one reading of a space's edits. It removes the values of the records that are erased by its stage, and of some fields.
+type sweep struct {
+	erase.Stage
+	// slots is how many of the catalog's erased slots it is for.
+	slots int
+	// dropsNotes says that some of those are new to the space, so that any note may have their values.
+	dropsNotes bool
+}
+
+// sweepsOf returns one for each stage, with the slots that the space has taken. The last, or one more, is also for some further slots.
+func sweepsOf(due erase.Due, taken, further int, areNew bool) (all []sweep) {
+	for _, stage := range due.Stages {
+		all = append(all, sweep{Stage: stage, slots: taken})
+	}
+	if further == 0 {
+		return all
+	}
+	last := all[len(all)-1]
+	if last.IsNew == areNew {
+		all = all[:len(all)-1]
+	}
+	return append(all, sweep{erase.Stage{Through: last.Through, IsNew: areNew}, taken + further, true})
+}
+
 // announceFields comes last, so that nothing after it in the log or in a page has their values.
 func announceFields(tx *lead.Tx, fields []schema.Slot, doom files.Doom) {
 	if len(fields) == 0 {
@@ -125,7 +132,7 @@ func (s *site) addRelatives(due erase.Due) (isNew bool, _ error) {
 	var found relatives
 	var subject string
 	err := s.read(func(v *space.View) {
-		gone := readTargets(v, v.Head())
+		gone := readTargets(v, v.Head(), len(v.Translator().Catalog().Erased()))
 		if found, subject = survey(v, due.After, gone), gone.subject; due.After > 0 && len(found.orphans) > 0 {
 			found = survey(v, 0, gone) // an edit that came earlier may know of a later parent
 		}
@@ -176,7 +183,7 @@ func (s *site) revisePages(fields []schema.Slot, doom files.Doom) (head uint64, 
 		err = s.do(func(tx *lead.Tx) {
 			doom.Put(tx, named)
 			if isYoung(tx.View) { // a move has brought the values
-				erase.SearchFor(tx, doom.IsNew, false)
+				searchForFields(tx, false)
 			}
 		})
 		if err != nil {
@@ -195,15 +202,15 @@ func (s *site) revisePages(fields []schema.Slot, doom files.Doom) (head uint64, 
 	}
 }
 
-// blankEdits takes the values that are erased by a stage out of the kept edits and the log after a position. Any note may have those of a field.
-func (s *site) blankEdits(after uint64, stage erase.Stage, dropsNotes bool) error {
+// blankEdits takes the values of a sweep out of the kept edits and the log after a position.
+func (s *site) blankEdits(after uint64, stage sweep) error {
 	var gone *targets
 	var kept, logged []uint64
 	blank := func(change *wire.Change, notes space.Notes) bool {
-		return gone.blankChange(change) || dropsNotes && len(notes) > 0
+		return gone.blankChange(change) || stage.dropsNotes && len(notes) > 0
 	}
 	err := s.read(func(v *space.View) {
-		if gone = readTargets(v, stage.Through); len(gone.records)+len(gone.fields) == 0 {
+		if gone = readTargets(v, stage.Through, stage.slots); len(gone.records)+len(gone.fields) == 0 {
 			return
 		}
 		for edit := range decide.KeptAfter(v, after) {

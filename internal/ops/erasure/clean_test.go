@@ -52,7 +52,7 @@ func TestARecordThatArrivesAndIsErasedDuringAnotherSearchLeavesNoHistory(t *test
 	shard.Do(away, func(tx *lead.Tx) { mark(tx, cause{subject: ""}, []lens.Address{{Key: job, Home: home}}, nil) })
 
 	s := &site{&Eraser{Config: Config{Leader: shard.Leader, Upkeep: shard.Leading().Store.Upkeep}}, t.Context(), shardtest.ID, away}
-	must.Do(t, s.blankEdits(0, erase.Stage{Through: math.MaxUint64}, false)) // the last step of a search that began before the record arrived
+	must.Do(t, s.blankEdits(0, sweep{Stage: erase.Stage{Through: math.MaxUint64}})) // the last step of a search that began before the record arrived
 	if must.Do(t, s.clean()); isLogged() {
 		t.Error("the log still has the erased record's history")
 	}

@@ -5,7 +5,6 @@ package erase
 import (
 	"encoding/binary"
 	"iter"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -174,7 +173,8 @@ type Due struct {
 	After uint64
 	// IsOfRecords says that records may have had the values, now or in the past.
 	IsOfRecords bool
-	// Stages divide the erasures that they are for. There is at least one, and the last has no end.
+	// Stages divide the erasures that they are for. There is at least one, and the last ends at the head.
+	// A later erasure may be of the other kind, and has a search of its own.
 	Stages []Stage
 	rows   map[string]string
 }
@@ -198,7 +198,7 @@ func Searches(v *space.View) Due {
 			last = stage
 		}
 	}
-	due.Stages = append(due.Stages, Stage{math.MaxUint64, last.IsNew || last.Through == 0}) // a search for late edits alone repeats nothing
+	due.Stages = append(due.Stages, Stage{v.Head(), last.IsNew || last.Through == 0}) // a search for late edits alone repeats nothing
 	return due
 }
 

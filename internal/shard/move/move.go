@@ -23,6 +23,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -269,10 +270,16 @@ func (t *Traveller) putBytes() int {
 // settle returns a traveller's record as its new space is to hold it. That space's catalog may have erased a field
 // since the source last looked at the record.
 func (t *Traveller) settle(tx *lead.Tx, a lens.Address, position uint64) *resolve.Record {
-	record, lost := t.Record, files.Mentions{}
-	if erased := tx.Translator().Catalog().Erased(); len(erased) > 0 && lost.EraseSlots(tx.Facts(), a.Table, record, erased) {
-		files.Condemn(tx, lost, "", "")
+	record := t.Record
+	repeated, fresh := tx.Translator().Catalog().ErasedByKind(0, tx.Epoch())
+	eraseSlots := func(slots []schema.Slot, doom files.Doom) {
+		lost := files.Mentions{}
+		if len(slots) > 0 && lost.EraseSlots(tx.Facts(), a.Table, record, slots) {
+			doom.Put(tx, lost)
+		}
 	}
+	eraseSlots(repeated, files.Doom{})
+	eraseSlots(fresh, files.Doom{IsNew: true})
 	record.Home, record.Arrived, record.Frozen = a.Home, position, 0
 	return record
 }
