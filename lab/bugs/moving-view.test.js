@@ -1,5 +1,8 @@
-// What a device shows of a job that has moved to a space whose feed does not come.
+// What a device shows of a job that has moved to a space whose feed is slow, or does not come.
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import net from "node:net";
 import { knownBug, SPACE, story, World } from "./world.js";
 
 const TO = "h:other";
@@ -31,3 +34,44 @@ for (const [name, ...device] of [
     await ana.catchUp();
     assert.deepEqual(shown(), [undefined, undefined]);
   });
+
+/** Returns a URL of a node, each of whose connections breaks once it has brought so many bytes. */
+async function breakingAfter(t, bytes, url) {
+  const { port, hostname } = new URL(url);
+  const server = net.createServer((device) => {
+    const node = net.connect(port, hostname);
+    let room = bytes;
+    device.on("error", () => {}).on("close", () => node.destroy());
+    node.on("error", () => {}).on("close", () => device.end());
+    device.pipe(node).on("data", (data) => {
+      device.write(data.subarray(0, room));
+      room -= data.length;
+      if (room <= 0) node.destroy();
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => void server.close());
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+story("jobs that swap spaces stay on show over very brief connections", async (t) => {
+  const spaces = [SPACE, TO];
+  const w = await World.start([JOBS]);
+  const create = (space, id, title = "") =>
+    w.post(1, { op: "create", collection: "jobs", id, set: { title } }, { space, writer: space });
+  for (const space of spaces) await create(space, space);
+  const ana = (await w.device(1, spaces)).off();
+  for (const [space, to] of [spaces, spaces.toReversed()]) {
+    await create(to, `before-${space}`, randomBytes(3000).toString("base64"));
+    await w.http(`records/jobs/${space}/move?version=1`, { to }, { space });
+  }
+  ana.options.url = await breakingAfter(t, 800, w.url);
+  await ana.launch();
+  const jobs = spaces.map((space) => ana.db.space(space).jobs);
+  let gaps = 0;
+  const look = () => (gaps += spaces.filter((id) => !jobs.some((all) => all.get(id))).length);
+  for (const all of jobs) all.watch({}, look);
+  await ana.sync();
+  assert.equal(gaps, 0, "a job showed in neither space");
+  assert.ok(jobs[0].get(TO) && jobs[1].get(SPACE));
+});

@@ -69,6 +69,7 @@ func (a *admission) hold(p *push, bytes int) error {
 type lanes struct {
 	short, long, begun, late, pulls *lane
 	live, liveLate                  rota
+	silence                         silence
 }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
@@ -77,6 +78,7 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 		l, _ = a.lanes.LoadOrStore(shard, &lanes{
 			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(latePerShard), newLane(pullsPerShard),
 			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)}, rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
+			silence{},
 		})
 	}
 	return l.(*lanes)
@@ -139,14 +141,17 @@ func (b *backlog) end() {
 
 // pull runs work in its turn. The queue is bounded by the number of connections.
 func (a *admission) pull(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
-	l := a.lanesOf(shard).pulls
-	return l.inTurn(ctx, space, func() error {
+	lanes, began := a.lanesOf(shard), time.Now()
+	l := lanes.pulls
+	err := l.inTurn(ctx, space, func() error {
 		err := a.pages.await(ctx, work)
 		if err == errStalled {
 			l.dismiss()
 		}
 		return err
 	})
+	lanes.silence.note(began, err)
+	return err
 }
 
 // A pageLine times a node's pulls. Their answers wait in line for the links between nodes, and for the leaders' disks.

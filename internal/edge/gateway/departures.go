@@ -15,10 +15,16 @@ import (
 //
 // A download does not say which records have left, nor for where. So its last step, which installs it, waits until every other feed
 // is level or is waiting too. All the last steps that have waited are then sent together.
+//
+// On brief connections a wait begins anew with each, so it must end by something that outlasts them (P13): see [follow.isWorthWaitingFor].
+// Nothing does so for a download, which therefore does not wait there.
 
 // A feed waits for another for as long as that gets on, but not once a pull of that has taken maxStall, since its shard may be down.
 // It checks that every stallPoll.
 const maxStall, stallPoll = 10 * time.Second, time.Second
+
+// clockSlack is how far the clocks of two shards' leaders are taken to differ. If they differ by more, a brief connection may not wait.
+const clockSlack = time.Minute
 
 // A departure is an entry in which records leave for another space.
 type departure struct {
@@ -38,11 +44,26 @@ type crossing struct {
 	// replaces is that of the [wire.Follow], and lastStep the frame with which its download is waiting to end, if it is.
 	replaces bool
 	lastStep string
+	// readUntil is the time of the last change that the device had when it sent the Follow, if it has said so.
+	readUntil uint64
 }
 
 // isGivenUp reports whether no feed should wait for this one. The caller holds conn.mu.
 func (f *follow) isGivenUp() bool {
 	return f.isFailing || f.left || !f.fetchBegan.IsZero() && time.Since(f.fetchBegan) >= maxStall
+}
+
+// isWorthWaitingFor reports whether a departure for this feed's space should wait for it. A brief connection may never see this
+// feed finish a round, if its space is busy or its shard is down. The caller holds conn.mu.
+func (f *follow) isWorthWaitingFor(d departure) bool {
+	g := f.conn.gateway
+	if f.isGivenUp() {
+		return false
+	} else if !f.conn.out.IsBrief() {
+		return true
+	}
+	hasArrival := f.readUntil > d.time+uint64(clockSlack.Milliseconds())
+	return !hasArrival && g.admission.lanesOf(g.Shards.Of(f.next.Space)).silence.length() < maxStall
 }
 
 // askForRound has the feed begin another round, and returns its number. The caller holds conn.mu.
@@ -189,7 +210,7 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 	for mayTakeRecords && c.mayFollowMore && !c.closing && !f.left {
 		c.roomy.Wait()
 	}
-	if !mayTakeRecords || c.out.IsBrief() || len(c.follows) == 1 || f.left {
+	if !mayTakeRecords || endsDownload && c.out.IsBrief() || len(c.follows) == 1 || f.left {
 		return page.Frames, false
 	} else if endsDownload {
 		f.endDownload(page.Frames)
@@ -209,7 +230,9 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 			rounds[other] = other.askForRound()
 		}
 		f.waitsAt, c.fetched = d.time, c.fetched+len(frames)
-		f.awaitFeeds(func() bool { return other.finished < rounds[other] && other.waitsAt < d.time && !other.isGivenUp() })
+		f.awaitFeeds(func() bool {
+			return other.finished < rounds[other] && other.waitsAt < d.time && other.isWorthWaitingFor(d)
+		})
 		f.waitsAt, c.fetched = 0, c.fetched-len(frames)
 	}
 	return frames, true

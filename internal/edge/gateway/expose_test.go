@@ -57,6 +57,13 @@ func (g *Gateway) WithholdNews(space string) {
 // Closing is closed once a gateway's one connection has started to close.
 func (g *Gateway) Closing() <-chan struct{} { return g.all()[0].ctx.Done() }
 
+// StallPulls takes every place that pulls of a space's shard have, so that it seems to be down.
+func (g *Gateway) StallPulls(space string) {
+	for range pullsPerShard {
+		g.admission.lanesOf(g.Shards.Of(space)).pulls.places.join([]string{"", ""})
+	}
+}
+
 // LiveBytes is the size over which a push is a backlog.
 const LiveBytes = liveBytes
 

@@ -97,9 +97,11 @@ func TestADeviceHearsOfEachArrivalBeforeItsDeparture(t *testing.T) {
 	for _, m := range [][3]string{{"east", crew, away}, {"west", away, crew}, {"east", away, crew}} {
 		must.Get(s.Shards.Move(t.Context(), routing.Move{Record: lens.Key{Table: table, ID: m[0]}, From: m[1], To: m[2], Seen: 1 << 20}, nil))
 	}
-	d := s.dial(t, hello("ana:north", 1), &wire.Follow{Space: crew, Cursor: 1}, &wire.Follow{Space: away, Cursor: 1})
-	d.cursors[crew], d.cursors[away] = 1, 1
-	expectArrivalsFirst(t, d, map[string]int{"east": 1, "west": 1}, 3)
+	for _, greeting := range [][]wire.Frame{{hello("ana:north", 1)}, {hello("ana:north", 1), &wire.Brief{}}} {
+		d := s.dial(t, append(greeting, &wire.Follow{Space: crew, Cursor: 1}, &wire.Follow{Space: away, Cursor: 1})...)
+		d.cursors[crew], d.cursors[away] = 1, 1
+		expectArrivalsFirst(t, d, map[string]int{"east": 1, "west": 1}, 3)
+	}
 }
 
 // A node hears from each shard by itself, so the news of a departure can come first.

@@ -1,0 +1,71 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// startWithUnreadableArrival returns a node on which a record has left crew for a space whose shard no longer answers pulls.
+func startWithUnreadableArrival(t *testing.T) (s server, to string) {
+	s = startNodes(t, 1, nil)[0]
+	for i := 0; to == "" || s.Shards.Of(to) == s.Shards.Of(crew); i++ {
+		to = fmt.Sprintf("south%d:crew", i)
+	}
+	s.dial(t, hello("ana:north", 1)).push(run(crew, 1, 1, create("a", "moving")))
+	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "a"}
+	must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: to, Record: key, Seen: 1}, nil))
+	s.Gateway.StallPulls(to)
+	return s, to
+}
+
+// catchesUpBriefly reports whether crew's feed gets level on a brief connection, which is too short to give up on the other feed by itself.
+func catchesUpBriefly(t *testing.T, s server, other *wire.Follow) bool {
+	d := s.dial(t, hello("ana:*", 1), &wire.Brief{}, &wire.Follow{Space: crew, Cursor: 1}, other)
+	defer d.socket.CloseNow()
+	defer time.AfterFunc(3*time.Second, func() { _ = d.socket.CloseNow() }).Stop()
+	for {
+		_, message, err := d.socket.Read(t.Context())
+		if err != nil {
+			return false
+		}
+		for rest := string(message); rest != ""; {
+			var frame wire.Frame
+			frame, rest, err = wire.NextFrame(rest)
+			must.Do(t, err)
+			if _, isLevel := frame.(*wire.CaughtUp); isLevel {
+				return true
+			}
+		}
+	}
+}
+
+// Each connection's wait begins anew, so the node must remember for them that the shard is down (P13).
+func TestBriefConnectionsStopWaitingForAShardThatStaysDown(t *testing.T) {
+	t.Parallel()
+	s, to := startWithUnreadableArrival(t)
+	if catchesUpBriefly(t, s, &wire.Follow{Space: to}) {
+		t.Fatal("the departure did not wait for its arrival")
+	}
+	for range 10 {
+		if catchesUpBriefly(t, s, &wire.Follow{Space: to}) {
+			return
+		}
+	}
+	t.Error("the old space's feed still waits")
+}
+
+// A space that is busier than the link can carry never gets level.
+func TestABriefConnectionDoesNotWaitForAFeedThatIsPastTheDeparture(t *testing.T) {
+	t.Parallel()
+	s, to := startWithUnreadableArrival(t)
+	later := uint64(time.Now().Add(time.Hour).UnixMilli())
+	if !catchesUpBriefly(t, s, &wire.Follow{Space: to, Cursor: 3, Time: later}) {
+		t.Error("the departure waits for an arrival that the device has")
+	}
+}
