@@ -80,11 +80,13 @@ db.subscribe(() => {
     tell({ status });
   }
 });
-// The rows that decide which copy shows will have changed by the end of the run. The check judges only what the app reads.
+// The device's store will have changed by the end of the run, so each launch copies it at the first such read.
 function keepEvidence(space, orphans) {
-  const buckets = ["spaces", "arrivals", "queue"];
-  const rows = [...db.store.rows].filter(([bucket]) => buckets.includes(bucket));
-  log("evidence", { v, space, orphans, rows });
+  const [store, copy] = [`${o.dir}/devices/${a}.db`, `${o.dir}/evidence-${a}-${o.launch}.db`];
+  if (fs.existsSync(copy)) return;
+  for (const end of ["", "-wal"])
+    if (fs.existsSync(store + end)) fs.copyFileSync(store + end, copy + end);
+  log("evidence", { v, space, orphans, copy });
 }
 function shown(space) {
   const s = db.space(space),

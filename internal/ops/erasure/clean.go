@@ -249,10 +249,8 @@ func (s *site) blankEdits(after uint64, stage sweep) error {
 			erase.NoteRewrite(tx)
 		})
 	}
-	for len(logged) > 0 && err == nil {
-		var through uint64
-		through, err = s.rewriteEntry(logged[0], blank)
-		logged = slices.DeleteFunc(logged, func(position uint64) bool { return position <= through })
+	if err == nil {
+		err = s.blankLog(logged, blank)
 	}
 	if err != nil {
 		return err
@@ -260,15 +258,30 @@ func (s *site) blankEdits(after uint64, stage sweep) error {
 	return s.do(condemn)
 }
 
-// rewriteEntry blanks the changes in the log's entry that has a position, and returns where the entry ends.
+// blankLog rewrites the entries that have some ascending positions, the newest first. Devices read the log meanwhile, and one
+// that has missed a job's create or arrival must not then be sent those of its children.
+func (s *site) blankLog(positions []uint64, blank func(*wire.Change, space.Notes) bool) error {
+	for len(positions) > 0 {
+		from, through, err := s.rewriteEntry(positions[len(positions)-1], blank)
+		if err != nil {
+			return err
+		}
+		positions = slices.DeleteFunc(positions, func(position uint64) bool { return from <= position && position <= through })
+	}
+	return nil
+}
+
+// rewriteEntry blanks the changes in the log's entry that has a position, and returns the positions that it has dealt with.
 //
 // A change that is blanked loses its notes in the same step, since no later search could tell that they have erased values.
 // A fold needs those notes, so it must come first.
-func (s *site) rewriteEntry(position uint64, blank func(*wire.Change, space.Notes) bool) (through uint64, _ error) {
+func (s *site) rewriteEntry(position uint64, blank func(*wire.Change, space.Notes) bool) (from, through uint64, _ error) {
 	for {
 		var unfolded uint64
 		err := s.do(func(tx *lead.Tx) {
+			from = position
 			through = tx.RewriteLog(position-1, 1, func(change *wire.Change, notes *space.Notes) bool {
+				from = min(from, change.Position)
 				blanked := *change
 				if !blank(&blanked, *notes) {
 					return false
@@ -283,9 +296,9 @@ func (s *site) rewriteEntry(position uint64, blank func(*wire.Change, space.Note
 			erase.NoteRewrite(tx)
 		})
 		if err != nil || unfolded == 0 {
-			return through, err
+			return from, through, err
 		} else if err := s.fold(unfolded); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -55,5 +56,60 @@ func TestARecordThatArrivesAndIsErasedDuringAnotherSearchLeavesNoHistory(t *test
 	must.Do(t, s.blankEdits(0, sweep{Stage: erase.Stage{Through: math.MaxUint64}})) // the last step of a search that began before the record arrived
 	if must.Do(t, s.clean()); isLogged() {
 		t.Error("the log still has the erased record's history")
+	}
+}
+
+// A failover can leave the log half blanked for a long time, and devices go on reading it.
+func TestAHalfBlankedLogBringsNoChildWithoutItsJob(t *testing.T) {
+	const name = "north:a"
+	empty := schema.NewCatalog()
+	entry, _, err := migration.Publish(empty, must.Get(migration.Parse("1.yaml", []byte(`{version: 1, steps: [{create: jobs, fields: {text: string}},
+		{create: photos, fields: {text: string, job: {type: ref, to: jobs, on_delete: cascade}}}]}`))))
+	catalog := must.Get(empty.Apply(must.Get(entry, err)))
+	shard := shardtest.New(t, catalog, shardtest.Config{Replicas: 1})
+	text := strings.Repeat("long ", 20_000) // so that each edit has an entry of its own
+	var family []lens.Address
+	for i, op := range []lens.NamedOp{
+		{Op: "create", Collection: "jobs", ID: "j", Set: map[string]any{"text": text}},
+		{Op: "create", Collection: "photos", ID: "p", Set: map[string]any{"text": text, "job": "j"}},
+		{Op: "create", Collection: "photos", ID: "q", Set: map[string]any{"text": text, "job": "j"}},
+	} {
+		edit := wire.Edit{Ops: must.Get(must.Get(lens.New(catalog)).Resolve(1, []lens.NamedOp{op}))}
+		family = append(family, edit.Ops[0].Address)
+		shard.Do(name, func(tx *lead.Tx) {
+			tx.Append(&wire.Change{Author: "ana", Writer: 1, Seq: uint64(i + 1), Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+		})
+		shard.Do(name, func(tx *lead.Tx) { tx.Seal() })
+	}
+	shard.Do(name, func(tx *lead.Tx) { mark(tx, cause{}, family, nil) })
+	var gone *targets
+	shard.View(name, func(v *space.View) { gone = readTargets(v, math.MaxUint64) })
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	s, steps := &site{&Eraser{Config: Config{Leader: shard.Leader, Upkeep: shard.Leading().Store.Upkeep}}, ctx, shardtest.ID, name}, 0
+	_ = s.blankLog([]uint64{1, 2, 3}, func(change *wire.Change, _ space.Notes) bool {
+		if steps++; steps > 1 {
+			interrupt()
+			return false
+		}
+		return gone.blankChange(change)
+	})
+
+	var created []string
+	shard.View(name, func(v *space.View) {
+		for change := range v.Log(0) {
+			must.Do(t, change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+				for step := range e.Steps() {
+					if step.Op != nil {
+						created = append(created, strings.Clone(step.Key.ID))
+					}
+				}
+				return nil
+			}))
+		}
+	})
+	if got := fmt.Sprint(created); got != "[j p]" {
+		t.Errorf("a device that reads the log creates %s", got)
 	}
 }
