@@ -123,8 +123,25 @@ func restsOn(t *lens.Translator, edit, earlier *Edit) bool {
 func (c *Client) noteForbidden(e *Edit) {
 	if v := e.edit.Verdict; v != nil && v.Code == lens.Forbidden {
 		s := c.space(e.Space)
-		s.lastForbidden = max(s.lastForbidden, e.id)
+		s.lastForbidden, s.forbidden = max(s.lastForbidden, e.id), append(s.forbidden, e)
 	}
+}
+
+// noteOvertaken leaves to the app the earlier edits that an applied one has passed, if they lacked access or turn out to. The device
+// may forget the applied edit, and could then no longer tell whether a retry would repeat or undo it.
+func (c *Client) noteOvertaken(applied *Edit) {
+	isPassed := func(e *Edit) bool {
+		return e.id < applied.id && e.Space == applied.Space && e.notes.User == applied.notes.User
+	}
+	s := c.space(applied.Space)
+	ahead, _ := slices.BinarySearchFunc(c.queue, applied, byID)
+	for _, e := range slices.Concat(s.forbidden, c.queue[:ahead]) {
+		if isPassed(e) && c.has(e) && !e.notes.Overtaken {
+			e.notes.Overtaken = true
+			c.saveEdit(e)
+		}
+	}
+	s.forbidden = slices.DeleteFunc(s.forbidden, func(e *Edit) bool { return isPassed(e) || !c.has(e) })
 }
 
 // mayUndo reports whether an edit may undo a later one. Two versions may keep one field in different slots.

@@ -202,6 +202,25 @@ func TestASecondEntryThatHasBeenAppliedHoldsBackTheFirst(t *testing.T) {
 	counts(t, c, "0 pending, 1 rejected, 0 aside, 0 conflicts")
 }
 
+// A space that is not followed has no history, so only the first edit can remember that a later one was applied.
+func TestAnAppliedEditThatTheDeviceHasForgottenHoldsBackAnEarlierOne(t *testing.T) {
+	for _, isRejectionHeardFirst := range []bool{true, false} {
+		storage := NewMemory()
+		c := offline(t, storage, bundle(t, 1), there)
+		first := must.Get(c.Space(here).Create("inspections", "first", fields{"title": "Valve"}))
+		if isRejectionHeardFirst {
+			forbid(t, c, first)
+		}
+		second := must.Get(c.Space(here).Create("inspections", "second", fields{"title": "Valve"}))
+		must.Do(t, answer(c, second, wire.Verdict{At: lens.Cursor{Epoch: firstEpoch, Position: 1}}))
+		forbid(t, c, first)
+		c = offline(t, storage, bundle(t, 1), there)
+		c.writable = []string{"*"}
+		must.Do(t, c.retryAllowed())
+		counts(t, c, "0 pending, 1 rejected, 0 aside, 0 conflicts")
+	}
+}
+
 func stepOf(inspection, text string) lens.NamedOp {
 	return lens.NamedOp{Op: "create", Collection: "inspections.steps", ID: text, Parent: inspection, Set: fields{"text": text}}
 }

@@ -51,7 +51,7 @@ type notes struct {
 	InCopy bool `json:"inCopy,omitempty"`
 	// MayBeErased says that a record has been erased which one of its provisional ops may mean.
 	MayBeErased bool `json:"mayBeErased,omitempty"`
-	// Overtaken says that it was rejected for want of access, and that to retry it unasked would undo a later edit.
+	// Overtaken says that it was rejected for want of access, or may yet be, and that to retry it unasked could repeat or undo a later edit.
 	Overtaken bool `json:"overtaken,omitempty"`
 	// LastForbidden is that of its space when it was made.
 	LastForbidden uint64 `json:"lastForbidden,omitempty"`

@@ -278,6 +278,9 @@ func (c *Client) decide(e *Edit, v wire.Verdict) {
 	c.setReapplied(e, v.Code == "" && (e.notes.Reapplied || wasFinal))
 	c.noteForbidden(e)
 	c.saveVerdict(e)
+	if v.Code == "" {
+		c.noteOvertaken(e)
+	}
 	if v.Code != "" {
 		c.hide(e)
 		for _, s := range c.spaces { // it may be the retry of an edit that has been applied

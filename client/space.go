@@ -24,6 +24,8 @@ type Space struct {
 	hasFeed      bool   // the session has been told to follow it
 	// lastForbidden is the id of the last edit that has left the screen because it was forbidden.
 	lastForbidden uint64
+	// forbidden has the edits that were rejected so, until a later one of their user's is applied.
+	forbidden []*Edit
 	// download is that of the replica, without its last step. It outlasts an event that cannot be saved: see staging.go.
 	download replica.Download
 	held

@@ -133,18 +133,34 @@ story("what was added to a record that stays listed stays with it, in order", as
   assert.deepEqual([title, steps.length], ["Valve", 1]);
 });
 
-story("a second entry that has been applied holds back the first", async () => {
+for (const [name, forget] of Object.entries({
+  "is in the device's history": () => {},
+  "has left the device with its space": (db) => db.leave(SPACE),
+}))
+  story(`a second entry that has been applied, and ${name}, holds back the first`, async () => {
+    const { w, ana, regainAccess } = await withoutAccess();
+    // The first is refused, and the app ends before it has stored that verdict.
+    await ana.off().s.jobs.create({ title: "Valve-4" });
+    const before = await copyOf(ana.options.storage);
+    await ana.sync();
+    Object.assign(ana.off().options, { storage: before });
+    await ana.launch();
+    await regainAccess();
+    assert.equal(ana.db.rejected.length, 1);
+    await ana.s.jobs.create({ title: "Valve-4" });
+    await ana.sync();
+    await forget(ana.db);
+    await ana.off().sync();
+    assert.deepEqual([countOf(await w.list(1, "jobs"), "Valve-4"), ana.db.rejected.length], [1, 1]);
+  });
+
+story("another user's applied edit does not hold back a retry", async () => {
   const { w, ana, regainAccess } = await withoutAccess();
-  // The first is refused, and the app ends before it has stored that verdict.
-  await ana.off().s.jobs.create({ title: "Valve-4" });
-  const before = await copyOf(ana.options.storage);
-  await ana.sync();
-  Object.assign(ana.off().options, { storage: before });
-  await ana.launch();
-  await regainAccess();
-  assert.equal(ana.db.rejected.length, 1);
   await ana.s.jobs.create({ title: "Valve-4" });
   await ana.sync();
-  await ana.off().sync();
-  assert.deepEqual([countOf(await w.list(1, "jobs"), "Valve-4"), ana.db.rejected.length], [1, 1]);
+  ana.db.setToken(w.token("bo", "--write", SPACE));
+  await ana.s.jobs.create({ title: "Pump" });
+  await ana.sync();
+  await regainAccess();
+  assert.deepEqual([countOf(await w.list(1, "jobs"), "Valve-4"), ana.db.rejected], [1, []]);
 });
