@@ -75,3 +75,52 @@ story("jobs that swap spaces stay on show over very brief connections", async (t
   assert.equal(gaps, 0, "a job showed in neither space");
   assert.ok(jobs[0].get(TO) && jobs[1].get(SPACE));
 });
+
+knownBug("a job stays on show while its spaces download that way", /neither space/, async (t) => {
+  const w = await World.start([JOBS]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j" });
+  const ana = (await w.device(1, [SPACE, TO])).off();
+  const set = { title: randomBytes(6000).toString("base64") };
+  await w.post(
+    1,
+    { op: "create", collection: "jobs", id: "large", set },
+    { space: TO, writer: TO },
+  );
+  await w.http("records/jobs/j/move?version=1", { to: TO });
+  w.backup();
+  await w.restore(); // after which a device downloads every space
+  ana.options.url = await breakingAfter(t, 800, w.url);
+  await ana.launch();
+  const jobs = [SPACE, TO].map((space) => ana.db.space(space).jobs);
+  let gaps = 0;
+  for (const all of jobs) all.watch({}, () => (gaps += !jobs.some((each) => each.get("j"))));
+  await ana.sync();
+  assert.equal(gaps, 0, "it showed in neither space");
+});
+
+// The erasure takes the job's create out of the log, and leaves that of a photo which had another job by then.
+knownBug(
+  "a photo does not show below a job that was erased later",
+  /without its job/,
+  async (t) => {
+    const photos = "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
+    const w = await World.start([[JOBS, photos]]);
+    await w.post(1, { op: "create", collection: "jobs", id: "kept" });
+    const ana = (await w.device(1)).off();
+    for (const [op, collection, id, set] of [
+      ["create", "jobs", "erased", {}],
+      ["create", "photos", "p", { job: "erased" }],
+      ["update", "jobs", "kept", { title: randomBytes(6000).toString("base64") }],
+      ["update", "photos", "p", { job: "kept" }],
+    ])
+      await w.post(1, { op, collection, id, set });
+    await w.http("records/jobs/erased/erase?version=1", {});
+    ana.options.url = await breakingAfter(t, 800, w.url);
+    await ana.launch();
+    let orphans = 0;
+    const { jobs, photos: all } = ana.s;
+    all.watch({}, () => (orphans += all.list().filter(({ job }) => !jobs.get(job)).length));
+    await ana.sync();
+    assert.equal(orphans, 0, "it showed without its job");
+  },
+);

@@ -242,8 +242,8 @@ test("a feed that lags does not show a job without the child that the device has
   expect([...shown(), db.space(OTHER).readings.count()]).toEqual([undefined, 10, 1]);
 });
 
-test("a feed that lags does not show a job without the device's changed child", async () => {
-  const { db, line, schema, shown, put } = await moving();
+/** The device changes a child, whose job then passes through the other space. Returns the arrival there, which has yet to be said. */
+async function changeChildOfPassingJob({ db, line, schema, put }) {
   const { slot: table, fields } = schema.versions[0].tables.find(({ name }) => name === "readings");
   const writes = [{ slot: fields[0].slot, value: "a" }];
   const create = { ...job(schema, CREATE, "r", "hours", 0), table, writes };
@@ -255,6 +255,24 @@ test("a feed that lags does not show a job without the device's changed child", 
   await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
   const whole = { ...recordOf(create), home: SPACE, arrived: 5 };
   const child = { ...put, record: { ...record, home: SPACE }, whole };
-  await line.say({ ...effects(5, put, child), space: OTHER, skipped: 4 });
+  return { ...effects(5, put, child), space: OTHER, skipped: 4 };
+}
+
+test("a feed that lags does not show a job without the device's changed child", async () => {
+  const world = await moving();
+  const { db, line, shown } = world;
+  await line.say(await changeChildOfPassingJob(world));
   expect([shown()[1], db.space(OTHER).readings.list()]).toMatchObject([10, [{ note: "high" }]]);
+});
+
+// This is a known issue. A barrier covers only the spaces that have feeds.
+test.fails("nor does that of a space which is followed only after a barrier", async () => {
+  const world = await moving();
+  const { db, line, shown } = world;
+  await db.leave(OTHER);
+  const arrival = await changeChildOfPassingJob(world);
+  await line.level(3);
+  await db.follow(OTHER);
+  await line.say(arrival);
+  expect(db.space(OTHER).readings.count()).toBe(shown()[1] ? 1 : 0);
 });

@@ -20,9 +20,10 @@ const EVENTS = [
   "decide",
   "answer",
 ];
+const WITH_ERASURES = [...EVENTS, "erase", "erasePhoto", "announce"];
 
-async function play(schema, server, story) {
-  const { db, events } = await world(schema, server);
+async function play(schema, server, story, simple = true) {
+  const { db, events } = await world(schema, server, simple);
   try {
     for (const [name, space = SPACE, reads = true] of story) {
       await events[name](space);
@@ -35,13 +36,15 @@ async function play(schema, server, story) {
 }
 
 test.for([
-  ["moves", EVENTS],
-  ["moves and erasures", [...EVENTS, "erase", "erasePhoto", "announce"]],
-])("no photo shows without its job, under %s", { timeout: 120_000 }, async ([, names]) => {
+  ["moves", EVENTS, true],
+  ["moves and erasures", WITH_ERASURES, true],
+  ["moves, with each space's own positions", EVENTS, false],
+  ["moves and erasures, with each space's own positions", WITH_ERASURES, false],
+])("no photo shows without its job, under %s", { timeout: 120_000 }, async ([, names, simple]) => {
   const [server, schema] = [scripted(), schemaOfPhotos()];
   const event = fc.tuple(fc.constantFrom(...names), fc.constantFrom(...SPACES), fc.boolean());
   const stories = fc.array(event, { maxLength: 90, size: "max" });
-  const property = fc.asyncProperty(stories, (story) => play(schema, server, story));
+  const property = fc.asyncProperty(stories, (story) => play(schema, server, story, simple));
   await fc.assert(property, { seed: 1, numRuns: 300 });
 });
 

@@ -16,8 +16,11 @@ import { encodePage } from "./wire.js";
 export const FOLLOWED = [SPACE, "south:depot"];
 export const SPACES = [...FOLLOWED, "west:depot"];
 
-/** Returns the things that can happen, each of which takes a space, and what is true. */
-export async function world(schema, server) {
+/**
+ * Returns the things that can happen, each of which takes a space, and what is true. In a `simple` world all spaces count their
+ * positions together, at most four edits await their verdicts, and no time passes after one.
+ */
+export async function world(schema, server, simple = false) {
   const storage = memory();
   const { db, line } = await connected(server, schema, storage, "ana");
   await db.follow(FOLLOWED[1]);
@@ -31,7 +34,8 @@ export async function world(schema, server) {
   let [place, made, decided, round] = [SPACE, 0, 0, 0];
   /** What the device has written: the job's title, and each photo's url. */
   const written = { title: "Pump", urls: new Map() };
-  const log = (space, change, position = heads[space] + 1) => {
+  const headOf = (space) => (simple ? Math.max(...Object.values(heads)) : heads[space]);
+  const log = (space, change, position = headOf(space) + 1) => {
     const placed = { ...change, space, position, skipped: position - heads[space] - 1 };
     heads[space] = position;
     unsent[space].push(placed);
@@ -81,7 +85,9 @@ export async function world(schema, server) {
     announce(place);
   };
   const save = async (space, edit) => {
-    const wouldSharePush = line.sent("push").length < made;
+    const wouldSharePush = simple
+      ? made - decided + unheard.length === 4
+      : line.sent("push").length < made;
     if (!db.space(space).jobs.get("a") || wouldSharePush) return;
     made++;
     await edit(db.space(space));
@@ -92,8 +98,9 @@ export async function world(schema, server) {
   const events = {
     move(to) {
       if (to === place || erased.has("a")) return;
-      const arrived = Math.max(tell(FREEZE).position, heads[to]) + 1;
+      const frozen = tell(FREEZE).position;
       tell(DROP, { space: to });
+      const arrived = Math.max(frozen, headOf(to)) + 1;
       place = to;
       for (const { record } of family.values()) record.arrived = arrived;
       tell(PUT, {}, arrived);
@@ -161,7 +168,7 @@ export async function world(schema, server) {
     },
     async answer() {
       if (unheard.length > 0) await line.say(verdicts([unheard.shift()]));
-      await pass(100);
+      if (!simple) await pass(100);
     },
   };
   await events.feed(SPACE);
