@@ -2,10 +2,14 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -301,4 +305,47 @@ func TestARecordShowsWhenItReturnsFromWhereAnOwnEditWasApplied(t *testing.T) {
 	r.sync(r.ana)
 	r.move("x", westCrew, southCrew)
 	r.await(r.ana, southCrew, "title", "Ana's")
+}
+
+// A briefConn breaks once it has brought so many bytes.
+type briefConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c briefConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
+
+func TestAMovingRecordStaysOnShowOverVeryBriefConnections(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.ana.Close()
+	must.Get(r.office.Space(southCrew).Create(inspections, "z", fields{"title": noiseOf(150)}))
+	r.sync(r.office)
+	r.move("x", northCrew, southCrew)
+	var gaps atomic.Int64
+	r.tablet.Network.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		there, _ := r.ana.Space(southCrew).Get(inspections, "x")
+		if here, _ := r.ana.Space(northCrew).Get(inspections, "x"); here == nil && there == nil {
+			gaps.Add(1)
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return briefConn{conn, io.LimitReader(conn, 800)}, nil
+	}
+	r.ana, _ = r.open(r.tablet)
+	r.await(r.ana, southCrew, "title", "Pump")
+	r.await(r.ana, northCrew, "title", nil)
+	if gaps.Load() > 0 {
+		t.Errorf("it was in neither space before %d connections", gaps.Load())
+	}
+}
+
+// noiseOf returns so many words that do not compress.
+func noiseOf(words int) (text string) {
+	for range words {
+		text += rand.Text()
+	}
+	return text
 }

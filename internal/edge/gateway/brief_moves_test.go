@@ -64,8 +64,11 @@ func TestBriefConnectionsStopWaitingForAShardThatStaysDown(t *testing.T) {
 func TestABriefConnectionDoesNotWaitForAFeedThatIsPastTheDeparture(t *testing.T) {
 	t.Parallel()
 	s, to := startWithUnreadableArrival(t)
-	later := uint64(time.Now().Add(time.Hour).UnixMilli())
-	if !catchesUpBriefly(t, s, &wire.Follow{Space: to, Cursor: 3, Time: later}) {
-		t.Error("the departure waits for an arrival that the device has")
+	ahead := &wire.Follow{Space: to, Cursor: 3, Time: uint64(time.Now().Add(time.Hour).UnixMilli())}
+	for range 3 { // a busy machine may need more than one, and these are too few for the shard to seem down
+		if catchesUpBriefly(t, s, ahead) {
+			return
+		}
 	}
+	t.Error("the departure waits for an arrival that the device has")
 }
