@@ -14,7 +14,7 @@ Only the last was built. We first meant to leave a lingering edit on show, but a
 
 We wrote a law for each client: the job shows at most once, with all of the device's edits, and no photo shows without it. The old SDK broke it in 1 of 600 stories, and the old Go client in 27 of 1,000. The new ones broke it in none. The SDK's law rarely reaches the bug, so it has direct tests too.
 
-**What remains,** by reasoning. A barrier covers only spaces that have feeds. If the job passed through a space that the device keeps but follows only later, the verdict still hides the photo alone while that space catches up. A full storage does not let edits linger either.
+**What remains,** with a marked test. A barrier covers only spaces that have feeds. If the job passed through a space that the device keeps but follows only later, the verdict still hides the photo alone while that space catches up. A full storage does not let edits linger either. We weighed two more fixes, and built neither. An edit could linger until every kept space has been level, but a space that is never followed again would keep it in the queue for good. Such a space could be downloaded afresh, but that costs a whole download for each late edit that follows a job.
 
 ## Keeping a departed copy was withdrawn
 
@@ -24,4 +24,25 @@ We had each drop name the position of its arrival, and both clients kept the fro
 
 The first run of the promise check (seed 1, three nodes) then failed. A device kept a job in its old space, whose log went on. One read of that space showed an author's later edit, while the kept job lacked her earlier one, which had been applied in the new space. **A read of a space must be one moment of its log, and a kept copy is not.** Our laws had no second record, so they could not see it. The change traded one wrong read for another, and we removed it. It also did nothing for downloads, which do not say where a record went.
 
-What should work is to hold the old space's whole feed at the departure until the arrival has come. That leaves the old space stale for as long as the new one is down, and needs care on brief connections. It was not built.
+## Holding the old feed
+
+The alternative is to hold the old space's whole feed at the departure until the arrival has come. Every read is then one moment of a log. The gateway already did that on ordinary connections, so it serves both clients and the released SDKs, and a device needs no new state.
+
+**It cannot close the gap while the new space stays down.** The device cannot learn whether the job has been edited there. So it has three choices for the old space, and each breaks something:
+
+| Choice | What it breaks |
+|---|---|
+| Go on with the log, and keep the job | A read may have an author's later edit without her earlier one (P5) |
+| Stop at the departure | One space's outage or quarantine freezes another space, perhaps for days |
+| Go on, and drop the job | The job shows in neither space, although each space is a true moment of its log |
+
+To show the kept job in the new space is the first choice again, for that space. The gateway makes the second choice for 10 s and then the third, and makes the third at once for a quarantine. The row stays open, since the device does not say that it lacks a job.
+
+**On brief connections it now waits too.** It did not, because each connection's wait begins anew, so it might never end (P13). Two things that outlast a connection now end it:
+
+- The node remembers for how long its pulls of a shard have brought nothing. After 10 s, brief connections stop waiting for that shard.
+- A feed is not waited for if the device had read it to a minute after the departure. Otherwise a space that is busier than the link would stop the other for good. A wrong clock costs only the old gap, or a longer wait.
+
+Over connections that broke after 800 bytes, the job had shown in neither space on both clients. It now stays on show there, and on the SDKs of 0.2 and 0.3. A device with one space, or whose spaces have had no move, is sent the same frames as before. Each pull takes one more lock, which was not measured. A brief connection now gets a segment with a departure unpacked, as others do.
+
+**What remains.** A download on brief connections does not wait, since it does not say when its records left, and nothing would end the wait for a busy space. Two downloads that end together can still be parted by a lost connection, and the Go client installs them one after the other. A shard that answers, but more slowly than a device's connections last, holds that device's old space until it is quicker.

@@ -10,7 +10,7 @@
 
 Pages do not say where a record went, so at first the gap remained in downloads. The last step of one that replaces a copy now waits for all the other feeds, and such steps are sent together. The SDK installs them in one transaction. A feed also waits for as long as the other gets on, and no longer for ten seconds in all.
 
-The gap remains on very brief connections, where to wait could stop all progress, and while the other shard is down. The Go client installs the downloads one directly after the other. To close those, a device would have to go on showing a record that has left, and a download would have to say which of the missing ones have moved, and not been erased. That was not built.
+A feed of the log [now waits on very brief connections too](../lagging-feeds.md#holding-the-old-feed). The gap remains for a download on those, where to wait could stop all progress, and while the other shard is down. The Go client installs the downloads one directly after the other. To close those, a device would have to go on showing a record that has left, and a download would have to say which of the missing ones have moved, and not been erased. That was not built.
 
 **Test.** `TestADeviceHearsOfEachArrivalBeforeItsDeparture` in `internal/edge/gateway`. Downloads are in `lab/bugs/downloads-of-moving-records.test.js`.
 

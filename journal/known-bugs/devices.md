@@ -5,9 +5,9 @@
 | S15, S16 | The automatic retry doubles a record or an item | Second way | The earlier edit stays listed if its user has since added to the same place | [SDK](../../lab/bugs/regained-access.test.js), [Go](../../client/access_test.go) |
 | S17 | A blank row keeps an earlier one from its retry | Second way | It stays listed and can be retried | The same |
 | S26, S27 | A sign-out misses a waiting tab, or removes nothing | Fixed | It reaches waiting tabs, and ends the turn of the device's last user | [Test](../../js/client/test/users.test.ts) |
-| S35 | A moving job shows in neither space | **Open** | [The fix was withdrawn](../lagging-feeds.md#keeping-a-departed-copy-was-withdrawn) | [Marked](../../lab/bugs/moving-view.test.js) |
+| S35 | A moving job shows in neither space | Fixed for the log on brief connections. **Open** for a download on those, and while the new space is down | [The old feed waits](../lagging-feeds.md#holding-the-old-feed) | [Fixed and marked](../../lab/bugs/moving-view.test.js), [Go](../../client/moving_view_test.go), [the gateway](../../internal/edge/gateway/brief_moves_test.go) |
 | S37 | A job that moved twice lacks a child | Fixed for followed spaces. **Open** for one that is followed later | [The edit lingers](../lagging-feeds.md) | [SDK](../../js/client/test/arrivals.test.ts), [its law](../../js/client/test/moving-view.test.ts), [Go](../../client/lagging_feeds_test.go) |
-| S38 | A child showed without its job | **Open,** and not seen again | The check names the fault and keeps its evidence | [Check](../../lab/promises/check.mjs) |
+| S38 | A child showed without its job | It returned, and that cause is fixed. **Open** for a child that was given to another job | [An erasure blanks the newest entries first](#the-child-without-its-job) | [Test](../../internal/ops/erasure/clean_test.go), [marked](../../lab/bugs/moving-view.test.js) |
 | S39 | A browser over its quota lacks its own edits | Third way | `details.storage` names the spaces | [Test](../../js/client/test/storage/damage.test.ts) |
 | N5 | The 257th space never syncs | Fixed | `follow` and `synced()` fail, and the status names the limit | [SDK](../../lab/bugs/too-many-spaces.test.js), [Go](../../client/follow_test.go) |
 | N7 | `uploaded()` fails for a colleague's photo | Fixed | A file that the write's base names is not the user's upload. The Go client lists no uploads | [Test](../../js/client/test/files.test.ts) |
@@ -22,10 +22,25 @@
 
 - It counted only arrays that grew, so an item that replaced another could be doubled. So could a set's member or a text. Any write to a field that merges now counts.
 - It retried a figure without the edit that the figure corrected. An edit now stays listed with any that it was made on top of.
-- It overlooked a second entry that the app had retried, or that had been applied before the retry. The device's history now counts too. That lasts for 4 MiB, and not in a full storage.
+- It overlooked a second entry that the app had retried, or that had been applied before the retry. The device's history now counts too. A history can be lost, so an edit also stays listed once any later one of its user's has been applied in its space.
 
 A Go space that only an earlier launch followed still gives way at the limit, with `Denied` and no error from `Sync`. The SDK does not follow such a space at all.
 
 ## The child without its job
 
-S38 did not return in two runs of the promise check on three nodes (seeds 1 and 2, without its overload, backup and search of disks). They had 13,826 reads, of which 3,829 were by devices whose version shows children apart from their jobs. It is not called fixed.
+S38 did not return in two runs of the promise check on three nodes (seeds 1 and 2, without its overload, backup and search of disks). They had 13,826 reads, of which 3,829 were by devices whose version shows children apart from their jobs.
+
+It returned in the third run, with seed 1, on two devices. The code that was to keep the evidence crashed, because the built SDK renames its private fields. That left one device's store just as it had been. It had two photos of a job, and no record that the job had ever arrived in their space, although its cursor was past the arrival. The job was being erased, and faults made that take 19 s.
+
+An erasure blanked the log one entry at a time, from the oldest. So a device that read it meanwhile could miss the job's arrival, and then be sent the creates of its photos. It now blanks from the newest, so whoever meets one blanked entry finds the later ones blanked too. Seed 1 then passed, with 19 erasures and 2,575 reads of children. One run proves little, so a test interrupts the blanking. We cannot show that the first two sightings had this cause.
+
+One case remains. A photo that was given to another job is not erased, so the log keeps its create and loses that of its first job. A device that reads that part slowly shows the photo below a missing job until it reaches the later edit.
+
+## A second reading
+
+- **S35.** The withdrawal was right, and nothing of that attempt is left. [Holding the old feed](../lagging-feeds.md#holding-the-old-feed) closes only a part.
+- **Retries.** A second entry was still doubled if the app had left the space, or did not follow it, since the device then has no history. Both clients now note on the earlier edit that it was overtaken. Their tests failed first.
+- **S37** still shows in a space that is followed later, and now has a marked test.
+- **Changed tests.** The law of orphans had lost its first workload, which still passes. It now runs with both. The changes to the tests of arrivals, places, a full storage and retries are as strict as before.
+- **Planted bugs.** The tests of sign-outs, of lingering edits and of each new rule of the gateway failed with their fixes taken out.
+- **A sign-out** that is repeated in one tab means the same user again, which keeps it from signing out a colleague. We left that.
