@@ -83,7 +83,7 @@ func TestAHalfBlankedLogBringsNoChildWithoutItsJob(t *testing.T) {
 	}
 	shard.Do(name, func(tx *lead.Tx) { mark(tx, cause{}, family, nil) })
 	var gone *targets
-	shard.View(name, func(v *space.View) { gone = readTargets(v, math.MaxUint64) })
+	shard.View(name, func(v *space.View) { gone = readTargets(v, math.MaxUint64, 0) })
 
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
