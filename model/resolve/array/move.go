@@ -107,7 +107,7 @@ func (f *Field) LacksGuess(scene *Scene, slot *lens.Slot, move *lens.ItemMove) b
 }
 
 // Take takes the item of a move out of its record. If the record does not have it, or it is still only presumed, or a later move
-// has asked for it here, the move is a stray and there is no parcel.
+// has brought it here, the move is a stray and there is no parcel.
 func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result, *Parcel) {
 	r := f.resolutionIn(scene, slot)
 	id := r.unalias(move.Item)
@@ -127,9 +127,11 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 	return r.finish(r.Family, after, r.form, true, nil), parcel
 }
 
-// hasArrivedSince reports whether a later move has brought an item here, and found it here since the present one had yet to return.
+// hasArrivedSince reports whether a later op has brought an item here, or has found it here since the present move had yet to return.
 func (r *resolution) hasArrivedSince(p path) bool {
-	return slices.ContainsFunc(r.node(r.form, p).claims, func(c claim) bool { return c.isSharedMove() && r.isLater(&c) })
+	return slices.ContainsFunc(r.node(r.form, p).claims, func(c claim) bool {
+		return c.kind == added && !c.atBirth && r.isLater(&c) && r.by.GivesWayTo(c.by)
+	})
 }
 
 // isSharedMove reports whether [Field.Share] made the claim.

@@ -1,0 +1,67 @@
+package array_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// orders returns every order of some tablets.
+func orders(n int) [][]int {
+	if n == 0 {
+		return [][]int{nil}
+	}
+	var all [][]int
+	for _, shorter := range orders(n - 1) {
+		for at := range n {
+			all = append(all, slices.Insert(slices.Clone(shorter), at, n-1))
+		}
+	}
+	return all
+}
+
+// routes returns every way in which an item of job j can be moved so often. Each is the jobs that it passes.
+// A job that is repeated stands for a move that has raced with the same move of a colleague.
+func routes(moves int) []string {
+	if moves == 1 {
+		return []string{"jk"}
+	}
+	var all []string
+	for _, shorter := range routes(moves - 1) {
+		all = append(all, shorter+"j", shorter+"k", shorter+"l")
+	}
+	return all
+}
+
+// moveAlong has a tablet make each move of a route, and returns those.
+func (w *world) moveAlong(route string) (movers []*tablet) {
+	for range route[1:] {
+		movers = append(movers, w.tablet(2).sync())
+	}
+	from := ""
+	for i, mover := range movers {
+		if route[i] != route[i+1] {
+			from = route[i : i+1]
+			w.sync(movers[i:]...)
+		}
+		mover.send("Seal", from, route[i+1:i+2]).sync()
+	}
+	return movers
+}
+
+func TestAnItemEndsWhereItsLastMoverPutItUnlessSheIsTold(t *testing.T) {
+	for _, route := range slices.Concat(routes(2), routes(3), routes(4)) {
+		for _, order := range orders(len(route) - 1) {
+			w := newWorld(t, three, false)
+			backup, movers := w.BackUp(), w.moveAlong(route)
+			w.Restore(backup)
+			for _, i := range order {
+				movers[i].sync()
+			}
+			last, mover := route[len(route)-1:], movers[len(movers)-1]
+			if !strings.Contains(w.list(last), "Seal") && mover.lost() == 0 {
+				t.Errorf("after the moves %s have returned in the order %v, %s lacks the item", route, order, last)
+			}
+		}
+	}
+}
