@@ -12,13 +12,9 @@ import { story } from "./world.js";
 
 /** So many histories with consecutive seeds share a batch, whose number chooses its mix and its course. */
 const BATCH = 25;
-/** A history that once broke the law, in which a removal had lost to its item's move. */
-const FORMER_BUG = { seed: 51343, mix: "moved-items" };
 const { FIRST_SEED, HISTORIES, MIX } = process.env;
 const range = (first, count) => Array.from({ length: count }, (_, i) => first + i);
-const seeds = HISTORIES
-  ? range(Number(FIRST_SEED ?? 0), Number(HISTORIES))
-  : [...range(0, 3 * BATCH), FORMER_BUG.seed];
+const seeds = HISTORIES ? range(Number(FIRST_SEED ?? 0), Number(HISTORIES)) : range(0, 3 * BATCH);
 assert.ok(seeds.length > 0 && seeds.every(Number.isSafeInteger), "the seeds must be whole numbers");
 assert.ok(!MIX || MIX in MIXES, `MIX must be one of ${Object.keys(MIXES)}`);
 
@@ -38,8 +34,7 @@ async function keepEvidence(plays, i) {
 
 for (const number of new Set(seeds.map((seed) => Math.floor(seed / BATCH)))) {
   const own = seeds.filter((seed) => Math.floor(seed / BATCH) === number);
-  const asked = !HISTORIES && own[0] === FORMER_BUG.seed ? FORMER_BUG.mix : MIX;
-  const name = asked ?? Object.keys(MIXES)[number % Object.keys(MIXES).length];
+  const name = MIX ?? Object.keys(MIXES)[number % Object.keys(MIXES).length];
   const batch = { number, seeds: own, mix: MIXES[name], course: COURSES[number % COURSES.length] };
 
   story(

@@ -58,7 +58,8 @@ func (d *decision) followItems(own *step) {
 		slices.ContainsFunc(d.out.Effects, func(e lens.Effect) bool { return slices.ContainsFunc(e.Opened, isStray) })
 }
 
-// keepsItem reports whether a stray's lost side has its item. One that removes the item has raced with its move, so it stays a conflict.
+// keepsItem reports whether a stray's lost side has its item. A removal stays a conflict, since it may have lost a race with the
+// item's move, and have its former place only from an earlier restore in which it returned first.
 func keepsItem(c *lens.Conflict) bool {
 	return slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool {
 		_, item := items.Take(set.Value.Decode(), c.Item)

@@ -110,6 +110,8 @@ type claim struct {
 	vague bool
 	// atBirth says that the op added the item.
 	atBirth bool
+	// carried says that the op moved the item from another record.
+	carried bool
 	// discarded says that its author has since chosen to remove the item, and waived that whoever last removed it knew of this claim.
 	discarded, waived bool
 }

@@ -16,6 +16,7 @@ const (
 	atBirthFlag
 	discardedFlag
 	waivedFlag
+	carriedFlag
 	kindMask = vagueFlag - 1
 )
 
@@ -242,6 +243,9 @@ func (e encoder) claim(c claim) {
 	if c.waived {
 		flags |= waivedFlag
 	}
+	if c.carried {
+		flags |= carriedFlag
+	}
 	e.Actor(c.by)
 	if e.Uint(flags); c.kind == wrote {
 		e.Uint(uint64(c.slot))
@@ -257,7 +261,7 @@ func (e encoder) claim(c claim) {
 func (d decoder) claim() claim {
 	by, flags := d.Actor(), d.Uint()
 	c := claim{by: by, kind: claimKind(flags & kindMask), vague: flags&vagueFlag != 0, atBirth: flags&atBirthFlag != 0,
-		discarded: flags&discardedFlag != 0, waived: flags&waivedFlag != 0}
+		discarded: flags&discardedFlag != 0, waived: flags&waivedFlag != 0, carried: flags&carriedFlag != 0}
 	if c.kind == wrote {
 		c.slot, c.field = d.slot(), d.Text()
 	} else if c.kind == removed {

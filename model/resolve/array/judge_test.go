@@ -97,8 +97,8 @@ type truth struct {
 	removals []removal          // even those that have been undone
 	// overruled are the removals whose authors were told when the item last came back.
 	overruled []lens.OpKey
-	// sharedAt is the first position of the latest move that found it in its job already.
-	sharedAt uint64
+	// movedAt is the first position of the latest move that brought it to its job, or found it there already.
+	movedAt uint64
 }
 
 type judge struct {
@@ -163,7 +163,7 @@ func (j *judge) rewind(events []*event) {
 // forget is the passing of the retention.
 func (j *judge) forget() {
 	for id, x := range j.truths {
-		if x.owners, x.takenOut, x.sharedAt = map[string][]owner{}, map[string]any{}, 0; j.now.items[id] == nil {
+		if x.owners, x.takenOut, x.movedAt = map[string][]owner{}, map[string]any{}, 0; j.now.items[id] == nil {
 			delete(j.truths, id)
 		}
 	}

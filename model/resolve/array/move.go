@@ -127,10 +127,10 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 	return r.finish(r.Family, after, r.form, true, nil), parcel
 }
 
-// hasArrivedSince reports whether a later op has brought an item here, or has found it here since the present move had yet to return.
+// hasArrivedSince reports whether a later move has brought an item here, or has found it here since the present one had yet to return.
 func (r *resolution) hasArrivedSince(p path) bool {
 	return slices.ContainsFunc(r.node(r.form, p).claims, func(c claim) bool {
-		return c.kind == added && !c.atBirth && r.isLater(&c) && r.by.GivesWayTo(c.by)
+		return r.isLater(&c) && (c.isSharedMove() || c.carried && r.by.GivesWayTo(c.by))
 	})
 }
 
@@ -221,7 +221,7 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 	}
 	p, e, after := path{{key: parcel.id}}, r.book.entry(r.keyOf(parcel.id)), slices.Clone(r.before)
 	e.born, e.nodes, e.aliases, e.leftFor = birth{}, maps.Clone(parcel.nodes), nil, lens.Address{}
-	if r.node(r.form, p).add(claim{by: r.by, kind: added}); parcel.forms == nil {
+	if r.node(r.form, p).add(claim{by: r.by, kind: added, carried: true}); parcel.forms == nil {
 		r.hideWork(p, false)
 	} else {
 		item := r.load(parcel.forms)

@@ -152,15 +152,15 @@ func (t *trial) move(by *actor, from, id, to string) {
 			}
 		}
 		if there := cmp.Or(e.truthOf(id), e.truthOf(t.aliases[to+id])); there.isLive {
-			there.sharedAt = max(there.sharedAt, by.first)
+			there.movedAt = max(there.movedAt, by.first)
 		}
-	case x == nil || x.job != from || e.movesOnMissingGuess(id) || x.sharedAt > by.first:
+	case x == nil || x.job != from || e.movesOnMissingGuess(id) || x.movedAt > by.first:
 		t.moves[by.key] = to
 		e.must(due{law: "a move vanishes in silence", lost: by.author, won: by.key, item: id}, by.key)
 	default:
 		for other, x := range t.truths {
 			if topOf(other) == id {
-				x.job, x.sharedAt = to, 0
+				x.job, x.movedAt = to, by.first
 			}
 		}
 		for _, remover := range x.owners["removed"] {
