@@ -81,7 +81,15 @@ function lossWithout(absent, history, twin) {
   // Or her edit may have beaten somebody's removal.
   const isRemoved = (word) => own.some(({ kind }) => kind.endsWith(` drop ${word}`));
   const isMissing = (word) => wordsOf(twinView).includes(word) && !wordsOf(view).includes(word);
-  const lost = own.find(({ n }) => isMissing(`x${n}`) && !isRemoved(`x${n}`));
+  const wasSavedByMove = (item) =>
+    delivered.some(({ user, kind }) => user === absent && kind === `array give ${item}`);
+  const wentWithItem = ({ kind }) => {
+    const [, item] = /^array (?:set|by) (.*)/.exec(kind) ?? [];
+    return item && isRemoved(item) && wasSavedByMove(item);
+  };
+  const lost = own.find(
+    (edit) => isMissing(`x${edit.n}`) && !isRemoved(`x${edit.n}`) && !wentWithItem(edit),
+  );
   return lost && `without ${absent}, x${lost.n} is missing`;
 }
 
