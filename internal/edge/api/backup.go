@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -27,11 +28,22 @@ import (
 // maxBackupIDBytes bounds a backup's id, which every command of a restore carries.
 const maxBackupIDBytes = 128
 
+// formatGate opens with the gates of all that [machine.BackupFormat] has added.
+var formatGate = cluster.Gate{Name: fmt.Sprint("backup format ", machine.BackupFormat), Protocol: 21}
+
+func (s *Server) backupFormat() int {
+	if s.Cluster.Require(formatGate) != nil {
+		return machine.FormerBackupFormat
+	}
+	return machine.BackupFormat
+}
+
 func (s *Server) backupInfo(c *call) error {
-	// A command of 0.1 would label the backup with its own format.
-	if format := cmp.Or(c.query.Get("format"), strconv.Itoa(model.FirstBackupFormat)); format != strconv.Itoa(machine.BackupFormat) {
-		return model.Refused.With("this node writes backups of format %d, and the command reads format %.20s: use the node's release",
-			machine.BackupFormat, format)
+	// An earlier command would label the backup with its own format.
+	format := s.backupFormat()
+	if asked := c.query.Get("format"); asked != strconv.Itoa(format) && asked != strconv.Itoa(machine.BackupFormat) {
+		return model.Refused.With("this cluster writes backups of format %d, which the command does not read: run the command of the nodes' release. "+
+			"A continuous backup then goes on in the same destination", format)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
@@ -52,7 +64,7 @@ func (s *Server) backupInfo(c *call) error {
 	}
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
 	return c.reply(model.BackupInfo{
-		Format: machine.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
+		Format: format, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
 		FileStore: s.Files.Directory(), LastSetAside: last, Orders: orders,
 	})
 }
@@ -97,8 +109,10 @@ func (s *Server) beginRestore(c *call) error {
 	if in.Backup == "" || len(in.Backup) > maxBackupIDBytes || in.Parts < 1 {
 		return model.BadRequest.With("give the backup's id, of at most %d bytes, and its number of parts", maxBackupIDBytes)
 	}
-	if format := cmp.Or(in.Format, model.FirstBackupFormat); format != machine.BackupFormat {
-		return model.Refused.With("the backup is of format %d, and this node reads format %d", format, machine.BackupFormat)
+	if err := machine.CheckBackupFormat(cmp.Or(in.Format, model.FirstBackupFormat)); err != nil {
+		return model.Refused.With("the backup cannot be restored: %v", err)
+	} else if in.Format > s.backupFormat() {
+		return model.Unavailable.With("%v", s.Cluster.Require(formatGate)) // a new cluster learns its protocol in a moment
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()

@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 )
 
 func TestANodeRefusesACommandOfAnotherBackupFormat(t *testing.T) {
@@ -17,6 +19,18 @@ func TestANodeRefusesACommandOfAnotherBackupFormat(t *testing.T) {
 	s := start(t)
 	s.get("/v1/admin/backup?format=17").fails(model.Refused)
 	s.do("POST", "/v1/admin/restore/begin", `{"backup": "b", "parts": 1, "format": 17}`).fails(model.Refused)
+}
+
+func TestTheBackupFormatRisesOnceEveryNodeIsUpgraded(t *testing.T) {
+	t.Parallel()
+	upgraded := start(t)
+	upgraded.get("/v1/admin/backup?format=21").has(`{"format": 21}`)
+	upgraded.get("/v1/admin/backup?format=20").fails(model.Refused).says("the same destination")
+
+	mixed := start(t, func(c *node.Config) { c.Cluster.Protocols = peer.Protocols{Oldest: 20, Newest: 20} })
+	mixed.get("/v1/admin/backup?format=21").has(`{"format": 20}`)
+	mixed.get("/v1/admin/backup?format=20").has(`{"format": 20}`)
+	mixed.do("POST", "/v1/admin/restore/begin", `{"backup": "b", "parts": 1, "format": 21}`).fails(model.Unavailable).says("node protocol 21")
 }
 
 func TestABackupIsNotTakenFromANodeOfAnotherFormat(t *testing.T) {

@@ -1053,7 +1053,7 @@ paths:
       operationId: getBackupInfo
       summary: What a backup needs besides the shards; read it again after them
       parameters:
-        - { name: format, in: query, description: The backup format that the caller reads. The default is 18., schema: { type: integer } }
+        - { name: format, in: query, description: The newest backup format that the caller reads. The default is 18., schema: { type: integer } }
       responses:
         "200":
           description: The cluster's epoch, its number of shards, its catalog and its revocations.
@@ -1063,7 +1063,7 @@ paths:
                 type: object
                 required: [epoch, shards, catalog]
                 properties:
-                  format: { type: integer, description: The backup format of this node's parts. }
+                  format: { type: integer, description: The backup format that the cluster writes. }
                   epoch: { type: integer }
                   shards: { type: integer }
                   catalog: &entries { type: array, items: { type: object } }

@@ -13,6 +13,7 @@ import (
 	"os"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 // IsFinal reports whether err is an answer that sending the request again would not change.
@@ -22,13 +23,19 @@ func IsFinal(err error) bool {
 }
 
 // BackupInfo returns the cluster's epoch, its number of shards, its whole catalog and its revocations.
-// It fails unless the node writes backups of the given format.
-func (c *Client) BackupInfo(ctx context.Context, format int) (model.BackupInfo, error) {
-	info, err := Get[model.BackupInfo](ctx, c, fmt.Sprint("/v1/admin/backup?format=", format))
-	if info.Format = cmp.Or(info.Format, model.FirstBackupFormat); err == nil && info.Format != format {
-		err = fmt.Errorf("the node writes backups of format %d, and this command reads format %d: use the node's release", info.Format, format)
+// It fails unless the node writes backups of a format that this release reads.
+func (c *Client) BackupInfo(ctx context.Context) (model.BackupInfo, error) {
+	const path = "/v1/admin/backup?format="
+	info, err := Get[model.BackupInfo](ctx, c, fmt.Sprint(path, machine.BackupFormat))
+	if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.Refused.Code { // as a node of 0.3 answers
+		info, err = Get[model.BackupInfo](ctx, c, fmt.Sprint(path, machine.FormerBackupFormat))
 	}
-	return info, err
+	if err != nil {
+		return info, err
+	} else if err := machine.CheckBackupFormat(cmp.Or(info.Format, model.FirstBackupFormat)); err != nil {
+		return info, fmt.Errorf("use the node's release for its backup: %w", err)
+	}
+	return info, nil
 }
 
 // Notes returns the revocations and erasures that a cluster has noted in the node's file store.

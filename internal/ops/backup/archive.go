@@ -18,6 +18,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 const (
@@ -56,7 +57,7 @@ type Archive struct {
 type owner struct {
 	Cluster uint64 `json:"cluster,string"`
 	Epoch   uint64 `json:"epoch,string"`
-	Format  int    `json:"format"`
+	Format  int    `json:"format"` // when the archive was begun. Each point has its own
 }
 
 func ownerOf(info *model.BackupInfo) owner {
@@ -137,8 +138,9 @@ func (a *Archive) checkOwner(ctx context.Context, want owner) error {
 	case found.Epoch != want.Epoch:
 		return fmt.Errorf("%s holds another history of this cluster, which a restore or a recovery has parted from this one: check --url, or %w",
 			a.location, errForeign)
-	case found.Format != want.Format:
-		return fmt.Errorf("%s is of format %d, and this release writes format %d: %w", a.location, found.Format, want.Format, errForeign)
+	}
+	if err := machine.CheckBackupFormat(found.Format); err != nil {
+		return fmt.Errorf("%s: %w: %w", a.location, err, errForeign)
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ type Progress struct {
 // Take backs a cluster up to dir, which must not hold a finished backup. What an interrupted one
 // left there is replaced. The backup may lack files that the store has lost: see [Files.Lacking].
 func Take(ctx context.Context, client *admin.Client, dir string, report func(Progress)) (*Manifest, error) {
-	before, err := client.BackupInfo(ctx, machine.BackupFormat)
+	before, err := client.BackupInfo(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -142,9 +142,7 @@ func (d directory) takePart(part int, body io.Reader, each func(command.Item)) (
 
 // copyCluster copies the cluster that has just given some information, and returns the manifest of the copy.
 func copyCluster(ctx context.Context, client *admin.Client, before *model.BackupInfo, to target, report func(Progress)) (*Manifest, error) {
-	m := &Manifest{
-		Format: before.Format, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
-	}
+	m := &Manifest{Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards)}
 	cuts, rows := make([]cut, before.Shards), make([][]spaceFile, before.Shards)
 	copyPart := func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
@@ -166,7 +164,7 @@ func copyCluster(ctx context.Context, client *admin.Client, before *model.Backup
 	if m.Files, err = to.takeFiles(ctx, client, slices.Concat(rows...)); err != nil {
 		return nil, err
 	}
-	after, err := client.BackupInfo(ctx, machine.BackupFormat)
+	after, err := client.BackupInfo(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +173,7 @@ func copyCluster(ctx context.Context, client *admin.Client, before *model.Backup
 	} else if after.Shards != before.Shards {
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
+	m.Format = max(before.Format, after.Format) // the last node may have been upgraded meanwhile
 	m.Catalog, m.FileStore, m.Finished = after.Catalog, after.FileStore, time.Now().UTC()
 	m.Lists, err = listsOf(ctx, client, &after)
 	return m, err

@@ -85,7 +85,7 @@ func (s *site) story(space string) []model.Verdict {
 
 // contents returns all that can be read of a cluster, with its epoch taken out.
 func (s *site) contents() map[string]string {
-	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx, machine.BackupFormat)).Epoch}.String(), "0")
+	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx)).Epoch}.String(), "0")
 	paths := []string{"/v1/catalog"}
 	for space, err := range s.Spaces(s.ctx) {
 		must.Do(s.t, err)
@@ -293,7 +293,7 @@ func TestAnHTTPWriteOnTopOfALostOneMakesOnlyItsOwnChange(t *testing.T) {
 		e.Ops[0].Base, e.Seen = fields{"used": from}, seen
 		return e
 	}
-	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx, machine.BackupFormat)).Epoch}
+	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx)).Epoch}
 	for i, seen := range []model.Cursor{lost, {}} {
 		id := []string{"a", "b"}[i]
 		restored.write(crew, "bo", add(i+1, id, 5, 6, seen))

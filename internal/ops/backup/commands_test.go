@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 // run runs a command against the cluster, and checks that it says something, and whether it succeeds.
@@ -146,7 +145,7 @@ func TestEditsAreSetAsideWhicheverClusterHasTheLaterEpoch(t *testing.T) {
 			old, storages, ana, _ := withRecord(t)
 			standby := start(t, local.Config{Shards: 1})
 			dir := old.backUpTo()
-			epochOf := func(s *site) uint64 { return must.Get(s.BackupInfo(s.ctx, machine.BackupFormat)).Epoch }
+			epochOf := func(s *site) uint64 { return must.Get(s.BackupInfo(s.ctx)).Epoch }
 			must.Do(t, old.AbandonNodes(old.ctx))
 			// A recovery adds a random part of a minute, which may be too little. Without a restart, another would only prolong it.
 			for epochOf(old) <= epochOf(standby) {

@@ -38,7 +38,7 @@ func emptyPart(t *testing.T, epoch uint64) string {
 // Two clusters that are founded in one millisecond have one epoch. Devices would not hear of a restore from one into the other.
 func TestARestoreRefusesAClusterThatHasTheEpochOfTheBackup(t *testing.T) {
 	twin := start(t, local.Config{Shards: 1})
-	part := emptyPart(t, must.Get(twin.BackupInfo(twin.ctx, machine.BackupFormat)).Epoch)
+	part := emptyPart(t, must.Get(twin.BackupInfo(twin.ctx)).Epoch)
 	must.Get(twin.BeginRestore(twin.ctx, "monday", machine.BackupFormat, 1))
 	must.Do(t, twin.RestorePart(twin.ctx, "monday", 0, part))
 	err := twin.FinishRestore(twin.ctx, model.RestoreEnd{Backup: "monday"})

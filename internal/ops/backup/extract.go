@@ -37,8 +37,8 @@ func (a *Archive) Extract(ctx context.Context, p Point, dir string, report func(
 		return nil, err
 	}
 	b := &Backup{Manifest: c.Manifest, ID: checksum([]byte(strings.Join(p.Contents, " "))), ListsAsOf: p.Finished, dir: dir, parts: dir, archive: a.location}
-	if b.Format != machine.BackupFormat {
-		return nil, fmt.Errorf("%s is of format %d, and this release reads format %d", a.location, b.Format, machine.BackupFormat)
+	if err := machine.CheckBackupFormat(b.Format); err != nil {
+		return nil, fmt.Errorf("%s: %w", a.location, err)
 	}
 	err = eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
 		return WriteDurably(PartPath(dir, part), func(file io.Writer) (err error) {

@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 // stallTime is how long a round may transfer nothing before it is given up.
@@ -49,7 +48,7 @@ func NewFollower(ctx context.Context, client *admin.Client, location string, kee
 	if err != nil {
 		return nil, err
 	}
-	info, err := client.BackupInfo(ctx, machine.BackupFormat)
+	info, err := client.BackupInfo(ctx)
 	if err != nil {
 		return nil, err
 	} else if err := archive.claim(ctx, ownerOf(&info)); err != nil {
@@ -108,7 +107,7 @@ func (f *Follower) watch(ctx context.Context, work func(context.Context) error) 
 }
 
 func (f *Follower) addPoint(ctx context.Context, report *Report) error {
-	info, err := f.client.BackupInfo(ctx, machine.BackupFormat)
+	info, err := f.client.BackupInfo(ctx)
 	if err != nil {
 		return err
 	} else if err := f.archive.checkOwner(ctx, ownerOf(&info)); err != nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -144,7 +143,7 @@ func (b *Backup) learnFromBackup(dir string) error {
 
 // LearnFromCluster adds the lists of the old cluster, which is still running.
 func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error {
-	info, err := old.BackupInfo(ctx, machine.BackupFormat)
+	info, err := old.BackupInfo(ctx)
 	if err != nil {
 		return err
 	} else if !b.IsOf(info.Catalog) {

@@ -88,8 +88,9 @@ func (b *Backup) decode(data []byte) error {
 	}
 	b.ID = s.SHA256
 	err := json.Unmarshal(s.Manifest, &b.Manifest)
-	if b.ListsAsOf = b.Finished; b.Format != machine.BackupFormat {
-		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, machine.BackupFormat)
+	b.ListsAsOf = b.Finished
+	if err := machine.CheckBackupFormat(b.Format); err != nil {
+		return err
 	}
 	var catalog *schema.Catalog
 	if err == nil {

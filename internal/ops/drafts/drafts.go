@@ -27,7 +27,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -113,7 +112,7 @@ func clientOf(cluster *local.Cluster) *admin.Client {
 }
 
 func catalogOf(ctx context.Context, client *admin.Client) (c *schema.Catalog, epoch uint64, err error) {
-	info, err := client.BackupInfo(ctx, machine.BackupFormat)
+	info, err := client.BackupInfo(ctx)
 	if err == nil {
 		c, err = schema.Replay(info.Catalog)
 	}
