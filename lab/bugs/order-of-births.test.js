@@ -2,7 +2,7 @@
 // The server puts that order in their births, so every release of the SDK reads it.
 import assert from "node:assert/strict";
 import { GoUser, startGoHost } from "./twins/users.js";
-import { SPACE, story, World } from "./world.js";
+import { show, SPACE, story, World } from "./world.js";
 
 const TABLES = [
   "{create: jobs, fields: {title: string, visits: {type: list, of: {who: string}}}}",
@@ -124,3 +124,47 @@ for (const [near, far] of ["ab", "ba"])
       await assertAllRead(w, 2, "captions", "a b");
     },
   );
+
+/** Child "b" has returned behind "a", and has been logged anew with a lower birth. */
+async function putInTurn(options) {
+  const w = await World.start([TABLES, CAPTIONS], options);
+  const [ana, bo] = await loseChildren(w, 2, ["b", "a"]);
+  for (const user of [bo, ana]) await user.sync();
+  return w;
+}
+
+story("a child that has been put in its turn is exported, and can be erased", async () => {
+  const w = await putInTurn();
+  await w.devices[0].s.photos.update("b", { caption: "secret" });
+  await assertAllRead(w, 2, "captions", "secret a");
+  assert.match(w.cli("export", SPACE, "--version", 2), /"captions":"secret a"/);
+  w.cli("erase", "record", SPACE, "photos", "b", "--version", 2, "--now");
+  await assertAllRead(w, 2, "captions", "a");
+  assert.doesNotMatch(show(await w.http("log?bases=true")), /"caption":"(b|secret)"/);
+});
+
+story("it keeps its turn through a revert and an amendment", async () => {
+  const w = await putInTurn();
+  const since = new Date().toISOString();
+  const damage = { op: "update", collection: "photos", id: "b", set: { caption: "spoiled" } };
+  await w.post(2, { ...damage, base: { caption: "b" } }, { writer: "script" });
+  w.cli("revert", "--subject", "", "--writer", "script", "--since", since);
+  await assertAllRead(w, 2, "captions", "b a");
+
+  const label = (down) =>
+    `{convert: photos, from: [caption], to: {label: string}, up: caption, down: '${down}'}`;
+  w.cli("migrate", "publish", w.write(3, label('label + "?"')), "--allow-loss");
+  await (await w.device(3)).s.photos.update("b", { label: "c" });
+  await w.settle();
+  w.amend(3, label("label"));
+  await assertAllRead(w, 2, "captions", "c a");
+});
+
+story("it keeps its turn once its create has expired", async () => {
+  const w = await putInTurn({ settings: ["--retention", "3s"] });
+  const { head } = await w.http("log");
+  await w.until(async () => (await w.http("log")).floor >= head);
+  await w.devices[0].s.photos.update("b", { caption: "c" });
+  await snap(w.devices[0], "last");
+  await assertAllRead(w, 2, "captions", "c a last");
+});
