@@ -161,9 +161,15 @@ story("it keeps its turn through a revert and an amendment", async () => {
 });
 
 story("it keeps its turn once its create has expired", async () => {
-  const w = await putInTurn({ settings: ["--retention", "3s"] });
-  const { head } = await w.http("log");
-  await w.until(async () => (await w.http("log")).floor >= head);
+  const w = await putInTurn({ settings: ["--retention", "1s"] });
+  // A space expires nothing until it has this many deleted records.
+  const drafts = Array.from({ length: 1001 }, (_, i) => job(`draft-${i}`));
+  await w.post(1, drafts);
+  await w.post(
+    1,
+    drafts.map(({ collection, id }) => ({ op: "delete", collection, id })),
+  );
+  await w.until(async () => !(await w.http("records/jobs/draft-0?version=1&deleted=true")));
   await w.devices[0].s.photos.update("b", { caption: "c" });
   await snap(w.devices[0], "last");
   await assertAllRead(w, 2, "captions", "c a last");

@@ -5,13 +5,18 @@ import { show } from "../world.js";
 /** Which edits place something in each field that has an order. Racing ones leave that to chance, with no restore too. */
 const PLACING = { visits: /^list (add|drag|give)/, checks: /^array (add|drag|give)/ };
 
-/** Returns all that the devices show, with the lists that had races as sets. */
+/** A drag draws positions at random, and an entry that is given to another list keeps its own. So its place there is left to chance too. */
+const givesDraggedEntry = ({ edits }) =>
+  ["list drag", "list give"].every((start) => edits.some(({ kind }) => kind.startsWith(start)));
+
+/** Returns all that the devices show, with the lists whose order is left to chance as sets. */
 function shown(history, moment) {
   const all = Object.assign({}, ...history[moment].views);
   for (const [field, placing] of Object.entries(PLACING)) {
     const isRaced = history.races().some((pair) => pair.every(({ kind }) => placing.test(kind)));
+    const isByChance = isRaced || (field === "visits" && givesDraggedEntry(history));
     for (const key of Object.keys(all))
-      if (isRaced && key.endsWith(`.${field}`)) all[key] = all[key].toSorted();
+      if (isByChance && key.endsWith(`.${field}`)) all[key] = all[key].toSorted();
   }
   return all;
 }
