@@ -80,11 +80,26 @@ func (s *step) conflictsInTurn(f *compiledField, r *turns, result *field.Result,
 			return f.Rule(i) == "" && lost.Value != encode(result.Next[i].Value) && !s.isTold(f, result, c.Lost.Op, i)
 		}
 		isDue := isRevised && (isOwn || !s.hasHad(c.ID())) || isOwn && c.Lost.Author != c.Won.Author && s.by.Made().IsLost
-		if isDue && slices.ContainsFunc(c.Lost.Sets, isNews) {
+		isRivalry := r.isWhole && r.isSure && s.isUntoldRivalry(f, result, c)
+		if isRivalry || isDue && slices.ContainsFunc(c.Lost.Sets, isNews) {
 			found = append(found, c)
 		}
 	}
 	return found
+}
+
+// isUntoldRivalry reports whether a conflict of a replay is between colleagues over a text, and its loser has none with that colleague.
+// Rival words need not meet as they arrive, since one of them may have been retyped, or the word that they replace not yet cut.
+func (s *step) isUntoldRivalry(f *compiledField, result *field.Result, c lens.Conflict) bool {
+	isText := func(set lens.Set) bool { return f.has(set.Slot) && f.Rule(f.index(set.Slot)) == schema.MergeText }
+	if c.Lost.Author == c.Won.Author || !slices.ContainsFunc(c.Lost.Sets, isText) || s.hasHad(c.ID()) {
+		return false
+	}
+	tells := func(open lens.Conflict) bool {
+		return open.Lost.Op == c.Lost.Op && open.Won.Author == c.Won.Author && slices.ContainsFunc(open.Lost.Sets, isText)
+	}
+	willTell := func(l field.Loss) bool { return l.Lost.By.Op == c.Lost.Op && l.Won.By.Author == c.Won.Author }
+	return !slices.ContainsFunc(s.record.Conflicts, tells) && !slices.ContainsFunc(result.Losses, willTell)
 }
 
 // replayInTurn replays a field's writes up to one of this step's.
