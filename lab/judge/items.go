@@ -250,8 +250,8 @@ func itemsByID(array value.Raw) map[string]items.Item {
 	return byID
 }
 
-// actsBlindly reports whether an op removes an item, or had to guess at one, that had been written in another form, and so may have
-// values that the op's version cannot show.
+// actsBlindly reports whether an op had to guess at an item that had been written in another form, and so may have values that the op's
+// version cannot show. So it does if the op removes an item to which such a write gave a value that was not on show.
 func (r *record) actsBlindly(o *op, id string) bool {
 	return slices.ContainsFunc(r.changesOf(o), func(own change) bool {
 		notes := o.Find(own.slot.ID).Items
@@ -259,7 +259,8 @@ func (r *record) actsBlindly(o *op, id string) bool {
 		isGuess, isRemoval := notes != nil && slices.Contains(notes.Guessed, id), shown != nil && saved == nil
 		return (isGuess || isRemoval) && r.anyBefore(o, func(c change) bool {
 			was, is := c.item(id)
-			return c.slot.ID != own.slot.ID && is != nil && encode(was) != encode(is)
+			isWritten := c.slot.ID != own.slot.ID && is != nil && encode(was) != encode(is)
+			return isWritten && (isGuess || items.Hides(is, shown))
 		})
 	})
 }

@@ -184,17 +184,15 @@ func TestAGuessIsAConflictOnlyIfTheItemHasWhatItsAuthorCannotSee(t *testing.T) {
 	})
 }
 
-func TestARemovalIsAConflictOnlyIfTheItemHasWhatItsAuthorCannotSee(t *testing.T) {
-	removal := func(isRemarked bool) *trial {
+func TestARemovalIsAConflictOnlyIfItTakesWhatItsAuthorCannotSee(t *testing.T) {
+	// Each has Bo write a field in a newer version, and Ana then remove what holds it.
+	item := func(fields set) *trial {
 		r := newNationalTrial()
 		bo := r.device("bo")
 		for _, row := range r.Public.List(4, "checks") {
-			if isRemarked && row["label"] == "washer" {
-				must.Get(bo.Edit(4, []lens.NamedOp{{Op: "update", Collection: "checks", ID: row["id"].(string), Set: set{"remark": "worn"}}}, false))
+			if row["label"] == "washer" {
+				must.Get(bo.Edit(4, []lens.NamedOp{{Op: "update", Collection: "checks", ID: row["id"].(string), Set: fields}}, false))
 			}
-		}
-		if !isRemarked {
-			edit(bo, 1, "update", "tap", set{"checks": []any{check("washer", 2)}})
 		}
 		bo.Sync()
 		ana := r.device("ana")
@@ -202,14 +200,38 @@ func TestARemovalIsAConflictOnlyIfTheItemHasWhatItsAuthorCannotSee(t *testing.T)
 		ana.Sync()
 		return r
 	}
-	remarked := removal(true)
-	if found, tally := remarked.judge(); len(found) > 0 || tally.Conflicts != 1 {
-		t.Fatalf("found %q, in %v", found, tally)
+	entry := func(fields set) *trial {
+		r := newTrial()
+		r.Space = story.NewSpace(must.Get(lens.New(must.Get(migration.Catalog("testdata/entries")))))
+		office := r.device("office")
+		edit(office, 1, "create", "tap", set{"checks": []any{set{"id": "c"}}})
+		office.Sync()
+		bo := r.device("bo")
+		must.Get(bo.Edit(2, []lens.NamedOp{{Op: "update", Collection: "inspections.checks", ID: "c", Set: fields}}, false))
+		bo.Sync()
+		ana := r.device("ana")
+		must.Get(ana.Edit(1, []lens.NamedOp{{Op: "delete", Collection: "inspections.checks", ID: "c"}}, false))
+		ana.Sync()
+		return r
 	}
-	findEach(t, func() *trial { return removal(true) }, map[string]func(*trial){
+	hidden, shown := set{"remark": "worn"}, set{"reading": 2}
+	for name, each := range map[string]struct {
+		removal  func(set) *trial
+		needless string
+	}{"an item": {item, "is said to have replaced"}, "an entry": {entry, "is said to hide"}} {
+		t.Run(name, func(t *testing.T) {
+			remarked := each.removal(hidden)
+			if found, tally := remarked.judge(); len(found) > 0 || tally.Conflicts != 1 {
+				t.Fatalf("found %q, in %v", found, tally)
+			}
+			findEach(t, func() *trial { return each.removal(shown) }, map[string]func(*trial){each.needless: func(r *trial) {
+				for key, record := range remarked.Public.All {
+					r.Public.Record(key.Table, key.ID).Conflicts = record.Conflicts
+				}
+			}})
+		})
+	}
+	findEach(t, func() *trial { return item(hidden) }, map[string]func(*trial){
 		"the removal of the item": func(r *trial) { r.silence("tap", lens.Hidden) },
-	})
-	findEach(t, func() *trial { return removal(false) }, map[string]func(*trial){
-		"is said to have replaced": func(r *trial) { r.record("tap").Conflicts = remarked.record("tap").Conflicts },
 	})
 }

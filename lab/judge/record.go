@@ -133,13 +133,31 @@ func (r *record) judgeConflict(c *conflict) {
 			r.fail("P12", "%v is in doubt, although its bases were what its author saw: %s", lost, r.describeDoubt(lost, c))
 		}
 	case c.Kind == lens.Hidden && c.Item == "":
-		mayBeUnshown := lost.version != won.version && r.Last.ShowsAsList(won.version, won.Table)
-		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) && !mayBeUnshown {
+		wasSeen := lost.position < won.position && won.saw(lost) && !r.mayBeUnshown(lost, won)
+		if won.Kind() != lens.Delete || wasSeen {
 			r.fail("P12", "%v is said to hide %v unseen, and does not: %s", won, lost, r.describeConflict(c))
 		}
 	case !r.mayClash(lost, won) && !r.undoesAgain(won, lost, c):
 		r.fail("P12", "%v is said to have replaced %v unseen, and has not: %s", won, lost, r.describeConflict(c))
 	}
+}
+
+// mayBeUnshown reports whether a delete removes an entry of a list, and some work is on a field with a form that its version lacks.
+func (r *record) mayBeUnshown(work, removal *op) bool {
+	if work.version == removal.version || !r.Last.ShowsAsList(removal.version, removal.Table) {
+		return false
+	}
+	table := r.Last.Catalog().Version(removal.version).TableBySlot(work.Table)
+	if table == nil || work.Table != removal.Table && !r.Last.ShowsEachRecord(removal.version, work.Table) {
+		return true
+	}
+	isLacked := func(form *lens.Slot) bool {
+		return !slices.ContainsFunc(table.Fields, func(f schema.Field) bool { return f.Slot == form.ID })
+	}
+	return slices.ContainsFunc(work.Writes, func(w lens.Write) bool {
+		slot := r.Last.Slot(w.Slot)
+		return slot != nil && !slot.IsOrder() && !slot.IsParent() && slices.ContainsFunc(slot.Field(), isLacked)
+	})
 }
 
 // mayClash reports whether two ops wrote one field of the record, and the later had not seen the earlier, or may be an old copy.

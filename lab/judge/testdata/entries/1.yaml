@@ -1,0 +1,5 @@
+version: 1
+steps:
+  - create: inspections
+    fields:
+      checks: {type: list, of: {reading: number}}

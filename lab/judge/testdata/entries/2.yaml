@@ -1,0 +1,3 @@
+version: 2
+steps:
+  - {add: inspections.checks.remark, type: string}
