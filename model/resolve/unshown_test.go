@@ -307,3 +307,38 @@ func TestOneConflictBringsBackManyItems(t *testing.T) {
 		})
 	}
 }
+
+// Ana has lost to Cy, who brought the item back unaware of her removal. That has closed the conflict over the photo.
+func TestAKeepThatRepeatsARemovalTellsTheAuthorOfAHiddenValueAgain(t *testing.T) {
+	for name, comesBack := range map[string]func(g *gallery, before values){
+		"an array": func(g *gallery, before values) {
+			g.remove(g.ana, 1, "a")
+			g.cy.Sync()
+			must.Get(g.cy.Edit(1, update("jobs", "j", values{"x": before["x"]}), true))
+		},
+		"a list": func(g *gallery, before values) {
+			entry := lens.NamedOp{Op: "delete", Collection: "jobs.x", ID: before["x"].([]any)[0].(values)["id"].(string)}
+			must.Get(g.ana.Edit(1, []lens.NamedOp{entry}, false))
+			must.Get(g.cy.Edit(1, []lens.NamedOp{entry}, false))
+			g.cy.Sync()
+			entry.Op = "restore"
+			must.Get(g.cy.Edit(1, []lens.NamedOp{entry}, false))
+			g.ana.Sync()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGallery(t, holders()[name])
+			g.set(g.bo, 2, "a", "photo", "a.jpg")
+			g.ana.Sync()
+			g.cy.Sync()
+			before, _, _ := g.cy.Get(1, "jobs", "j")
+			comesBack(g, before)
+			g.cy.Sync()
+			g.hasLost("ana")
+			g.ana.Sync()
+			keepLost(g.ana, "ana")
+			g.hasLost("bo")
+			g.comesBack(2, "a.jpg", "Seal")
+		})
+	}
+}

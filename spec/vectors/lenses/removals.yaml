@@ -96,6 +96,54 @@ vectors:
     - ana v3 deletes c.steps/s
     - conflicts: []
 ---
+about: So it does if a formula reads it.
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          due: {type: array, of: {text: string}}
+          steps: {type: list, of: {text: string}}
+          valves: {type: map, of: {text: string}}
+  - version: 2
+    steps:
+      - {add: c.due.mm, type: int}
+      - {add: c.steps.mm, type: int}
+      - {add: c.steps.code, type: string}
+      - {add: c.valves.mm, type: int}
+  - version: 3
+    steps:
+      - {add: c.due_mm, type: int, from: "due.map(i, i.mm).sum()"}
+      - {add: c.steps_mm, type: int, from: "steps.mm.sum()"}
+      - {add: c.inlet_mm, type: int, from: 'valves["inlet"].mm'}
+      - {remove: c.due.mm}
+      - {remove: c.steps.mm}
+      - {remove: c.steps.code}
+      - {remove: c.valves.mm}
+given:
+  - bo v2 creates:
+      due: [{text: Seal, mm: 1}]
+      steps: [{id: s, text: Drain, mm: 2}, {id: t, text: Flush, code: F}]
+      valves: {inlet: {text: Open, mm: 3}}
+  - retire: 2
+  - v3 reads: {due_mm: 1, steps_mm: 2, inlet_mm: 3}
+vectors:
+  in an item:
+    - ana v3 updates: {due: []}
+    - ana keeps the lost side
+    - v3 reads: {due_mm: 1}
+  in an entry:
+    - ana v3 deletes c.steps/s
+    - ana keeps the lost side
+    - v3 reads: {steps_mm: 2}
+  in a member:
+    - ana v3 updates: {valves: {}}
+    - ana keeps the lost side
+    - v3 reads: {inlet_mm: 3}
+  one that it does not read makes no conflict:
+    - ana v3 deletes c.steps/t
+    - conflicts: []
+---
 about: An old app has as one value what a newer one has as items.
 migrations:
   - version: 1
