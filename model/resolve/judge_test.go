@@ -219,7 +219,11 @@ func (j *jobJudge) allowRivals(d *deed, c fieldChange, book *verdictBook) {
 		for _, owners := range j.owners {
 			for _, o := range owners {
 				isRival := slices.Contains(j.cuts, [2]string{o.user, word})
-				if o.topic == "notes" && o.value != "" && !d.screens[d.id].sure[o.key] && isRival {
+				if o.topic != "notes" || o.value == "" || d.screens[d.id].sure[o.key] || !isRival {
+					continue
+				} else if o.made > d.first { // the later one wins, whichever arrives first
+					book.allow(d, o.deed)
+				} else {
 					book.allow(o.deed, d)
 				}
 			}

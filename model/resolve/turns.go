@@ -54,7 +54,7 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 	if isExact && len(r.conflicts) == 0 {
 		s.closeDoubts(f, &r)
 	}
-	return result, s.conflictsInTurn(f, &r, &result, isRevised)
+	return result, append(s.conflictsInTurn(f, &r, &result, isRevised), s.untoldRivals(f, &r, &result)...)
 }
 
 // onlyRaces reports whether a held op seems to race with the later ones. It has had no turn, so they need not have been made on top of it.
@@ -80,26 +80,33 @@ func (s *step) conflictsInTurn(f *compiledField, r *turns, result *field.Result,
 			return f.Rule(i) == "" && lost.Value != encode(result.Next[i].Value) && !s.isTold(f, result, c.Lost.Op, i)
 		}
 		isDue := isRevised && (isOwn || !s.hasHad(c.ID())) || isOwn && c.Lost.Author != c.Won.Author && s.by.Made().IsLost
-		isRivalry := r.isWhole && r.isSure && s.isUntoldRivalry(f, result, c)
-		if isRivalry || isDue && slices.ContainsFunc(c.Lost.Sets, isNews) {
+		if isDue && slices.ContainsFunc(c.Lost.Sets, isNews) {
 			found = append(found, c)
 		}
 	}
 	return found
 }
 
-// isUntoldRivalry reports whether a conflict of a replay is between colleagues over a text, and its loser has none with that colleague.
-// Rival words need not meet as they arrive, since one of them may have been retyped, or the word that they replace not yet cut.
-func (s *step) isUntoldRivalry(f *compiledField, result *field.Result, c lens.Conflict) bool {
-	isText := func(set lens.Set) bool { return f.has(set.Slot) && f.Rule(f.index(set.Slot)) == schema.MergeText }
-	if c.Lost.Author == c.Won.Author || !slices.ContainsFunc(c.Lost.Sets, isText) || s.hasHad(c.ID()) {
-		return false
+// untoldRivals returns the conflicts of a replay over rival words whose loser has none with that colleague. Such words need not meet
+// as they arrive, since one of them may have been retyped, or the word that they replace not yet cut.
+func (s *step) untoldRivals(f *compiledField, r *turns, result *field.Result) (found []lens.Conflict) {
+	if !r.isWhole || !r.isSure {
+		return nil
 	}
-	tells := func(open lens.Conflict) bool {
-		return open.Lost.Op == c.Lost.Op && open.Won.Author == c.Won.Author && slices.ContainsFunc(open.Lost.Sets, isText)
+	isOfField := func(set lens.Set) bool { return f.has(set.Slot) }
+	for _, turn := range r.steps {
+		for _, c := range turn.overRivalWords {
+			tells := func(open lens.Conflict) bool {
+				return open.Lost.Op == c.Lost.Op && open.Won.Author == c.Won.Author && slices.ContainsFunc(open.Lost.Sets, isOfField)
+			}
+			willTell := func(l field.Loss) bool { return l.Lost.By.Op == c.Lost.Op && l.Won.By.Author == c.Won.Author }
+			isTold := s.hasHad(c.ID()) || slices.ContainsFunc(s.record.Conflicts, tells) || slices.ContainsFunc(result.Losses, willTell)
+			if c.Lost.Author != c.Won.Author && !isTold {
+				found = append(found, c)
+			}
+		}
 	}
-	willTell := func(l field.Loss) bool { return l.Lost.By.Op == c.Lost.Op && l.Won.By.Author == c.Won.Author }
-	return !slices.ContainsFunc(s.record.Conflicts, tells) && !slices.ContainsFunc(result.Losses, willTell)
+	return found
 }
 
 // replayInTurn replays a field's writes up to one of this step's.

@@ -63,6 +63,8 @@ type Loss struct {
 	Lost, Won Side
 	// IsGuess says that a late op has given way to one that had seen it, and may not have meant that.
 	IsGuess bool
+	// IsRivalry says that both have replaced the same words of a text, which has both replacements.
+	IsRivalry bool
 }
 
 // A Side is what one op of a [Loss] would have a slot hold. To write the lost side's value brings it back.
