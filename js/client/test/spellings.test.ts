@@ -41,7 +41,7 @@ const action = fc.record({
 });
 type Action = typeof action extends fc.Arbitrary<infer A> ? A : never;
 
-/** Each of the two works on her own checks, so that there is one right result and no conflict. */
+/** Each of the two works on her own checks, so that there is one right result. */
 const OWN = { ana: ["Seal", "Pump"], bo: ["Valve", "Gate"] };
 const START = ["Seal", "Valve", "Pump", "Gate"].map((text) => ({ text, mark: `of ${text}` }));
 
@@ -105,6 +105,14 @@ async function applyRejections(url: string, space: string, writer: string) {
     });
     expect(answer.status, await answer.text()).toBe(200);
   }
+}
+
+/** Returns the author of the winning side of each open conflict, from every page. */
+async function winnersOfConflicts(api: string, after = ""): Promise<string[]> {
+  const query = `version=2&limit=10000${after && `&after=${encodeURIComponent(after)}`}`;
+  const { conflicts, next } = await (await fetch(`${api}/conflicts?${query}`)).json();
+  const winners = conflicts.map(({ won }: { won: { author: string } }) => won.author);
+  return next ? [...winners, ...(await winnersOfConflicts(api, next))] : winners;
 }
 
 test.each(Object.entries(CONTAINERS))(
@@ -179,7 +187,7 @@ test.each(Object.entries(CONTAINERS))(
     }
 
     let round = 0;
-    let earlierConflicts = 0;
+    let earlierConflicts = 0; // of all spellings but a base alone
     async function agree(ours: Action[], theirs: Action[], isDeleted: boolean) {
       // With no ids on show, a removal beside an addition may be a rewording, which takes a guess.
       fc.pre(
@@ -222,12 +230,13 @@ test.each(Object.entries(CONTAINERS))(
       for (const id of ids)
         expect(inOrder(spell(read(bo, id).checks)), id).toEqual(inOrder(expected));
       // A move can contradict the other's order. A base alone does not say that the mark of a removed item was there to be seen.
-      const { conflicts } = await (await fetch(`${api}/conflicts?version=2&limit=10000`)).json();
-      const winners: string[] = conflicts.map(({ won }: { won: { author: string } }) => won.author);
+      const winners = (await winnersOfConflicts(api)).filter((each) => !each.endsWith("-base_"));
+      // To remove a marked item is a conflict in every spelling. The rows of an extracted list are records, whose delete is none.
+      const left = perform("ana", ours, START);
+      const removed = START.filter(({ text }) => !left.some((check) => check.text === text));
+      const due = name === "an extracted list" ? 0 : removed.length * (SPELLINGS.length - 1);
       if (!places(ours) || !places(theirs) || !does([...ours, ...theirs], "move"))
-        expect(winners.slice(earlierConflicts).filter((name) => !name.endsWith("-base_"))).toEqual(
-          [],
-        );
+        expect(winners.length - earlierConflicts).toBe(due);
       earlierConflicts = winners.length;
     }
     const actions = fc.array(action, { maxLength: 3 });
