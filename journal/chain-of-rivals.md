@@ -33,6 +33,33 @@ That is how a plain value behaves: Ana loses to Bo, and Bo to Cy. No word is rem
 **What it costs.** Ana hears of Bo's word, and not of Cy's. If she keeps her side, Cy's word stays until Bo or Cy settles theirs.
 Replicas now look for rivals too when they derive claims, which was 22% of a node's CPU in one profile of that scenario's folding.
 
+## A second reading
+
+The reason for not building one conflict with many losers holds. On the wire a conflict has two sides, and the fleet's judge and the shipped SDKs all go by those. The chain leaves the wire alone.
+
+We played 3,000 random stories on 0.3 and on the chain. In each, two to five devices replace, cut and add words offline. Each story was played plainly, with a quarter of its edits held, and with a restore and a random order of return. In plain stories, every author who was a loser on 0.3 was still one. Late writes were another matter:
+
+| Stories in which | 0.3 | The first chain | Now |
+|---|---|---|---|
+| after a restore, a loser of the plain story is no loser | 45 | 302 | 0 |
+| after a restore, somebody in the plain story's conflicts is in none | 27 | 35 | 0 |
+| under a hold, a loser of the plain story is no loser | 454 | 455 | 0 |
+| under a hold, nobody is told at all | 38 | 38 | 0 |
+| a hold or a restore adds a conflict to a story that has none | 8 | 8 | 14 |
+
+The last column was measured before the narrowing that is described below. The law in the tests holds after it too.
+
+- **A late write made a later rival lose.** The replay in turn then dropped that conflict, but the mark stayed, so the next rival skipped her. The late write is now the loser, as it would have been in its turn. That also ends the exchanged sides that one twin story had shown.
+- **Rivals need not meet as they arrive.** If Cy's correction is held, and her retyping of it is not, neither edit replaces Ana's word when it is applied. The replay found the conflict and threw it away, because a held edit that only races keeps its result from arrival. The replay's conflicts over rival words are now opened in that case too. Two twin stories had shown this, and 0.3 has it.
+- **The book remembers 64 removers of a word.** If 99 people agreed on a word, 35 were not told of the next. If 98 only cut it, nobody was. Release 0.3 has the same bound. If the writer has seen none of the 64, any unseen words in that place now count.
+- **A keep left the mark.** Somebody who had kept her word was not told of the next rival. A keep now clears its author's marks.
+
+Our wrong guess was to open every conflict of the replay that is over a text. That gave needless conflicts over whole copies. In lifecycle seed 3872 it also changed a value: a held edit counts as racing only while its replay has conflicts that the record lacks, so the next release took the replay's text, which had a word that somebody had cut. We did not trace why that replay keeps the word. The narrower rule can still make a later replay count as exact. In 2,500 stories with a third of the edits held, it changed nine texts, eight of them to that of the plain story and one away from it. To count every rivalry as a race changed two, both away from it.
+
+A third of those 2,500 stories use only four new words. In six, a loser of the plain story is none under the hold. In the two that we read, two people had typed the same word, and the plain story's loser had only added hers.
+
+A follower derives the leader's marks in each held story of the law. A repair gave the same conflicts in 1,000 held stories, and 150 rivals who return from a restore had 149 conflicts in reverse order and 301 in a random one.
+
 ## Measured
 
 `shapeshift fleet run lab/scenarios/hot-crew-merging.yaml` on a quiet machine of 32 cores, three runs of each commit in turn. The later commit also has the first changes to removals and restores.

@@ -46,7 +46,7 @@ Not covered: an orphan that is older than the `embed` has no conflict, and `migr
 We played 4,620 twin stories with a hold, a third on each schema, with `SEED` 401, 402 and 403. The one that failed had been among about 4,500 of all five disturbances. The law already compares the order of lists, and none differed. That does not show that the bug is gone.
 
 Three stories broke the law in another way. Each has the same text at both ends, with every word that anybody typed. But a conflict over rival words that the plain story has is missing under the hold, or has its sides exchanged.
-They are `list` from number 560 with seed 402, `embed` from 40 with 402, and `embed` from 420 with 403, each with `STORIES=760`.
+They are `list` from number 560 with seed 402, `embed` from 40 with 402, and `embed` from 420 with 403, each with `STORIES=760`. All three [are fixed](../chain-of-rivals.md#a-second-reading).
 
 ## R23
 
@@ -75,3 +75,17 @@ Of 500 seeds of the arrays from 9,100,001, one fails, as it does with release 0.
 ## The judge of ordinary use
 
 On seed 91002 it had once called a value lost after an amendment had undone a `keep`, although the device listed the conflict again. It took that conflict for old news. Any conflict that is listed anew now counts. Two runs of that seed did not meet the case again, so only a written history tests it.
+
+## A second reading
+
+**The resolver's judge.** Both of its looser demands are right. Work that a standing delete had seen, or has a conflict with, is hidden with or without the repeated one. A copy that was made before an addition cannot be taking that back.
+
+**The fleet's judge** had become too loose to notice a needless conflict over a removal. It now allows one only if another form gave the item a value that was not on show, or if the work on an entry is in a field with a form that the remover lacks. Each has a planted needless conflict, which the looser judge let pass.
+
+**The changed tests** of dated forms, hidden values, deleted saves, the vectors and the arrays' judge are as strict as the rule allows. Five cases of `spellings.test.ts` still demanded no conflict. They now demand one for each marked item that is removed. That test also read only the first page of conflicts.
+
+**Two cases had no test.** A keep that repeats a removal tells the photo's author again, and a retired field counts while a formula reads it. Both were right. Their tests fail when that code is taken out.
+
+**The shortcut.** The delete of a record keeps it. So does that of an entry, if the list has no field that the deleter lacks, also after a rename. It is lost for the entries of a list with such a field, even an empty one, and for each write of a map of objects that has a lens, even a rename. Only the cells could tell those apart. None of this was timed.
+
+**A rolling upgrade** is not closed. A leader of 0.3 doubts a removal only if the client marks it, and clients of 0.4 mark none. To mark every removal would need three mechanisms in each client, for items, entries and members, and a guess also makes conflicts with a colleague's placements. To hold back the clients' edits until the last node is upgraded would stop all their syncing. So [the guide](../../docs/operations.md#nodes-of-two-releases) says to upgrade the nodes first. No test plays the other order.
