@@ -6,7 +6,7 @@
 
 **Cause.** A formula reads children in the order of their births, and a birth is the create's position in the restored log.
 
-**Fix.** The leader [raises the births](../order-of-births.md) of the records that must come later.
+**Fix.** The leader [lowers the birth](../order-of-births.md) of a record that comes late.
 
 **Test.** `lab/bugs/order-of-return.test.js` and `lab/bugs/order-of-births.test.js`.
 
