@@ -120,3 +120,38 @@ func TestASumThatAProgramStartedFromDamageIsListed(t *testing.T) {
 		cy v2 update jobs/j {"minutes": 62} {"minutes": 60}`)
 	s.leaves(1, model.LeftStarted)
 }
+
+func TestASumIsNotListedForDamageToAnotherRecordsChild(t *testing.T) {
+	for damage, count := range map[string]uint64{
+		`bot v1 update photos/q {"bytes": 9}`: 0,
+		`bot v1 delete photos/q`:              0,
+		`bot v1 delete jobs/k`:                0,
+		`bot v1 update photos/q {"bytes": 9}` + "\n" + `cy v1 update photos/q {"job": "j"}`: 1,
+	} {
+		t.Run(damage, func(t *testing.T) {
+			s := startWith(t, `{create: jobs}, {create: photos, fields: {bytes: int, job: {type: ref, to: jobs, on_delete: cascade}}}`,
+				`{add: jobs.bytes, type: int, merge: sum, from: photos.bytes.sum()}`)
+			s.do(`cy v1 create jobs/j {}
+				cy v1 create jobs/k {}
+				cy v1 create photos/p {"job": "j", "bytes": 1}
+				cy v1 create photos/q {"job": "k", "bytes": 1}` + "\n" + damage)
+			s.addOffline(2, "bytes", func() {})
+			if count > 0 {
+				s.do(`cy v1 update photos/q {"job": "k"}`)
+			}
+			s.leaves(count, model.LeftStarted)
+		})
+	}
+}
+
+func TestASumThatReadsAGrandchildIsListedForItsDamage(t *testing.T) {
+	s := startWith(t, `{create: jobs}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}},
+		{create: marks, fields: {n: int, photo: {type: ref, to: photos, on_delete: cascade}}}`,
+		`{add: photos.n, type: int, from: marks.n.sum()}, {add: jobs.n, type: int, merge: sum, from: photos.n.sum()}`)
+	s.do(`cy v1 create jobs/j {}
+		cy v1 create photos/p {"job": "j"}
+		cy v1 create marks/m {"photo": "p", "n": 1}
+		bot v1 update marks/m {"n": 9}`)
+	s.addOffline(2, "n", func() {})
+	s.leaves(1, model.LeftStarted)
+}

@@ -37,7 +37,7 @@ func (y *replay) startAgain(r *record, step *resolve.PastStep) bool {
 	}
 	sources, isLocal := y.t.Sources(y.slots[at])
 	if !isLocal {
-		y.isStartInDoubt = y.mayHaveReadDamage(y.slots[at], step)
+		y.isStartInDoubt = y.mayHaveReadDamage(r, y.slots[at], step)
 		return false
 	}
 	sum, added := y.t.Slot(writes[0].Slot), amount(&writes[0])
@@ -50,7 +50,7 @@ func (y *replay) startAgain(r *record, step *resolve.PastStep) bool {
 	if startFrom(asSeen.cells())+added == figure(y.actual, sum) {
 		earlier = asSeen
 	} else if startFrom(onArrival.cells())+added != figure(y.actual, sum) {
-		y.isStartInDoubt = y.mayHaveReadDamage(y.slots[at], step)
+		y.isStartInDoubt = y.mayHaveReadDamage(r, y.slots[at], step)
 		return false
 	}
 	mended := y.mendedCells(earlier, sources)

@@ -34,7 +34,7 @@ type Planner struct {
 	// referred has, for each reference that has been searched, what [Planner.referredBy] found.
 	referred map[schema.Slot]map[string][]reference
 	// damage has, for each sum that has been asked about, what [Planner.damageRead] found.
-	damage map[schema.Slot][]span
+	damage map[schema.Slot]damageByReader
 	// doomed has the records that are to be deleted, in the order in which that was first supposed.
 	doomed []*record
 	// logged is nil until [Planner.readLog] has been needed.
@@ -47,7 +47,7 @@ type Planner struct {
 func NewPlanner(view *space.View, request *model.Revert, redact func(*lens.Record) *lens.Record) *Planner {
 	p := &Planner{
 		view: view, t: view.Translator(), selection: request.Selection(), firstDue: firstSince(view, request.Selection().Since), dryRun: request.DryRun, redact: redact,
-		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string][]reference{}, damage: map[schema.Slot][]span{},
+		records: map[lens.Key]*record{}, referred: map[schema.Slot]map[string][]reference{}, damage: map[schema.Slot]damageByReader{},
 	}
 	var unused []*schema.Version
 	for _, v := range slices.Backward(p.t.Catalog().Versions()) {
