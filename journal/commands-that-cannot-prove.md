@@ -25,6 +25,9 @@ could fail, a busy record that was already sent would have failed the export. On
 It now asks for a last line with the problem. An HTTP trailer is not sent on a broken connection, and a line for every caller would
 be taken for a record by programs that exist.
 
+An export of 120,000 records took 3.9 to 4.6 s, against 3.9 to 4.8 s on release 0.3. While children changed parents it took 4.1 to 5.7 s,
+against 4.1 to 5.0 s. Those are three alternating runs of each, on four cores.
+
 An entry that changes parents while one of them moves still fails the export, since a line that was sent cannot be mended.
 
 ## A cursor of a lost history
@@ -51,9 +54,11 @@ edits from before that cursor's time which were never delivered.
 
 ## A revert
 
-**A sum that started from damage.** The planner traced which records a formula reads, and so found only present children. It now takes
-any record of a table that the formula reads. That lists more sums: all that began while any such record of the space was damaged. It
-costs one scan of those tables for each page of the plan, and only where such a sum exists. That was not timed. One span for all
+**A sum that started from damage.** The planner traced which records a formula reads, and so found only present children. It now searches
+every table that the formula reads. At first any damaged record there counted for every sum. So one spoiled photo listed all the sums
+that began afterwards in its space, and the command failed at each run, where release 0.3 had rightly succeeded. But a damaged record's
+history names each parent that it has had, so it now counts only for those. It still counts for all if that history is cut, or if the
+formula reaches beyond its record's children. With 60,000 records and 500 such sums, a revert took 1.6 s on both releases. One span for all
 damage was too coarse, since damage that is reverted, a sum, and new damage then looked like one; the existing test showed that.
 
 Release 0.4 starts a device's sum from what its author saw, and not from the state at its arrival. That opened a new hole, which no
@@ -75,4 +80,5 @@ is refused until it says `now`.
 
 The cost is real. A program that erases must pass `now` for 90 days, and the server then no longer waits even for the devices that it
 knows. We took that over an answer of 200 that may have destroyed somebody's work. A leader of release 0.3 still asks which devices
-are absent, so that read stays for this release. While such a leader takes the order, it behaves as it did, and no `caution` is shown.
+are absent, so that read stays for this release. Such a leader would erase the record, with a `caution` that this release drops:
+in a real mixed cluster, six of nine erasures got a plain 200. So until every node is upgraded, the node that is asked refuses too.

@@ -19,7 +19,12 @@ visited the spaces of the record but not those of its children. We cannot tell w
 The shards are not read at one moment, so background work can pass a doom from a shard that is not yet read to one that is. The search
 must therefore come up empty twice. **That is not a proof.** To slip through, a doom must do this in both searches, along a chain of at
 least three lenders that the erasure has not visited, and chores run every ten seconds. The map stays, since it serves the usual case,
-and is all that a cluster has while a node runs release 0.3. Each erasure makes two more reads of each shard, which was not timed.
+and is all that a cluster has while a node runs release 0.3. Each erasure makes two more reads of each shard. On three nodes with 16 shards it took 224 to 246 ms, against 200 to 219 ms on release 0.3.
+
+**The first version could wait for ever.** It counted every doom in the erasure's own spaces, and each late edit with a photo adds one.
+Beside two writers of such edits, an erasure that took 0.4 s on release 0.3 ended with 503 after 30 s. It now follows only the hashes
+that its first two searches found, and drops a rejected edit's doom once a later edit has stored that again. To bound the rounds
+instead would be wrong: a space passes over all its dooms while another erasure is cleaning it, so a photo could still be served.
 
 ## A held photo
 
@@ -32,8 +37,14 @@ new and repeated fields in separate passes. A late edit counts as new, since it 
 On the way we found the opposite bug, which a test shows on release 0.3. A space takes a field's erasure in its own time, so `erase again` could release a file
 before that, and the repeat then destroyed a photo that the first erasure had kept. The release now waits for the space.
 
-If a new and a repeated erasure are due in one space at once, a file that only a rejected edit's erased field named can still be
-spared. So can one that a record brings in a move just then. Both go once they are unused. This was reasoned, and has no test.
+**A new and a repeated erasure can be due in one space at once.** We first reasoned that this could only spare a file. Played in nine
+orders, it spared one in four, and in one it destroyed a photo that the first erasure had kept. Every search removed the values of
+every erased field, so a photo went by the kind of whichever search came first. A search now leaves a field alone until that field's
+turn, and leaves a record that was erased after it began to the next search. A record that arrives in a move loses each field by its kind too.
+
+One case remains. The erased fields of an array's items share their table's slot, and leave a record together. If a new and a repeated
+one are due at once, both count as repeated, so a held file is kept until it is unused. The other choice destroyed a kept photo.
+To part them, the resolver would have to be told which fields of items to remove, wherever it removes any. That was not built.
 
 ## Erasures during a copy
 
@@ -62,4 +73,6 @@ A game with seed 47 then failed in that way, and this time it left its evidence.
 its job erased. Her edits to the note arrived 2.5 s before the end, and were held with their values. The same story by hand had them in
 the same three places, and in none after 9.8 s. **That delay is not removed.** To poll more often would multiply the searches that
 every kept edit asks for, and to search before the verdict would let any writer hold up a queue with it. Neither was measured.
-The check was stricter than the promise, so it now waits up to twenty seconds for such values to go, and notes each wait.
+The check was stricter than the promise, so it now gives such a value twelve seconds: the leader's pause, and its search. The value must be
+in an edit to a note that the backup may lack, whose job is erased, and in no record or conflict. Everything else is judged at the first look.
+Our first change waited twenty seconds for any erased value, and judged the later ending in every respect. That would have hidden the contractor's delay.
