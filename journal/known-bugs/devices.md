@@ -32,7 +32,7 @@ S38 did not return in two runs of the promise check on three nodes (seeds 1 and 
 
 It returned in the third run, with seed 1, on two devices. The code that was to keep the evidence crashed, because the built SDK renames its private fields. That left one device's store just as it had been. It had two photos of a job, and no record that the job had ever arrived in their space, although its cursor was past the arrival. The job was being erased, and faults made that take 19 s.
 
-An erasure blanked the log one entry at a time, from the oldest. So a device that read it meanwhile could miss the job's arrival, and then be sent the creates of its photos. It now blanks from the newest, so whoever meets one blanked entry finds the later ones blanked too. Seed 1 then passed, with 19 erasures and 2,575 reads of children. One run proves little, so a test interrupts the blanking. We cannot show that the first two sightings had this cause.
+An erasure blanked the log one entry at a time, from the oldest. So a device that read it meanwhile could miss the job's arrival, and then be sent the creates of its photos. It now blanks from the newest, so whoever meets one blanked entry finds the later ones blanked too. Seeds 1 and 2 then passed, with 48 erasures and 4,934 reads of children. Two runs prove little, so a test interrupts the blanking. We cannot show that the first two sightings had this cause.
 
 One case remains. A photo that was given to another job is not erased, so the log keeps its create and loses that of its first job. A device that reads that part slowly shows the photo below a missing job until it reaches the later edit.
 
@@ -43,4 +43,4 @@ One case remains. A photo that was given to another job is not erased, so the lo
 - **S37** still shows in a space that is followed later, and now has a marked test.
 - **Changed tests.** The law of orphans had lost its first workload, which still passes. It now runs with both. The changes to the tests of arrivals, places, a full storage and retries are as strict as before.
 - **Planted bugs.** The tests of sign-outs, of lingering edits and of each new rule of the gateway failed with their fixes taken out.
-- **A sign-out** that is repeated in one tab means the same user again, which keeps it from signing out a colleague. We left that.
+- **A sign-out** that is repeated in one tab means the same user again, which keeps it from signing out a colleague. We left that. Half a minute of random stories with three tabs and two users, which had 18 sign-outs, found nothing.
