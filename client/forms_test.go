@@ -287,6 +287,13 @@ func TestAConflictIsDescribedWithItsRecordsPresentValues(t *testing.T) {
 		c.boWrites(jobs, "j", fields{"street": "Oak"})
 		if conflict := c.ana.Conflicts()[0]; conflict.Lost.Set["address"] != "Oak, Hull" || conflict.Won.Set["address"] != "Oak, Leeds" {
 			c.Errorf("the sides are %v and %v", conflict.Lost.Set, conflict.Won.Set)
+		} else if conflict.Current != nil {
+			c.Errorf("nobody has replaced the winner, yet the conflict says that the record holds %v", conflict.Current)
+		}
+		c.boWrites(jobs, "j", fields{"city": "Bath"})
+		conflict := c.ana.Conflicts()[0]
+		if conflict.Current["address"] != "Oak, Bath" {
+			c.Errorf("after a later write, the conflict says that the record holds %v", conflict.Current)
 		}
 	})
 }

@@ -33,3 +33,61 @@ for (const who of ["ana", "bo"])
     await w.settle();
     assert.equal(ana.s.jobs.get("j").address, "New Rd, LS2");
   });
+
+const FIELDS =
+  "{create: jobs, fields: {psi: int, parts: {type: array, of: {sku: string, qty: int}}}}";
+const ROWS = "{extract: jobs.parts, into: parts, parent: job_id}";
+const changeRow = ({ s }, qty) => s.parts.update(s.parts.list()[0].id, { qty });
+const changeItem = ({ s }, qty) => {
+  const shown = s.jobs.get("j");
+  return s.jobs.update(shown, { parts: [{ ...shown.parts[0], qty }] });
+};
+
+/** By kind of value: the version, how to write a figure, and the fields that then show it. */
+const CHAINS = {
+  "a field": [1, ({ s }, psi) => s.jobs.update("j", { psi }), (psi) => ({ psi })],
+  "an item": [1, changeItem, (qty) => ({ parts: [{ sku: "nut", qty }] })],
+  "a row": [2, changeRow, (qty) => ({ qty })],
+};
+
+/** Ana's 101 loses to Bo's 102. Returns a way to read that conflict on her device and over HTTP. */
+async function race(version, write) {
+  const w = await World.start([FIELDS, ROWS]);
+  const set = { psi: 1, parts: [{ sku: "nut", qty: 1 }] };
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set });
+  const [ana, bo, cy] = [await w.device(version), await w.device(version), await w.device(version)];
+  for (const [i, device] of [ana, bo].entries()) await write(device.off(), 101 + i);
+  await w.settle();
+  const views = async () =>
+    [ana.db.conflicts[0], (await w.conflicts(version))[0]].map(({ lost, won, current }) => [
+      lost.set,
+      won.set,
+      current,
+    ]);
+  return { w, ana, cy, views };
+}
+
+for (const [kind, [version, write, shows]] of Object.entries(CHAINS))
+  for (const side of ["lost", "won"])
+    story(
+      `a conflict over ${kind} names the later value that outlasts keep("${side}")`,
+      async () => {
+        const { w, ana, cy, views } = await race(version, write);
+        for (const view of await views())
+          assert.deepEqual(view, [shows(101), shows(102), undefined]);
+        await write(cy, 103);
+        await w.settle();
+        for (const view of await views()) assert.deepEqual(view, [101, 102, 103].map(shows));
+        await ana.db.conflicts[0].keep(side);
+        await w.settle();
+        const { psi, parts } = await w.get(1, "jobs", "j");
+        assert.equal(kind === "a field" ? psi : parts[0].qty, 103);
+      },
+    );
+
+story("a conflict over a row that has since been deleted has no current values", async () => {
+  const { w, cy, views } = await race(2, changeRow);
+  await cy.s.parts.delete(cy.s.parts.list()[0].id);
+  await w.settle();
+  for (const view of await views()) assert.deepEqual(view, [{ qty: 101 }, { qty: 102 }, {}]);
+});

@@ -102,6 +102,9 @@ type NamedConflict struct {
 	Fields []string     `json:"fields"`
 	Lost   ConflictSide `json:"lost"`
 	Won    ConflictSide `json:"won"`
+	// Current is set if the fields of an overwrite no longer read as Won.Set, and is what they read now. To keep either side
+	// leaves that later work standing. It is empty if the conflict's item has left the record.
+	Current map[string]any `json:"current,omitzero"`
 	// Work is what the edit that lost to a delete wrote, in the words of its own version. Of work on a record below
 	// the deleted one, it names only that record.
 	Work []NamedOp `json:"work,omitempty"`
@@ -112,7 +115,7 @@ type NamedConflict struct {
 // A ConflictSide is one of the two writes of a conflict.
 type ConflictSide struct {
 	NamedWrite
-	// Set is what the contested fields would read if this side were kept now.
+	// Set is what the contested fields would read if this side were kept now, unless [NamedConflict.Current] is set.
 	Set map[string]any `json:"set"`
 	// Omitted says that the side has values which are not given. Value and Set are then empty.
 	Omitted bool `json:"omitted,omitempty"`
@@ -138,8 +141,16 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 	if c.Kind == Hidden && (c.Item == "" || sh.holdsRows()) {
 		named.Kind, named.Work = "delete", []NamedOp{t.describeWork(key, of, c)}
 	}
+	hasWinningValue := named.Kind == "overwrite" && !named.Rejected && !c.Won.Omitted
+	if hasWinningValue && of.Exists() {
+		named.Current = map[string]any{}
+		t.read(sh, of, fields, named.Current)
+	}
 	if sh.composite != nil {
 		named = t.composeConflict(sh, t.showing(to, key.Table, func(*field) bool { return false }, of), of, c, named)
+	}
+	if same(named.Current, named.Won.Set) {
+		named.Current = nil
 	}
 	return named, true
 }
@@ -232,7 +243,7 @@ func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict,
 			if holder.composite != nil {
 				named.Collection, named.ID = holder.Collection(), holder.rowID(of)
 			}
-			for _, set := range []map[string]any{named.Lost.Set, named.Won.Set} {
+			for _, set := range []map[string]any{named.Lost.Set, named.Won.Set, named.Current} {
 				if array, ok := set[schema.ItemsField]; ok {
 					delete(set, schema.ItemsField)
 					set[sh.Collection()] = array
@@ -248,16 +259,16 @@ func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict,
 		}
 	}
 	named.Collection, named.ID, named.Fields = sh.Collection(), items.RowID(of.id, id), []string{}
-	rowOf := func(side *ConflictSide) (doc map[string]any) {
-		for _, row := range sh.itemRows(of.id, side.Set[schema.ItemsField]) {
+	takeRow := func(set map[string]any) (doc map[string]any) {
+		for _, row := range sh.itemRows(of.id, set[schema.ItemsField]) {
 			if row.ID == named.ID {
 				doc = row.Document
 			}
 		}
-		side.Set = map[string]any{}
+		clear(set)
 		return doc
 	}
-	lost, won := rowOf(&named.Lost), rowOf(&named.Won)
+	lost, won, current := takeRow(named.Lost.Set), takeRow(named.Won.Set), takeRow(named.Current)
 	if src, ok := of.src.(Space); ok && !isDerived(id) { // another record's item may have the same id
 		if row, isMarked := t.row(sh.composite, named.ID+"@"+of.id, src); isMarked && row.Record == of.id {
 			named.ID = row.ID
@@ -269,6 +280,9 @@ func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict,
 		}
 		if named.Fields, named.Lost.Set[name] = append(named.Fields, name), lost[name]; won != nil {
 			named.Won.Set[name] = won[name]
+		}
+		if current != nil {
+			named.Current[name] = current[name]
 		}
 	}
 	return named

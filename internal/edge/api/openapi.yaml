@@ -1599,6 +1599,9 @@ components:
                 set: { $ref: "#/components/schemas/Fields" }
                 omitted: { type: boolean, description: "The side has values that are not given, as when the conflict is a guess at an item." }
         won: *side
+        current:
+          description: What the fields hold now, if that is not `won.set`. To keep either side leaves that later work standing.
+          allOf: [{ $ref: "#/components/schemas/Fields" }]
         work:
           description: What the edit that lost to a delete wrote, in the words of its own version.
           type: array
@@ -1678,6 +1681,9 @@ components:
                 properties:
                   written: { $ref: "#/components/schemas/Op" }
                   translated: { $ref: "#/components/schemas/Translated" }
+                  hidden:
+                    description: What the version would have seen of the op, if its record was deleted before and after it.
+                    allOf: [{ $ref: "#/components/schemas/Translated" }]
                   keep: { $ref: "#/components/schemas/Keep" }
                   previous: { $ref: "#/components/schemas/Fields" }
                   overwritten: { $ref: "#/components/schemas/Written" }

@@ -95,7 +95,7 @@ func (s *scene) conflicts(openings []space.Opening, end uint64) (page []model.Co
 		}
 		for _, c := range record.listed[at.Position] {
 			if named, shown := s.translateConflict(at.Record, record.Record, &c); shown {
-				room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + weigh(named.Lost.Value) + weigh(named.Won.Value) + 2*weighOps(named.Work))
+				room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + weigh(named.Current) + weigh(named.Lost.Value) + weigh(named.Won.Value) + 2*weighOps(named.Work))
 				page = append(page, model.Conflict{Key: program.ConflictKey(at.Record, c.ID(), c.Digest), NamedConflict: named})
 			}
 		}

@@ -17,7 +17,7 @@ export function Clash({ conflict }: { conflict: Conflict }) {
   const inspection = collection === "inspections" ? id : "";
   const live = useRecord(inspections, inspection);
   const [deleted] = useQuery(inspections, { where: { id: inspection }, deleted: true });
-  const card = (kind === "delete" ? deletion : overwrite)(conflict, live);
+  const card = kind === "delete" ? deletion(conflict, live) : overwrite(conflict);
   const settled: Card = { what: card.what, since: "A colleague has settled it that way." };
   const { what, since, choices } = conflict.settled ? settled : card;
   return (
@@ -59,8 +59,8 @@ function deletion(conflict: Conflict, live?: object): Card {
   return { what, choices };
 }
 
-function overwrite(conflict: Conflict, live?: object): Card {
-  const { outcome, fields } = conflict;
+function overwrite(conflict: Conflict): Card {
+  const { outcome, fields, current } = conflict;
   const choices = {
     "Keep mine": () => conflict.keep(outcome),
     "Keep theirs": () => conflict.keep(outcome === "won" ? "lost" : "won"),
@@ -74,7 +74,7 @@ function overwrite(conflict: Conflict, live?: object): Card {
     return { what: `${winner} replaced ${loser}`, choices };
   }
   const what = `${fields.map(labelOf).join(", ")}: ${won} replaced ${lost}`;
-  const now = live ? valuesOf(live, fields) : won;
+  const now = current ? valuesOf(current, fields) : won;
   if (now === lost) return { what, since: `Settled: it is ${lost} again.` };
   return { what, choices, since: now === won ? undefined : `It has changed since, to ${now}.` };
 }

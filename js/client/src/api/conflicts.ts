@@ -1,6 +1,6 @@
 // The conflicts that the app sees, and what it can do about them. The leader has found them, and the log says when they close.
 
-import { entry, equal, freeze, unlessSame } from "../base/data.js";
+import { entry, equal, unlessSame, withLazy } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import { holderOf, redo } from "../edit/strays.js";
@@ -134,25 +134,26 @@ export class Conflicts {
     const view = this.views.space(row.space);
     view.refresh();
     const named = describeConflict(view, row);
-    return (
-      named && {
-        key: `${nameOfAddress(row)} ${nameOfConflict(idOfConflict(row))}`,
-        space: row.space,
-        ...freeze(named),
-        ...(row.settled && { settled: true }),
-        outcome:
-          row.kind === STRAY || this.share(row.won.stamp) < this.share(row.lost.stamp)
-            ? "lost"
-            : "won",
-        dismiss: () => this.store.transact((tx) => hideConflict(tx, row)),
-        keep: async (side) => {
-          const edit = await this.keep(row, side);
-          // The edit is safe, and a notice that stays can be dismissed.
-          await this.store.transact((tx) => endNotice(tx, row)).catch(() => {});
-          return edit;
-        },
-      }
-    );
+    if (!named) return undefined;
+    const { current, ...rest } = named;
+    const conflict: Conflict = {
+      key: `${nameOfAddress(row)} ${nameOfConflict(idOfConflict(row))}`,
+      space: row.space,
+      ...rest,
+      ...(row.settled && { settled: true }),
+      outcome:
+        row.kind === STRAY || this.share(row.won.stamp) < this.share(row.lost.stamp)
+          ? "lost"
+          : "won",
+      dismiss: () => this.store.transact((tx) => hideConflict(tx, row)),
+      keep: async (side) => {
+        const edit = await this.keep(row, side);
+        // The edit is safe, and a notice that stays can be dismissed.
+        await this.store.transact((tx) => endNotice(tx, row)).catch(() => {});
+        return edit;
+      },
+    };
+    return withLazy(conflict, "current", current);
   }
 
   /**

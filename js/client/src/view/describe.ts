@@ -103,6 +103,8 @@ export interface NamedConflict {
   won: ConflictSide;
   work?: NamedOp[];
   rejected?: boolean;
+  /** Returns what the fields show now, if that is not the winner's `set`. It costs as much as a side does. */
+  current(): Fields | undefined;
 }
 
 /** Returns a conflict as the view's version sees it, or nothing if that has no such table. */
@@ -142,22 +144,32 @@ export function describeConflict(
       ? withLazy(write, "set", set)
       : { ...write, set: {} };
   };
-  const pick = (side: Side) => () => {
+  const asItIs: Side = { stamp: won.stamp, sets: [] };
+  const isDelete = kind === HIDDEN && (!item || holdsRows);
+  const hasWinningValue = !isDelete && kind !== STRAY && !won.omitted && record.born > 0;
+  const bothSides = (setOf: (side: Side) => Fields) => {
+    const sides = { lost: nameSide(lost, () => setOf(lost)), won: nameSide(won, () => setOf(won)) };
+    const current = () => {
+      const now = hasWinningValue ? setOf(asItIs) : undefined;
+      return now && !equal(now, sides.won.set) ? now : undefined;
+    };
+    return { ...sides, current };
+  };
+  const pick = (side: Side) => {
     const { fields: all } = kept(side);
     const set = {};
     for (const { keys } of fields) put(set, keys, valueAt(all, keys));
     return set;
   };
   const named: NamedConflict = {
-    kind: kind === HIDDEN && (!item || holdsRows) ? "delete" : "overwrite",
+    kind: isDelete ? "delete" : "overwrite",
     collection: shape.name,
     id,
     fields: fields.map(({ path }) => path),
-    lost: nameSide(lost, pick(lost)),
-    won: nameSide(won, pick(won)),
+    ...bothSides(pick),
     ...(kind === STRAY && { rejected: true }),
   };
-  if (named.kind === "delete")
+  if (isDelete)
     Object.assign(named, {
       work: describeWork(reader, conflict, (set) => asWritten(lost, set)),
       rejected: !!conflict.unapplied,
@@ -174,14 +186,13 @@ export function describeConflict(
     const holder = reader.showing(version, table, id, record.cells, [], view)!;
     if (holder.source?.kind === "items") return { ...named, record: id };
     const rows = shape.source.collection;
-    const whole = (side: Side) => nameSide(side, () => ({ [rows]: kept(side).fields.items! }));
-    return { ...named, ...placeIn(holder), fields: [rows], lost: whole(lost), won: whole(won) };
+    const whole = (side: Side) => ({ [rows]: kept(side).fields.items! });
+    return { ...named, ...placeIn(holder), fields: [rows], ...bothSides(whole) };
   }
   const row = contestedRow(shape, id, item, kept(lost), kept(won));
-  const sides = { lost: nameSide(lost, () => row.lost), won: nameSide(won, () => row.won) };
   return {
     ...named,
-    ...sides,
+    ...bothSides((side) => row.setIn(kept(side))),
     record: id,
     collection: shape.source.collection,
     id: row.id,
@@ -221,9 +232,9 @@ function idInUnion(view: SpaceView, source: Shape, id: string): string {
 
 /** Returns the row that a conflict is about, and the fields in which its two sides differ. */
 function contestedRow(source: Shape, record: string, item: string, ...sides: View[]) {
-  const [lost, won] = sides.map(
-    (side) => rowsOf(source, record, side).find((row) => row.item === item)?.view.fields,
-  );
+  const rowIn = (side: View) =>
+    rowsOf(source, record, side).find((row) => row.item === item)?.view.fields;
+  const [lost, won] = sides.map(rowIn);
   const { parent, position } = source.source!;
   const isPlace = (name: string) => !won && (name === parent || name === position);
   const fields = Object.keys(lost ?? {}).filter(
@@ -234,7 +245,6 @@ function contestedRow(source: Shape, record: string, item: string, ...sides: Vie
   return {
     id: ((lost ?? won)?.id as string | undefined) ?? rowId(record, item),
     fields: fields.sort(),
-    lost: pick(lost),
-    won: pick(won),
+    setIn: (side: View) => pick(rowIn(side)),
   };
 }
