@@ -96,3 +96,12 @@ test("a moved record's history has the part of each space, and calls nothing tri
   expect(await part("south:crew-2")).toMatch(/Written in another space.*Moved from south:crew-1/);
   await stage.picture("moved", 2000);
 });
+
+test("a history opens through a node of release 0.3, which refuses a parameter that it does not know", async () => {
+  await stage.write("ana", 1, { op: "create", id: "old", set: { title: "Old", notes: "Rusty" } });
+  const problem = { code: "invalid", message: 'there is no parameter "departed"' };
+  await stage.page.route(/departed=/, (route) => route.fulfill({ status: 400, json: problem }));
+  await visit("old", 3);
+  expect(await edit(await head()).textContent()).toContain("Rusty");
+  await stage.page.unrouteAll();
+});

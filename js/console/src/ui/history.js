@@ -87,7 +87,8 @@ function part(place, subject) {
   let pages = 0; // writes that are older than the log belong at the top only
   return paged({
     path: inSpace(space, "records", subject.collection, subject.id, "history"),
-    query: { ...at(version), children: true, departed: true },
+    // During an upgrade a node of release 0.3 may answer. It names no former spaces, and refuses `departed`.
+    query: { ...at(version), children: true, ...(subject.hasMoved && { departed: true }) },
     columns: ["Edit", "Writer", "As written", `As version ${version} reads it`],
     rows: (/** @type {Api.History} */ page) => {
       const { history: events, earlier = [], rejected = [], conflicts = [] } = page;
@@ -125,8 +126,10 @@ const change = (op, { id }) => [
  * @param {Subject} subject
  */
 function earlierRow(write, { trimmed }, subject) {
-  const lost = `Trimmed from the log${subject.hasMoved ? ", or written in another space" : ""}`;
-  const why = h("span.muted", trimmed ? lost : "Written in another space");
+  const [ifTrimmed, otherwise] = subject.hasMoved
+    ? ["Trimmed from the log, or written in another space", "Written in another space"]
+    : ["Trimmed from the log", "Not in this space's log"];
+  const why = h("span.muted", trimmed ? ifTrimmed : otherwise);
   const cells = [`#${write.position}`, writer(write), change(write.written, subject), why];
   return { position: 0, cells };
 }
