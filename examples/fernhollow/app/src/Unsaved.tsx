@@ -3,15 +3,28 @@
 import { useDatabase, useQuery, useRecord, useSpace, useStatus } from "@shapeshift-sync/react";
 import { PencilOff } from "lucide-react";
 import { useContext, useEffect, useSyncExternalStore } from "react";
-import { DraftsContext, type Unsaved } from "./drafts";
+import { CHANGED, DraftsContext, type Unsaved } from "./drafts";
 
-/** How often to ask about an inspection that has left, since no sync would bring its erasure. */
+/** How often to ask about an inspection that has left, or a field of another version. No sync shows their erasure. */
 const ASK_MS = 60_000;
 
 export function UnsavedTexts() {
   const drafts = useContext(DraftsContext);
   const all = useSyncExternalStore(drafts.subscribe, drafts.unsaved);
-  return all.map((draft) => <UnsavedText key={draft.key} draft={draft} />);
+  const isAtRisk = useSyncExternalStore(drafts.subscribe, drafts.isAtRisk);
+  return (
+    <>
+      {isAtRisk && (
+        <li className="at-risk">
+          <PencilOff />
+          <p>This tablet has no room for what you type. Keep the page open until it is saved.</p>
+        </li>
+      )}
+      {all.map((draft) => (
+        <UnsavedText key={draft.key} draft={draft} />
+      ))}
+    </>
+  );
 }
 
 function UnsavedText({ draft }: { draft: Unsaved }) {
@@ -21,15 +34,17 @@ function UnsavedText({ draft }: { draft: Unsaved }) {
   const live = useRecord(inspections, shown.id);
   const [deleted] = useQuery(inspections, { where: { id: shown.id }, deleted: true });
   const record = live ?? deleted;
-  const shouldAsk = !record && text !== undefined && status === "synced";
+  const isOfThisVersion = draft.version === db.version;
+  const mayBeErased = text !== undefined && (!record || !isOfThisVersion);
+  const shouldAsk = mayBeErased && status === "synced";
   useEffect(() => {
     if (!shouldAsk) return undefined;
-    const ask = () => void drafts.blankIfErased(draft);
+    const ask = () => void drafts.blankIfErased(key);
     ask();
     const timer = setInterval(ask, ASK_MS);
     return () => clearInterval(timer);
-  }, [drafts, draft, shouldAsk]);
-  const maySave = live && draft.values && draft.version === db.version;
+  }, [drafts, key, shouldAsk]);
+  const maySave = live && draft.values && isOfThisVersion && problem !== CHANGED;
   return (
     <li className="unsaved">
       <PencilOff />

@@ -38,20 +38,3 @@ export async function call<T>(
   }
   throw new Error("No node of the cluster answers.");
 }
-
-/** Reports whether the server says that an inspection has been erased. With no answer, it does not. */
-export async function isErased(
-  cluster: Cluster,
-  token: () => Promise<string>,
-  space: string,
-  id: string,
-  version: number,
-): Promise<boolean> {
-  const path = `/v1/spaces/${space}/records/inspections/${encodeURIComponent(id)}`;
-  try {
-    await call(cluster, `${path}?version=${version}`, undefined, await token());
-    return false;
-  } catch (error) {
-    return error instanceof Error && error.message.endsWith("has been erased");
-  }
-}

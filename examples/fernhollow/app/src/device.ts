@@ -4,8 +4,9 @@ import { open, type Database } from "@shapeshift-sync/client";
 import { indexeddb } from "@shapeshift-sync/client/indexeddb";
 import { useEffect, useMemo, useState } from "react";
 import { BUILDS, type Version } from "./builds";
-import { isErased, type Cluster } from "./cluster";
-import { Drafts } from "./drafts";
+import type { Cluster } from "./cluster";
+import { Drafts, type Draft } from "./drafts";
+import { whatIsErased } from "./erasure";
 import { Session, type Person } from "./session";
 
 /** Like useState, but it outlasts a reload of the tab, and in `localStorage` the tab itself. */
@@ -61,8 +62,7 @@ export function useDevice(cluster: Cluster, name: string, firstVersion: Version)
   const db = opened?.version === version ? opened : undefined;
   const drafts = useMemo(() => {
     if (!db || !person) return undefined;
-    const ask = (space: string, id: string) =>
-      isErased(cluster, session.token, space, id, db.version);
+    const ask = (draft: Draft) => whatIsErased(cluster, session.token, draft, db.version);
     return new Drafts(db, store, person.sub, ask);
   }, [cluster, db, store, session, person]);
   useEffect(() => drafts?.recover(), [drafts]);

@@ -25,14 +25,21 @@ interface TextProps extends Props<string> {
 }
 
 /** Returns the drafts, and what each draft of an input has in common. */
-function useDrafts(label: string) {
+function useDrafts({ label, toValues }: Pick<Props<never>, "label" | "toValues">) {
   const [{ space }, { version }] = [useContext(CrewContext), useDatabase()];
-  return { drafts: useContext(DraftsContext), place: { space, version, label } };
+  const field = pathOf(toValues(null));
+  return { drafts: useContext(DraftsContext), place: { space, version, label, field } };
+}
+
+/** Returns the path of the only field that some values clear. */
+function pathOf(values: object): string {
+  const [[name, inner]] = Object.entries(values);
+  return inner ? `${name}.${pathOf(inner)}` : name;
 }
 
 export function Text(props: TextProps) {
   const { label, shown, value, toValues, span = 2, unit, objection } = props;
-  const { drafts, place } = useDrafts(label);
+  const { drafts, place } = useDrafts(props);
   // What is being typed stays put, even if a change arrives meanwhile. So does the record as it
   // was shown when the typing began: overwriting that change is then a conflict.
   const [typed, setTyped] = useState<{ text: string; was: string; shown: Shown; typing: Typing }>();
@@ -99,7 +106,7 @@ export function Amount({ value, toValues, whole, ...props }: AmountProps) {
 
 export function Choice<T extends string>(props: Props<T> & { options: readonly NoInfer<T>[] }) {
   const { label, shown, value, toValues, span = 2, options } = props;
-  const { drafts, place } = useDrafts(label);
+  const { drafts, place } = useDrafts(props);
   const choose = (text: string) => {
     const typing = drafts.begin();
     typing.store({ ...place, text, shown, values: toValues((text as T) || null) });
