@@ -18,7 +18,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -28,20 +27,20 @@ import (
 // maxBackupIDBytes bounds a backup's id, which every command of a restore carries.
 const maxBackupIDBytes = 128
 
-// formatGate opens with the gates of all that [machine.BackupFormat] has added.
-var formatGate = cluster.Gate{Name: fmt.Sprint("backup format ", machine.BackupFormat), Protocol: 21}
+// formatGate opens with the gates of all that [model.BackupFormat] has added.
+var formatGate = cluster.Gate{Name: fmt.Sprint("backup format ", model.BackupFormat), Protocol: 21}
 
 func (s *Server) backupFormat() int {
 	if s.Cluster.Require(formatGate) != nil {
-		return machine.FormerBackupFormat
+		return model.FormerBackupFormat
 	}
-	return machine.BackupFormat
+	return model.BackupFormat
 }
 
 func (s *Server) backupInfo(c *call) error {
 	// An earlier command would label the backup with its own format.
 	format := s.backupFormat()
-	if asked := c.query.Get("format"); asked != strconv.Itoa(format) && asked != strconv.Itoa(machine.BackupFormat) {
+	if asked := c.query.Get("format"); asked != strconv.Itoa(format) && asked != strconv.Itoa(model.BackupFormat) {
 		return model.Refused.With("this cluster writes backups of format %d, which the command does not read: run the command of the nodes' release. "+
 			"A continuous backup then goes on in the same destination", format)
 	}
@@ -109,7 +108,7 @@ func (s *Server) beginRestore(c *call) error {
 	if in.Backup == "" || len(in.Backup) > maxBackupIDBytes || in.Parts < 1 {
 		return model.BadRequest.With("give the backup's id, of at most %d bytes, and its number of parts", maxBackupIDBytes)
 	}
-	if err := machine.CheckBackupFormat(cmp.Or(in.Format, model.FirstBackupFormat)); err != nil {
+	if err := model.CheckBackupFormat(cmp.Or(in.Format, model.FirstBackupFormat)); err != nil {
 		return model.Refused.With("the backup cannot be restored: %v", err)
 	} else if in.Format > s.backupFormat() {
 		return model.Unavailable.With("%v", s.Cluster.Require(formatGate)) // a new cluster learns its protocol in a moment

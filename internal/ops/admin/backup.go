@@ -13,7 +13,6 @@ import (
 	"os"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 // IsFinal reports whether err is an answer that sending the request again would not change.
@@ -26,13 +25,13 @@ func IsFinal(err error) bool {
 // It fails unless the node writes backups of a format that this release reads.
 func (c *Client) BackupInfo(ctx context.Context) (model.BackupInfo, error) {
 	const path = "/v1/admin/backup?format="
-	info, err := Get[model.BackupInfo](ctx, c, fmt.Sprint(path, machine.BackupFormat))
+	info, err := Get[model.BackupInfo](ctx, c, fmt.Sprint(path, model.BackupFormat))
 	if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.Refused.Code { // as a node of 0.3 answers
-		info, err = Get[model.BackupInfo](ctx, c, fmt.Sprint(path, machine.FormerBackupFormat))
+		info, err = Get[model.BackupInfo](ctx, c, fmt.Sprint(path, model.FormerBackupFormat))
 	}
 	if err != nil {
 		return info, err
-	} else if err := machine.CheckBackupFormat(cmp.Or(info.Format, model.FirstBackupFormat)); err != nil {
+	} else if err := model.CheckBackupFormat(cmp.Or(info.Format, model.FirstBackupFormat)); err != nil {
 		return info, fmt.Errorf("use the node's release for its backup: %w", err)
 	}
 	return info, nil

@@ -16,7 +16,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 )
 
@@ -178,7 +177,7 @@ func TestAbandonStaysClosedForAShardThatMissedARestore(t *testing.T) {
 			spaces, dir := old.fill(), old.backUpTo()
 			s := start(t, local.Config{Nodes: 3, Shards: 2, Replicas: 1})
 			if b := must.Get(backup.Open(dir)); story.hadBegun {
-				must.Get(s.BeginRestore(s.ctx, b.ID, machine.BackupFormat, len(b.Parts)))
+				must.Get(s.BeginRestore(s.ctx, b.ID, model.BackupFormat, len(b.Parts)))
 			}
 			survivor := s.holderOf(story.shard)
 			saved := s.copyDisk(survivor)
@@ -215,7 +214,7 @@ func TestARestoreSendsEveryPartAgainAfterAnUnsafeRecovery(t *testing.T) {
 	old := start(t, local.Config{Shards: 1, Migrations: migrations})
 	spaces, dir := old.fill(), old.backUpTo()
 	s, b := start(t, local.Config{Nodes: 3, Shards: 2, Replicas: 1}), must.Get(backup.Open(dir))
-	must.Get(s.BeginRestore(s.ctx, b.ID, machine.BackupFormat, 1))
+	must.Get(s.BeginRestore(s.ctx, b.ID, model.BackupFormat, 1))
 	survivor := s.holderOf(1)
 	saved := s.copyDisk(survivor)
 	must.Do(t, s.RestorePart(s.ctx, b.ID, 0, backup.PartPath(dir, 0)))
@@ -235,7 +234,7 @@ func TestARefillOutlivesASecondRecovery(t *testing.T) {
 	survivor := s.holderOf(1)
 	s.putBack(map[*local.Node]string{survivor: ""})
 	s.abandon(false, "To refill from backup")
-	must.Get(s.BeginRestore(s.ctx, b.ID, machine.BackupFormat, 1))
+	must.Get(s.BeginRestore(s.ctx, b.ID, model.BackupFormat, 1))
 	saved := s.copyOf(survivor)
 	must.Do(t, errors.Join(survivor.Start(), survivor.WaitReady(s.ctx), s.RestorePart(s.ctx, b.ID, 0, backup.PartPath(dir, 0))))
 	must.Do(t, s.cluster.Kill()) // or the next command would only prolong the last

@@ -18,7 +18,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 const (
@@ -139,7 +138,7 @@ func (a *Archive) checkOwner(ctx context.Context, want owner) error {
 		return fmt.Errorf("%s holds another history of this cluster, which a restore or a recovery has parted from this one: check --url, or %w",
 			a.location, errForeign)
 	}
-	if err := machine.CheckBackupFormat(found.Format); err != nil {
+	if err := model.CheckBackupFormat(found.Format); err != nil {
 		return fmt.Errorf("%s: %w: %w", a.location, err, errForeign)
 	}
 	return nil

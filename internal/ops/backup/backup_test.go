@@ -23,7 +23,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -238,7 +237,7 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 	if err := old.backUp().Restore(fresh.ctx, fresh.Client, quiet); !admin.Is(err, model.Refused) {
 		t.Errorf("another backup got %v", err)
 	}
-	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, machine.BackupFormat, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
+	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, model.BackupFormat, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
 		t.Errorf("the cluster has got to %+v", state)
 	}
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -94,7 +94,7 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	tablet = fresh.tablet(storage)
 	tablet.Connect()
 	fresh.awaitState(tablet, session.Held)
-	must.Get(fresh.BeginRestore(fresh.ctx, b.ID, machine.BackupFormat, len(b.Parts)))
+	must.Get(fresh.BeginRestore(fresh.ctx, b.ID, model.BackupFormat, len(b.Parts)))
 	tablet.Disconnect()
 	tablet.Connect()
 	if len(tablet.Pending()) != 3 || len(titles(tablet)) != 3 {

@@ -39,7 +39,7 @@ func emptyPart(t *testing.T, epoch uint64) string {
 func TestARestoreRefusesAClusterThatHasTheEpochOfTheBackup(t *testing.T) {
 	twin := start(t, local.Config{Shards: 1})
 	part := emptyPart(t, must.Get(twin.BackupInfo(twin.ctx)).Epoch)
-	must.Get(twin.BeginRestore(twin.ctx, "monday", machine.BackupFormat, 1))
+	must.Get(twin.BeginRestore(twin.ctx, "monday", model.BackupFormat, 1))
 	must.Do(t, twin.RestorePart(twin.ctx, "monday", 0, part))
 	err := twin.FinishRestore(twin.ctx, model.RestoreEnd{Backup: "monday"})
 	if !admin.Is(err, model.Refused) || !strings.Contains(err.Error(), "same epoch") {

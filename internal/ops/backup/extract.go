@@ -15,7 +15,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -37,7 +37,7 @@ func (a *Archive) Extract(ctx context.Context, p Point, dir string, report func(
 		return nil, err
 	}
 	b := &Backup{Manifest: c.Manifest, ID: checksum([]byte(strings.Join(p.Contents, " "))), ListsAsOf: p.Finished, dir: dir, parts: dir, archive: a.location}
-	if err := machine.CheckBackupFormat(b.Format); err != nil {
+	if err := model.CheckBackupFormat(b.Format); err != nil {
 		return nil, fmt.Errorf("%s: %w", a.location, err)
 	}
 	err = eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {

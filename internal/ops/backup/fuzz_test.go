@@ -9,8 +9,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -21,7 +21,7 @@ func FuzzFiles(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	manifest, _ := json.Marshal(Manifest{Format: machine.BackupFormat, Parts: []Part{{1, "00"}}, Catalog: catalog.Entries()})
+	manifest, _ := json.Marshal(Manifest{Format: model.BackupFormat, Parts: []Part{{1, "00"}}, Catalog: catalog.Entries()})
 	stream := append(wire.AppendString(wire.AppendString(nil, "\x00\x00\x00\x00A\x00\x00\x00\x00\x00row"), "\x01"), 0)
 	stream = binary.BigEndian.AppendUint32(stream, crc32.Checksum(stream, crc32.MakeTable(crc32.Castagnoli)))
 	packer, _ := zstd.NewWriter(nil)

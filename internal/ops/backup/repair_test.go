@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -25,7 +24,7 @@ func (s *site) backUpTo() string {
 
 // restoreTorn takes each shard from a backup of its own, which is what an unsafe recovery can leave. The last has the catalog.
 func (s *site) restoreTorn(dirs ...string) {
-	must.Get(s.BeginRestore(s.ctx, "torn", machine.BackupFormat, len(dirs)))
+	must.Get(s.BeginRestore(s.ctx, "torn", model.BackupFormat, len(dirs)))
 	for part, dir := range dirs {
 		must.Do(s.t, s.RestorePart(s.ctx, "torn", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -67,7 +66,7 @@ func Open(dir string) (*Backup, error) {
 // Converted returns the backup in dir, which is of an earlier format, once its parts have been converted into another directory.
 // It decodes those, and measures them for the manifest.
 func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
-	m.Format = machine.BackupFormat
+	m.Format = model.BackupFormat
 	for part := range m.Parts {
 		file, err := os.Open(PartPath(parts, part))
 		if err != nil {
@@ -89,7 +88,7 @@ func (b *Backup) decode(data []byte) error {
 	b.ID = s.SHA256
 	err := json.Unmarshal(s.Manifest, &b.Manifest)
 	b.ListsAsOf = b.Finished
-	if err := machine.CheckBackupFormat(b.Format); err != nil {
+	if err := model.CheckBackupFormat(b.Format); err != nil {
 		return err
 	}
 	var catalog *schema.Catalog

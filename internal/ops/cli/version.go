@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -35,7 +35,7 @@ func newVersionCommand() *cobra.Command {
 			b := build{
 				Version: wire.Release, Commit: commit(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 				DeviceProtocol: wire.Protocol, NodeProtocol: peer.ThisRelease.Newest,
-				DiskFormat: cluster.DatedFormat, BackupFormat: machine.BackupFormat,
+				DiskFormat: cluster.DatedFormat, BackupFormat: model.BackupFormat,
 			}
 			if asJSON {
 				return printJSON(cmd.OutOrStdout(), b)

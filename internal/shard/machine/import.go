@@ -9,20 +9,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
-// BackupFormat numbers the keys and values in a shard's backup. Any change to them needs a new number.
-const BackupFormat = 21
-
-// FormerBackupFormat is that of releases 0.2 and 0.3, which a cluster writes until all its nodes are upgraded. It is a subset of [BackupFormat].
-const FormerBackupFormat = 20
-
-// CheckBackupFormat fails unless this release reads a format without converting it.
-func CheckBackupFormat(format int) error {
-	if format != BackupFormat && format != FormerBackupFormat {
-		return fmt.Errorf("it is of format %d, and this release reads formats %d and %d", format, FormerBackupFormat, BackupFormat)
-	}
-	return nil
-}
-
 func (m *machine) handOver(index uint64, h *command.HandOver) (command.Refusal, error) {
 	f := *m.replica.Facts()
 	if f.Importing {

@@ -1,10 +1,25 @@
 package model
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
+
+// BackupFormat numbers the keys and values in a shard's backup. Any change to them needs a new number.
+const BackupFormat = 21
+
+// FormerBackupFormat is that of releases 0.2 and 0.3, which a cluster writes until all its nodes are upgraded. It is a subset of [BackupFormat].
+const FormerBackupFormat = 20
+
+// CheckBackupFormat fails unless this release reads a format without converting it.
+func CheckBackupFormat(format int) error {
+	if format != BackupFormat && format != FormerBackupFormat {
+		return fmt.Errorf("it is of format %d, and this release reads formats %d and %d", format, FormerBackupFormat, BackupFormat)
+	}
+	return nil
+}
 
 // FirstBackupFormat is that of release 0.1, whose nodes and commands do not say which they use.
 const FirstBackupFormat = 18
