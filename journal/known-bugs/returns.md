@@ -8,7 +8,7 @@ A row is closed in one of three ways: (1) it is fixed; (2) the product cannot kn
 | R1 | A pending save loses its drag of a colleague's entry | 1 | The save is held until the entry returns | [returning-edits](../../lab/bugs/returning-edits.test.js) |
 | R3 | Later HTTP edits and moves are lost | 3 | The command gives the time, and says what to repeat | [held-after-a-restore](../../lab/bugs/held-after-a-restore.test.js) |
 | R4 | Edits beyond a device's 4 MiB are lost | 3 | The device and the space list them as `lost`. The command now names them too, since a device that has left the space cannot | [returning-edits](../../lab/bugs/returning-edits.test.js), and the same as R3 |
-| R6 | `first()` or `last()` takes another child | 1 | The leader [raises births](../order-of-births.md), which every SDK reads | [order-of-births](../../lab/bugs/order-of-births.test.js), [the law](../../lab/bugs/restores.test.js) |
+| R6 | `first()` or `last()` takes another child | 1 | The leader [lowers a late record's birth](../order-of-births.md), which every SDK reads | [order-of-births](../../lab/bugs/order-of-births.test.js), [the law](../../lab/bugs/restores.test.js) |
 | R7 | A sum starts from another figure | 1 | The increment is held until the formula gives the figure that its author saw | [order-of-return](../../lab/bugs/order-of-return.test.js), the law |
 | R8 | A returned child joins a new namesake | 1 | The child is held until its own parent returns | [namesake-that-moves-in](../../lab/bugs/namesake-that-moves-in.test.js) |
 | R9 | A rule holds work if the closing returns first | 2 | It is listed as held, and an admin applies it | order-of-return |
@@ -17,7 +17,7 @@ A row is closed in one of three ways: (1) it is fixed; (2) the product cannot kn
 | R12 | A child that was written ahead of its job's move is rejected | 2 | The edit is kept, or the move is refused | namesake-that-moves-in |
 | R13 | A needless conflict about an order | 2 | The order is the same, and both are told | order-of-return |
 | R14 | A repeated revert beats an absent colleague | 2 | She has a conflict, and another run gives her value back | [revert-after-a-restore](../../lab/bugs/revert-after-a-restore.test.js) |
-| R15 | An item ended in the wrong record, once | Open | A bug with its symptom was found and fixed, but is not proved to be the same | The law |
+| R15 | An item ended in the wrong record, once | 1 | It returned in 4 of 1,800 histories. A returning move [now gives way to a later one](#a-second-reading) | [returning_moves_test.go](../../model/resolve/array/returning_moves_test.go), the law |
 | R22 | One odd read, and one stalled `Sync` | Open | They did not return in seven runs | `make promises-restores-3` |
 | R46 | The SDK of 0.2 reads another `last()` after a move | 1 | An arrival ends ties of births, and one pass ends those of earlier releases | order-of-births, [births_test.go](../../internal/shard/decide/births_test.go) |
 | R57 | A change that raced with its item's move is applied, where it was a conflict | 2 | Both edits stand, so nothing is lost. The law allows exactly that | order-of-return |
@@ -59,7 +59,7 @@ A batch of 100 spaces took about 57 s, most of it in the SDK, which tells every 
 | 0.4, all mixes, from seed 1000 | 1,375 | 0 |
 | 0.4, moved items, from seed 50000 | 1,450 | 2 |
 
-Both of those were bugs, and are fixed. The first has a story in `order-of-return.test.js`. The second was not reduced, since its plainest story passed without the fix, so the law always plays its seed. The long runs were not repeated after these fixes.
+Both of those were bugs, and are fixed. Each has a story in `order-of-return.test.js`. [The second reading](#a-second-reading) has the later runs.
 
 - **Seed 51231.** Bo had moved a colleague's new item, and his move back was pending. The first move was held for the item, but the second was not, and found nothing. The item then ended where the first had put it, with a conflict for Bo.
   The judge only saw it because another of his conflicts had gone. A pending move now waits as a returning one does.
@@ -72,5 +72,48 @@ It does not play keeps, rules, or moves between spaces.
 
 ## Seen once
 
-- **R15.** Seed 51231 has its symptom: an item that was moved to and fro ended in the wrong record. The first sighting left no record, so this is not proved to be its cause. No other of the 1,450 histories of moved items showed it.
 - **R22.** `make promises-restores-3` passed four times with seed 71004 and three times with 51033, on crowded cores, with records kept. Neither sighting returned, and neither is known to be fixed.
+
+## A second reading
+
+It found four bugs, of which three were new in this release, and changed the format of backups. Each test named here was seen to fail first, but for those of the format, whose rule is new.
+
+| Found | Cause | Now |
+|---|---|---|
+| After a restore, the clients of 0.2 and 0.3 show an entity that was deleted. New | They date a record by its raised birth | [Births are lowered](../order-of-births.md#why-raising-lost). Played with the released clients. [births_test.go](../../internal/shard/births/births_test.go) demands that no date is too late, and was written after the change |
+| The SDK of 0.3 overwrites a finer figure with no conflict. New | The same | The same |
+| A sum starts without the parts that its own author had added before a relaunch, offline and with no race: 11 for 231. New | A sight names the pending edits of earlier launches only if they touch its own record, and the formula read children | All the earlier ops of the same device count. [started-sums](../../lab/bugs/started-sums.test.js) |
+| An item that was moved to and fro ends in the wrong record, in silence (R15) | A returning move gave way only to a later one that had *found* the item in place, and not to one that had *carried* it there | It is a stray in both cases. Of every route of up to four moves among three records, in every order of return, 48 had ended wrongly |
+
+The first sighting of R15 left no record, so nothing proves that it had this cause. It has the same symptom, and did not return after the fix.
+The first fix let any later claim on the item's presence stop the move. The arrays' law showed that this also stopped a move behind a mere undo of a removal, so a claim now says whether it carried the item.
+That is one more bit among a claim's flags, which 0.3 ignores and may drop. It then decides as it always did.
+
+### The law
+
+| Server | Moved items, from seeds 100000 and 110000 | All mixes, from seed 120000 | Silent differences |
+|---|---|---|---|
+| 7129d91e, as it was handed over | 1,800 | 800 | 4: seeds 100145, 100336, 100400 and 110474 |
+| ef9128f5, with lowered births | 600 | 300 | 0 |
+| With the first fix of moves, as in 70104223 | 1,800 | 900 | 0 |
+| With the final one, as in a56e129b and later | @M@ | @A@ | 0 |
+
+Four more complaints were the law's own, and it has been mended for each.
+
+- **101899.** A user wrote into an item and then removed it. Only an absent colleague's move had saved it. The judge excuses a word in just that case.
+- **122061 and 122558.** A drag draws its position at random, and an entry that is given to another list keeps it. Runs of 122061 differed from one another with no restore. Such a list is compared as a set.
+- **112978.** A held edit was released between two users' syncs, so one's view was stale. They now sync until nothing is released meanwhile.
+
+The law moves items between two records. A variant with three records and little but moves played 300 histories. None ended differently in silence. In five, a move that a later one had overtaken stayed held, and its user was told.
+Twice the judge missed a word while a user was away: once behind a conflict that it took for another, and once because the word's own author had since replaced it.
+
+### What else was read and played
+
+- **Seed 51343** needed two restores. In the first, the removal returned ahead of the move and found its item, which gave it a former place. In the second it came last, and was taken for an op that had never strayed.
+  The story now has both restores, and fails without the fix. The law no longer plays that seed by default.
+- **The vector of sums.** The three new vectors are as strict as the old one, and the rule is the adopted one. They missed the bug above since their formula reads only its own record.
+  Seven stories over children were played on both servers. One difference from the figure on show remains, as on 0.3: a child that a colleague has meanwhile given to another parent is left out. That is the result of the two edits in turn.
+- **The departure from the design** is right, once births fall and do not rise: old SDKs read the right order, which a new cell could not have given them.
+- **The SDK of 0.2** lists a held increment as rejected after it is applied. A retry then counted it once.
+- **Changed tests.** The arrays' judge now demands a stray for a move behind a later real move, as it did behind a shared one. The story of a changed record's history now looks at the late record, since the other no longer changes.
+- **Not traced:** the arrays' law fails on seeds 1145 and 1301, on 0.3 too, so these changes are not their cause. Not run: the PostgreSQL sink, and the postponement for a record that is moving out.

@@ -43,7 +43,8 @@ export class Play {
     // As far as anybody can tell, the last user may never return.
     this.absent = users[3];
     const present = this.shuffledUsers().filter((user) => user !== this.absent);
-    await this.visit([...present, ...present]);
+    await this.visit(present);
+    await this.level(present);
     await this.look("without", present);
     await this.visit([this.absent]);
     await this.awaitReleases();
@@ -98,6 +99,12 @@ export class Play {
   async restore() {
     if (this.isRestored) return this.world.restore();
     for (const device of this.world.devices) await device.launch();
+  }
+
+  /** Has some users sync until none of their edits is released meanwhile, which those who synced earlier would have missed. */
+  async level(users) {
+    const rejected = () => users.flatMap((user) => this.dbOf(user).rejected).length;
+    for (let before; before !== rejected(); await this.visit(users)) before = rejected();
   }
 
   /** Held edits are released in the background. */
