@@ -26,7 +26,7 @@ A CSV file and an NDJSON file were each saved again in other ways, which gave 12
 
 ## A second reading
 
-Another model read these fixes, and played stories of its own. Each finding failed before its fix, except that the story of a restored item and the one of a repeated value were written with theirs.
+Another model read these fixes, and played stories of its own. Each finding has a test that was seen to fail without its fix.
 
 | Found | Now | Test |
 |---|---|---|
