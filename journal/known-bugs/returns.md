@@ -76,7 +76,7 @@ It does not play keeps, rules, or moves between spaces.
 
 ## A second reading
 
-It found four bugs, of which three were new in this release, and changed the format of backups. Each test named here was seen to fail first, but for those of the format, whose rule is new.
+It fixed four bugs, of which three were new in this release, found one that is still open, and changed the format of backups. Each story failed before its fix. The tests of the format and `births_test.go` were not seen to fail.
 
 | Found | Cause | Now |
 |---|---|---|
@@ -96,7 +96,10 @@ That is one more bit among a claim's flags, which 0.3 ignores and may drop. It t
 | 7129d91e, as it was handed over | 1,800 | 800 | 4: seeds 100145, 100336, 100400 and 110474 |
 | ef9128f5, with lowered births | 600 | 300 | 0 |
 | With the first fix of moves, as in 70104223 | 1,800 | 900 | 0 |
-| With the final one, as in a56e129b and later | @M@ | @A@ | 0 |
+| With the final one, as in a56e129b and later | 2,700 | 1,300 | 1: seed 113461 |
+
+**Seed 113461 is open, and 0.3 has it too.** An item was moved away and back, to stand behind one that a colleague had added. If that addition returns last, the two change places, and nobody is told. No value is lost.
+[A test](../../model/resolve/array/known_test.go) has the story. To replay arrivals as additions are replayed, in `inTurn`, did not mend it.
 
 Four more complaints were the law's own, and it has been mended for each.
 
