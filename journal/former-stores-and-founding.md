@@ -29,7 +29,9 @@ A node names only the stores that it has used itself. Releases 0.2 and 0.3 remem
 
 ## Founding a cluster unasked
 
-A node on loopback founded an empty cluster if its data directory had been deleted. [An earlier page](bugs/loopback-node-founds-on-a-deleted-directory.md) argued that nothing could tell this from a first run. That holds only if nothing else is left: a file store outside the directory keeps its owner's mark. The node now refuses if its store has a mark or lists.
+A node on loopback founded an empty cluster if its data directory had been deleted. [An earlier page](bugs/loopback-node-founds-on-a-deleted-directory.md) argued that nothing could tell this from a first run. That holds only if nothing else is left: a file store outside the directory keeps its owner's mark. A cluster on loopback without `--found` now refuses its first migration while its store has another cluster's mark. With no schema it can neither show an empty space nor take an edit. A restore into such a store was refused already.
+
+The first version refused to found the cluster at all. That also stopped the recovery which the guides of 0.3 describe for a node on loopback: start an empty node on the old store, adopt the store, and restore. [An earlier bug's script](known-bugs/earlier-scripts.md) does that, and its node no longer started. Starting does no harm, and serving does, so the refusal moved to the first migration. The cost is that the node writes a new cluster into its directory and reports that it is ready, as in 0.3, unless it has `--migrations`. A node does not remember who let it found its cluster, so one on loopback is refused after `cluster found` too, until it adopts the store.
 
 A pid file was weighed as a second sign, and rejected. It is also left by a first start that never formed a cluster, and it usually lies in a directory that a reboot empties.
 With no store left, the two cases have the same flags and the same bytes on disk. The node then logs a warning that it has founded a cluster, and devices refuse that cluster and keep their work.

@@ -10,7 +10,7 @@
 
 So the only fix is that no node founds a cluster unasked, which a release that may break those scripts can do. [Three other designs](empty-disk-behind-a-proxy-founds-a-cluster.md) were weighed.
 
-Release 0.4 [refuses if the file store shows an earlier cluster](../former-stores-and-founding.md#founding-a-cluster-unasked), and otherwise warns that it has founded one.
+Release 0.4 [refuses the first migration if the file store shows an earlier cluster](../former-stores-and-founding.md#founding-a-cluster-unasked), and always warns that it has founded one.
 
 **Test.** It is in [found.txtar](../../internal/ops/cli/testdata/found.txtar).
 

@@ -20,3 +20,4 @@ These pages have a line for each. A bug counts as closed in one of three ways, a
 | [The bugs of exports, reverts, webhooks and erasure](commands.md) | R2, R19, R20, R31, R34 to R44, S29 to S34 |
 | [The known bugs of imports](imports.md) | N1 to N3, S20, R53 |
 | [Known bugs of earlier releases, and of a merging crew](earlier-releases.md) | N4, N9, R5, R45, R47, R48, R50 to R52, R54 to R56 |
+| [The scripts of earlier bugs, played again](earlier-scripts.md) | None. It checks that earlier bugs stay gone |

@@ -13,7 +13,7 @@
 | R29 | An erased record is served for a second | Fixed | The cluster opens after the erasures | `TestAbandonServesNobody…`, in the same file |
 | R30 | An erased photo stays in a former store | Fixed for `DATA/files`. Otherwise the node cannot know whether the store is in use, and says so | [Each node deletes it from its own directory, and the erasure names any other store](../former-stores-and-founding.md) | [The deletion](../../internal/edge/files/former_store_test.go), and [the notice](../../internal/ops/backup/former_store_test.go) |
 | R32 | `cluster add --wait` ends early | Fixed | The status runs the planner on the nodes' answers. To ask the directory's leader would have needed a new call, and it hears of the node only at its next heartbeat | [settled_test.go](../../internal/replication/cluster/settled_test.go) |
-| R33 | A loopback node founds a cluster unasked | Refused where it can tell, and otherwise gone | [It refuses a used store, and warns when it founds](../former-stores-and-founding.md#founding-a-cluster-unasked) | [found.txtar](../../internal/ops/cli/testdata/found.txtar) |
+| R33 | A loopback node founds a cluster unasked | Refused where it can tell, and otherwise gone | [It takes no schema on another cluster's store, and warns when it founds](../former-stores-and-founding.md#founding-a-cluster-unasked) | [found.txtar](../../internal/ops/cli/testdata/found.txtar) |
 | R49 | A photo outlives its erasure beside a node of 0.2 | Fixed | The gate and its fallbacks are deleted. That rests on the handshake refusing nodes of 0.2 | [loans_test.go](../../internal/edge/files/loans_test.go), and [circles_test.go](../../internal/edge/files/circles_test.go) for what 0.2 left |
 
 ## Proofs

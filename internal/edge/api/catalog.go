@@ -209,6 +209,11 @@ func (s *Server) publish(c *call) error {
 	return s.replyEvolved(c, results...)
 }
 
+// errReplacesAnother refuses a first schema, with which a cluster would answer with empty spaces in place of a lost one's.
+var errReplacesAnother = errors.New("this cluster is empty, and its file store belongs to another cluster. " +
+	"If that one's data should be here, stop the nodes and check the mount. If it is gone for good, " +
+	"start without --migrations and run `shapeshift cluster adopt-files`. Otherwise give this cluster --files of its own")
+
 // Publish publishes those of the files that are not published yet, or none if any of them is wrong.
 // A refusal is a [*model.Problem]; after any other error it is worth calling again.
 func (s *Server) Publish(
@@ -217,6 +222,9 @@ func (s *Server) Publish(
 	catalog, err := s.freshCatalog(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if catalog.Revision() == 0 && s.MayBeUnasked && s.Files.HasForeignStore(ctx) {
+		return nil, refused(errReplacesAnother)
 	}
 	actions, _, err := migration.Plan(catalog, files)
 	if err != nil {

@@ -65,6 +65,8 @@ type Options struct {
 	Wait time.Duration
 	// SweepWithin is how long a dry run may read one shard's records for one answer. The default is 300 ms.
 	SweepWithin time.Duration
+	// MayBeUnasked says that the node would found a cluster on an empty directory without being asked to.
+	MayBeUnasked bool
 }
 
 // Config is what a server is made from.

@@ -3,9 +3,9 @@ package files
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
@@ -14,7 +14,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
-const probeMethod = "files.probe"
+const (
+	probeMethod   = "files.probe"
+	glanceTimeout = 3 * time.Second
+)
 
 // GuardStore has the service store and delete files only while its store is this cluster's. Call it before any other method.
 func (s *Service) GuardStore(member *cluster.Node) {
@@ -66,13 +69,13 @@ func (s *Service) AdoptStore(ctx context.Context) error {
 	return s.failed(s.Owner.Adopt(ctx))
 }
 
-// HasBeenUsed reports whether any cluster has marked a store, or kept its lists there.
-func HasBeenUsed(ctx context.Context, store filestore.Store) (bool, error) {
-	ctx, cancel := withStoreTimeout(ctx, 0)
-	defer cancel()
-	if marks, err := store.List(ctx, ownership.Folder); err != nil || len(marks) > 0 {
-		return err == nil, err
+// HasForeignStore reports whether this node's store has another cluster's mark. A store that cannot be read soon shows nothing.
+func (s *Service) HasForeignStore(ctx context.Context) bool {
+	if s.Owner == nil {
+		return false
 	}
-	lists, err := store.Folders(ctx, listsRoot)
-	return len(lists) > 0, err
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	marks, err := s.Store.List(ctx, ownership.Folder)
+	return err == nil && ownership.HasForeign(marks, s.foundingID())
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +21,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
@@ -74,7 +72,6 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 	if config.Files.Store, err = s.files(); err != nil {
 		return *config, err
 	}
-	s.refuseToReplace(config.Cluster.Logger)
 	config.Collectors = []prometheus.Collector{s.expiryGauge()}
 	config.RefusesLoss = !s.allowLoss
 	if s.migrations != "" {
@@ -254,7 +251,7 @@ func (s *settings) checkPeers() error {
 func (s *settings) checkFound() error {
 	c := &s.node.Cluster
 	if s.found == foundOnLoopback {
-		c.NeverFound = !s.isTrial()
+		c.NeverFound, s.node.API.MayBeUnasked = !s.isTrial(), s.isLocal()
 		return nil
 	}
 	found, err := strconv.ParseBool(s.found)
@@ -265,26 +262,17 @@ func (s *settings) checkFound() error {
 	return nil
 }
 
-// refuseToReplace takes back a trial's leave to found a cluster, if the file store shows that one has run with these settings before.
-// A store that cannot be read shows nothing.
-func (s *settings) refuseToReplace(logger *slog.Logger) {
-	c, store := &s.node.Cluster, s.node.Files.Store
-	if s.found != foundOnLoopback || c.NeverFound || store == nil || cluster.HasJoined(c.Dir) {
-		return
-	}
-	if isUsed, _ := files.HasBeenUsed(context.Background(), store); isUsed {
-		c.NeverFound = true
-		logger.Info("the file store has been a cluster's, so this node begins no new one unasked")
-	}
-}
-
 // isTrial reports whether nothing suggests that anybody relies on the node. One on loopback may be behind a proxy. So if it checks
 // tokens, its data directory must not look like a volume that is not mounted, or has been replaced.
 func (s *settings) isTrial() bool {
+	return s.isLocal() && (s.noAuth || !mayBeVolume(s.node.Cluster.Dir))
+}
+
+// isLocal reports whether all of the node's addresses are on loopback.
+func (s *settings) isLocal() bool {
 	c := &s.node.Cluster
 	public, err := url.Parse(cmp.Or(s.publicBase, "http://localhost"))
-	isLocal := isLoopback(s.listen) && (s.seeds == "" || isLoopback(c.Listen)) && err == nil && isLoopback(net.JoinHostPort(public.Hostname(), "80"))
-	return isLocal && (s.noAuth || !mayBeVolume(c.Dir))
+	return isLoopback(s.listen) && (s.seeds == "" || isLoopback(c.Listen)) && err == nil && isLoopback(net.JoinHostPort(public.Hostname(), "80"))
 }
 
 // mayBeVolume reports whether somebody has made dir, or an empty directory above it.
