@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -222,33 +220,20 @@ func TestAnErasureLeavesNoDigestInANote(t *testing.T) {
 	})
 }
 
-// A fillingStorage takes nothing while it is full.
-type fillingStorage struct {
-	client.Storage
-	isFull atomic.Bool
-}
-
-func (s *fillingStorage) Commit(writes map[string][]byte) error {
-	if s.isFull.Load() {
-		return syscall.ENOSPC
-	}
-	return s.Storage.Commit(writes)
-}
-
 func TestASecondSaveIsStoredWithItsListedPartOrNotAtAll(t *testing.T) {
-	resavers(t)("on a full storage", func(c *crew) {
-		storage := &fillingStorage{Storage: c.storage}
+	resavers(t)("on a storage that takes nothing", func(c *crew) {
+		storage := &failing{Memory: c.storage.(*client.Memory)}
 		c.storage = storage
 		c.relaunch(1)
 		shown := copyOf(c.job())
 		c.save(shown, fields{"steps": checks("Red")})
 		c.sync(c.ana)
 		second := lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"steps": checks("Blue")}, Base: shown}
-		storage.isFull.Store(true)
+		storage.isBroken.Store(true)
 		if _, err := c.hers.Edit(second); err == nil || len(c.ana.Rejected())+len(c.ana.Pending()) > 0 {
 			c.Fatalf("the error is %v, with %d listed edits", err, len(c.ana.Rejected()))
 		}
-		storage.isFull.Store(false)
+		storage.isBroken.Store(false)
 		must.Get(c.hers.Edit(second))
 		c.relaunch(1)
 		must.Get(c.ana.Retry(c.ana.Rejected()[0]))

@@ -52,6 +52,8 @@ Six others in the SDK have lost a needless conflict or listed edit.
 **What the rule costs.** Two forms that show equal copies are one form to the device. So if both take 1 from 10, the sum is 9, where 0.3 gave 8 with a conflict. That is row S3 seen from the other side, and an app that means two withdrawals calls `increment`.
 With lost notes, an item that a colleague has added to an array is likewise taken for the form's equal one.
 
+A restored form whose sum or merging text a colleague has changed since its save makes its change again, and has its value listed. The record may have been back at the form's first values meanwhile, so a new form makes the same call. That case of S3 is told and kept.
+
 **Still open.** A restored form repeats a save of which no trace is left, such as [a held one whose note an erasure has blanked](../../lab/bugs/known-repeated-saves.test.js). The record then shows the form's first values, so a new form makes the same call.
 To refuse both would keep a user from that field for as long as the hold lasts.
 

@@ -226,6 +226,15 @@ for (const client of Object.keys(CLIENTS)) {
     });
   }
 
+  play("a restored form that repeats words which a colleague has changed is told", async (c) => {
+    await c.save({ report: "Gasket ordered" });
+    await c.writes(c.bo, (job) => (job.report = "Gasket fitted"));
+    await c.ana.relaunch();
+    await c.save({ report: "Gasket ordered" });
+    const [{ report }, [, listed]] = await c.outcome();
+    assert.deepEqual([/fitted/.test(report), listed], [true, 1]);
+  });
+
   play("to retry a listed text over a colleague's words is a conflict", async (c) => {
     await c.save({ report: "Red" });
     await c.writes(c.bo, (job) => (job.report = "Red and shut"));
