@@ -21,6 +21,17 @@ async function startTyping(label = "Notes", text = TEXT) {
 
 const stored = (page: Page) => page.evaluate(() => JSON.stringify({ ...localStorage }));
 
+/** Ana saves her notes. `before` is what was stored until then, and `later` rewords what she added. */
+async function saveNotes() {
+  const notes = "Slight weep at the outlet flange. Gasket ordered";
+  const later = "Steady weep at the outlet flange. Gasket fitted";
+  const { page, ana, dev } = await startTyping("Notes", notes);
+  const before = await stored(page);
+  await page.keyboard.press("Enter");
+  await dev.shows({ Notes: notes });
+  return { page, ana, dev, before, later };
+}
+
 /** Puts back what was stored, as a power cut does that loses the last writes. */
 async function relaunchWith(page: Page, before: string) {
   await page.evaluate((all) => void Object.assign(localStorage, JSON.parse(all)), before);
@@ -88,12 +99,7 @@ test("text from a page that has gone is saved, with a conflict if a colleague ha
 });
 
 test("a draft that outlives its own save repeats nothing", async () => {
-  const notes = "Slight weep at the outlet flange. Gasket ordered";
-  const later = "Steady weep at the outlet flange. Gasket fitted";
-  const { page, ana, dev } = await startTyping("Notes", notes);
-  const before = await stored(page);
-  await page.keyboard.press("Enter");
-  await dev.shows({ Notes: notes });
+  const { page, ana, dev, before, later } = await saveNotes();
   await relaunchWith(page, before);
   await expect.poll(() => stored(page), PATIENCE).not.toContain("Gasket ordered");
   await dev.type("Notes", later);
@@ -240,12 +246,7 @@ test("with a full storage, text is still saved or listed, and its author is warn
 });
 
 test("a draft that outlives its save and is listed repeats nothing when it is saved", async () => {
-  const notes = "Slight weep at the outlet flange. Gasket ordered";
-  const later = "Steady weep at the outlet flange. Gasket fitted";
-  const { page, ana, dev } = await startTyping("Notes", notes);
-  const before = await stored(page);
-  await page.keyboard.press("Enter");
-  await dev.shows({ Notes: notes });
+  const { page, ana, dev, before, later } = await saveNotes();
   await dev.type("Notes", later);
   await dev.press("Delete");
   await ana.screen.getByRole("button", { name: "Restore it" }).waitFor();

@@ -244,7 +244,7 @@ describe.each([
     story.push(`raced ${JSON.stringify(raced)}`, `before ${JSON.stringify(before)}`);
     // The server works out what each side would give with the same rules, in Go.
     const listed = await fetch(`${cluster.url}/v1/spaces/${space}/conflicts?version=1`);
-    const sets = ({ lost, won }: Conflict) => [lost.set, won.set];
+    const sets = ({ lost, won, current }: Conflict) => [lost.set, won.set, current];
     const served = ((await listed.json()).conflicts as Conflict[]).map(sets);
     if (keeper.db.version === 1) expect(served, story.join("\n")).toContainEqual(sets(conflict));
     const refusal = await conflict.keep(side).then(
