@@ -105,8 +105,9 @@ async function tellStory(input: Input, storage: (name: string) => Storage, check
   await old.inspections.update("9", { notes: file });
   await old.db.close();
 
-  const tablet = await launch(5, storage("tablet"));
+  const tablet = await launch(5, storage("tablet"), { connect: false });
   check("pending edits after an upgrade", tablet.db.pending.length, RECORDS + 2);
+  tablet.db.connect();
   await tablet.db.synced();
   await tablet.db.files.uploaded();
 
