@@ -55,3 +55,5 @@ Nodes pass answers as JSON and ignore members that they do not know, so neither 
 **Changed tests.** Those in shapes.test.ts and app.test.ts are as strict as before. The draft that outlives its save has its first story back. The test of a page that has gone now comes back offline, since a tablet that has already heard of the colleague's value lists the draft instead.
 
 **With a node of 0.3,** played with this console on that release, every history failed with "there is no parameter departed". That can happen behind a load balancer during an upgrade. The console now sends it only for a record with former spaces. Such a node still gives no `hidden` and no former spaces, so those rows read as they did in 0.3.
+
+**`make test-native`** bundles the Expo example for both platforms, and the conformance program passes on Hermes. On a busy machine it first timed out, and once counted 1,015 of 1,502 pending edits. It had connected before it counted, so it now counts first. The limits are unchanged.
