@@ -2,6 +2,7 @@ package program
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -10,22 +11,30 @@ import (
 )
 
 // TargetsOf returns the records that a kept edit names, as parents too. A program's may have been kept before it was made into ops.
-func TargetsOf(t *lens.Translator, kept *decide.Kept) (targets []lens.Key) {
+// It then names them by their ids alone, and hasHomes is false.
+func TargetsOf(t *lens.Translator, kept *decide.Kept) (targets []lens.Address, hasHomes bool) {
 	var edit wire.Edit
 	if kept.Body == "" || edit.Decode(kept.Body) != nil {
-		return targetsOfDraft(t, kept)
+		for _, key := range targetsOfDraft(t, kept) {
+			targets = append(targets, lens.Address{Key: key})
+		}
+		return targets, false
 	}
 	for i := range edit.Ops {
 		op := &edit.Ops[i]
-		targets = append(targets, op.Key)
+		targets = append(targets, op.Address)
 		if op.Move != nil {
-			targets = append(targets, op.Move.To.Key)
+			targets = append(targets, op.Move.To)
 		}
 		for link, id := range op.Links(t.LinksOf(kept.Version, op.Table)) {
-			targets = append(targets, lens.Key{Table: link.Table, ID: id})
+			parent := lens.Address{Key: lens.Key{Table: link.Table, ID: id}}
+			if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Key == parent.Key }); at >= 0 {
+				parent = op.Parents[at].Address
+			}
+			targets = append(targets, parent)
 		}
 	}
-	return targets
+	return targets, true
 }
 
 func targetsOfDraft(t *lens.Translator, kept *decide.Kept) (targets []lens.Key) {

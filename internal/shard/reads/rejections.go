@@ -114,7 +114,8 @@ func (s *scene) rejectedEdits(end uint64, records map[lens.Key]*lens.Record) (pa
 		if s.use(0); kept.Position > end || s.stopped != nil {
 			break
 		}
-		if !slices.ContainsFunc(program.TargetsOf(s.t, kept), func(key lens.Key) bool { return records[key] != nil }) {
+		targets, _ := program.TargetsOf(s.t, kept)
+		if !slices.ContainsFunc(targets, func(a lens.Address) bool { return records[a.Key] != nil }) {
 			continue
 		}
 		if room.spent() {

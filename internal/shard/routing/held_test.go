@@ -2,6 +2,9 @@ package routing_test
 
 import (
 	"errors"
+	"fmt"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -166,4 +169,16 @@ func TestRulesJudgeTheMergedResult(t *testing.T) {
 	bo := n.tablet("bo", a)
 	n.expect([]string{bo.push(bo.edit(update("j", `"count": 60`))), ana.push(ana.edit(update("j", `"count": 70`)))}, []string{"ok", "rule_refused"})
 	n.expect(n.field(a, "j", "count"), "60")
+}
+
+func TestOnlyAnEditToTheRecordItselfHoldsUpItsMove(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	bo := n.tablet("bo", b)
+	n.expect(bo.push(bo.edit(create("j", `"risk": 0`)), bo.edit(newPhoto("p", "j"))), "rule_undecided rule_undecided")
+	n.moveJob("j", a, b)
+	n.moveJob("j", b, c)
+	n.expect(ana.push(ana.edit(update("j", `"risk": 0`))), "rule_undecided@c")
+	_, err := n.Move(n.Context(), routing.Move{From: c, To: a, Record: n.key("j"), Seen: math.MaxUint32}, nil)
+	n.expect(strings.Contains(fmt.Sprint(err), "while a rule holds an edit"), true)
 }

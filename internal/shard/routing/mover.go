@@ -188,16 +188,21 @@ func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveA
 // refusalForHeld refuses to move records while a rule holds an edit to any of them. That would stay behind, and each space releases
 // its own, so it could be released after a later one that the new space holds.
 func refusalForHeld(v *space.View, family []lens.Address) *lens.Error {
-	isMoving := make(map[lens.Key]bool, len(family))
+	homes := make(map[lens.Key]string, len(family))
 	for _, a := range family {
-		isMoving[a.Key] = true
+		homes[a.Key] = a.Home
 	}
 	for position := range decide.Held(v, 0) {
 		kept := decide.KeptAt(v, position)
 		if kept == nil || kept.Code != lens.RuleUndecided {
 			continue
 		}
-		if slices.ContainsFunc(program.TargetsOf(v.Translator(), kept), func(key lens.Key) bool { return isMoving[key] }) {
+		targets, hasHomes := program.TargetsOf(v.Translator(), kept)
+		isMoving := func(a lens.Address) bool {
+			home, hasID := homes[a.Key]
+			return hasID && (!hasHomes || a.Home == home)
+		}
+		if slices.ContainsFunc(targets, isMoving) {
 			return &lens.Error{Code: lens.RuleUndecided, Reason: fmt.Sprintf("the record cannot move while a rule holds an edit to it or to its children: "+
 				"mend the rule, or have an admin apply the edit at position %d of %s (%s)", position, v.Name(), kept.Reason)}
 		}
