@@ -154,6 +154,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Tabs](tabs.md) | How do tabs on different versions share one queue? |
 | [A second save from one `shown` is judged before it is written](second-saves.md) | What does a form that saves again, or is restored, write? |
 | [What shows while feeds lag](lagging-feeds.md) | What does a device show of a moving record while one of its feeds is behind? |
+| [Text that is typed and not yet saved](typed-text.md) | Where do the example apps keep drafts, and who may save them? |
 
 ### Releases and upgrades
 

@@ -19,5 +19,6 @@ These pages have a line for each. A bug counts as closed in one of three ways, a
 | [Known bugs of unsafe recovery, orders to set edits aside, and file stores](recovery.md) | R16 to R18, R24 to R30, R32, R33, R49 |
 | [The bugs of exports, reverts, webhooks and erasure](commands.md) | R2, R19, R20, R31, R34 to R44, S29 to S34 |
 | [The known bugs of imports](imports.md) | N1 to N3, S20, R53 |
+| [The example app and the console](screens.md) | N10 to N13 |
 | [Known bugs of earlier releases, and of a merging crew](earlier-releases.md) | N4, N9, R5, R45, R47, R48, R50 to R52, R54 to R56 |
 | [The scripts of earlier bugs, played again](earlier-scripts.md) | None. It checks that earlier bugs stay gone |
