@@ -21,15 +21,15 @@ async function withAddition() {
   const hours: number[] = [];
   jobs.watchOne("a", (record) => hours.push(record.hours));
   /** Returns the next connection, once it has been welcomed. */
-  const reconnect = async (epoch = 2) => {
-    await line.say(close("restored", { epoch }));
+  const reconnect = async (epoch = 2, from = line) => {
+    await from.say(close("restored", { epoch }));
     const next = await server.accept();
     await next.welcome({ epoch: epoch || 1, schema });
     return next;
   };
   /** The same, but the server makes the queue wait once, so that a download can come before the verdicts. */
-  const restore = async (epoch = 2) => {
-    const next = await reconnect(epoch);
+  const restore = async (epoch = 2, from = line) => {
+    const next = await reconnect(epoch, from);
     await next.stall();
     return next;
   };
@@ -204,4 +204,19 @@ test("a held edit and its retry are listed as one, once both are applied", async
   expect(third.runs).toHaveLength(2);
   await third.say(verdicts([{ through: 5 }, { through: 6 }]));
   expect(db.pending).toHaveLength(1);
+});
+
+test.each([
+  ["lacks", 0],
+  ["has", 1],
+])("a retried addition shows once if the backup of a second restore %s it", async (_, has) => {
+  const { db, jobs, created, run, reconnect, restore, download } = await withAddition();
+  const second = await reconnect();
+  await second.say(verdicts([{ through: 1, rejections: [HELD] }]));
+  await second.say(...download(created));
+  await db.rejected[0].retry();
+  expect(jobs.get("a").hours).toBe(15);
+  const third = await restore(3, second);
+  await third.say(...download(created, ...(has ? [{ ...third.echo(run, 2), revision: 1 }] : [])));
+  expect(jobs.get("a").hours).toBe(15);
 });
