@@ -293,3 +293,19 @@ func needFollowersAgree(leader *story.Space) {
 		law(derived == res.AllClaims(key.Table, leader.Record(key.Table, key.ID)), "a follower has the leader's marks")
 	}
 }
+
+// On arrival the held word seems to rival the colleague's. That loss once kept the replay's text out, and the word came a third time.
+func TestAHeldWordThatAColleagueAlsoTypedIsNotDoubled(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.ana, "j", values{"notes": "tap is very worn"})
+	h.bo.Sync()
+	held := must.Get(h.ana.Edit(1, update("jobs", "j", values{"notes": "tap is badly worn"}), false))
+	h.ana.Send(held, lens.RuleUndecided)
+	saveKnowingly(h.bo, "j", values{"notes": "tap is badly worn"})
+	saveKnowingly(h.bo, "j", values{"notes": "tap is badly"})
+	saveJob(h.ana, 1, "update", values{"notes": "tap badly badly worn"})
+	h.server.Release("ana", held)
+	if job, _ := h.server.Public.Get(1, "jobs", "j"); job["notes"] != "tap badly badly" || len(h.conflicts()) != 0 {
+		t.Errorf("the notes are %q, and the conflicts are %q", job["notes"], h.conflicts())
+	}
+}

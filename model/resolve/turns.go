@@ -32,7 +32,8 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 			return f.Rule(l.Lost.Slot) != schema.MergeSum || len(s.by.Former) > 0
 		}
 		isToOwnProgram := l.Won.By != s.by && l.Won.By.Program && l.Won.By.Op.Writer == s.by.Op.Writer // only its base says what that had seen
-		return l.IsGuess || isToOwnProgram || s.by.GivesWayTo(l.Lost.By)
+		isToLaterRival := l.IsRivalry && l.Lost.By == s.by
+		return l.IsGuess || isToOwnProgram || isToLaterRival || s.by.GivesWayTo(l.Lost.By)
 	})
 	isExact := r.isWhole && r.isSure && (len(s.by.Former) > 0 || len(standing) == 0 && !s.onlyRaces(f, w, &r))
 	isRevised := isExact && (!f.Agree(r.state, result.Next) || len(standing) < len(result.Losses))
