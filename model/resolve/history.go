@@ -204,6 +204,8 @@ type historyIndex struct {
 	keptLost map[lens.ConflictID]bool
 	// closed also has the conflicts that have expired, and those whose settlements have left only their keys.
 	closed map[lens.ConflictID]bool
+	// withdrawn says, of each of those, whether it was last closed by an op that is no settlement.
+	withdrawn map[lens.ConflictID]bool
 	// hasTickets says that some op is known only by a ticket: see [TicketSeq].
 	hasTickets bool
 }
@@ -216,7 +218,9 @@ type subjectKey struct {
 // indexed returns the index of the entries before a position. Those at that position may yet be rejected, so it leaves them out.
 func (r *Record) indexed(position uint64) *historyIndex {
 	if r.index == nil {
-		r.index = &historyIndex{ops: map[subjectKey]int{}, keptLost: map[lens.ConflictID]bool{}, closed: map[lens.ConflictID]bool{}}
+		r.index = &historyIndex{
+			ops: map[subjectKey]int{}, keptLost: map[lens.ConflictID]bool{}, closed: map[lens.ConflictID]bool{}, withdrawn: map[lens.ConflictID]bool{},
+		}
 	}
 	for offset, raw := range r.entries(r.index.offset) {
 		e := raw.decode()
@@ -231,6 +235,7 @@ func (r *Record) indexed(position uint64) *historyIndex {
 
 func (index *historyIndex) add(e *entry, offset int) {
 	for _, id := range e.effect.Closed {
+		index.withdrawn[id] = e.kind == stepEntry && e.op != nil && e.op.Settle == nil
 		if index.closed[id] = true; e.kind == stepEntry && !e.stamp.Op.IsZero() {
 			index.keptLost[id] = e.keepsLost()
 		}

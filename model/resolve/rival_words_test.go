@@ -309,3 +309,43 @@ func TestAHeldWordThatAColleagueAlsoTypedIsNotDoubled(t *testing.T) {
 		t.Errorf("the notes are %q, and the conflicts are %q", job["notes"], h.conflicts())
 	}
 }
+
+// One replay finds the rivalry, the next still lacks an edit and closes it, and the last finds it again.
+func TestAConflictOverRivalWordsThatOneReplayClosesIsOpenedByTheNext(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.ana, "j", values{"notes": "aa bb cc dd"})
+	crowd := newCrowd(h, 4)
+	h.backup = h.server.BackUp()
+	for _, notes := range []string{"tap bb cc dd", "tap seal cc dd", "tap seal hose dd"} {
+		saveKnowingly(crowd[0], "j", values{"notes": notes})
+	}
+	saveJob(crowd[3], 1, "update", values{"notes": "aa bb cc seal dd"})
+	saveKnowingly(crowd[3], "j", values{"notes": "tap seal hose seal"})
+	saveKnowingly(crowd[2], "j", values{"notes": "pin seal hose seal"})
+	saveJob(crowd[1], 1, "update", values{"notes": "aa bb cc seal"})
+	saveKnowingly(crowd[3], "j", values{"notes": "pin pin seal hose seal seal"})
+	h.server.Restore(h.backup)
+	for _, i := range []int{2, 1, 3, 0} {
+		crowd[i].Sync()
+	}
+	if got := h.conflicts(); !slices.Equal(got, []string{"d3 1 lost to d1"}) {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
+
+func TestAReplayOpensNoConflictOverRivalWordsThatHasBeenSettled(t *testing.T) {
+	h := newLostHistory()
+	saveKnowingly(h.ana, "j", values{"notes": "valve is worn"})
+	crowd := newCrowd(h, 2)
+	held := must.Get(h.ana.Edit(1, update("jobs", "j", values{"notes": "old valve is worn"}), false))
+	h.ana.Send(held, lens.RuleUndecided)
+	saveJob(crowd[0], 1, "update", values{"notes": "valve is safe"})
+	saveJob(crowd[1], 1, "update", values{"notes": "valve is bent"})
+	key := h.server.Keys()[0]
+	must.Get(crowd[1].Settle(1, key, h.server.Public.Record(key.Table, key.ID).Conflicts[0].ID(), false))
+	crowd[1].Sync()
+	h.server.Release("ana", held)
+	if got := h.conflicts(); len(got) != 0 {
+		t.Errorf("the conflicts are %q", got)
+	}
+}

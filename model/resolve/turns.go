@@ -101,7 +101,7 @@ func (s *step) untoldRivals(f *compiledField, r *turns, result *field.Result) (f
 				return open.Lost.Op == c.Lost.Op && open.Won.Author == c.Won.Author && slices.ContainsFunc(open.Lost.Sets, isOfField)
 			}
 			willTell := func(l field.Loss) bool { return l.Lost.By.Op == c.Lost.Op && l.Won.By.Author == c.Won.Author }
-			isTold := s.hasHad(c.ID()) || slices.ContainsFunc(s.record.Conflicts, tells) || slices.ContainsFunc(result.Losses, willTell)
+			isTold := s.isSettled(c.ID()) || slices.ContainsFunc(s.record.Conflicts, tells) || slices.ContainsFunc(result.Losses, willTell)
 			if c.Lost.Author != c.Won.Author && !isTold {
 				found = append(found, c)
 			}
@@ -238,6 +238,12 @@ func (s *step) hasLost(c lens.Conflict) bool { return c.Lost.Op == s.by.Op }
 // hasHad reports whether the record has a conflict, or has had it.
 func (s *step) hasHad(id lens.ConflictID) bool {
 	return s.conflict(id) != nil || s.record.indexed(s.by.Position).closed[id]
+}
+
+// isSettled reports whether a conflict has been settled or has expired. One that a replay has closed may be found again by a fuller one.
+func (s *step) isSettled(id lens.ConflictID) bool {
+	index := s.record.indexed(s.by.Position)
+	return index.closed[id] && !index.withdrawn[id]
 }
 
 // isTold reports whether an op's value for a slot, or for a whole that has it, is the lost side of an open conflict, or is about to be.
