@@ -56,7 +56,7 @@ func TestALateAdditionGivesWayToEveryLaterRemoval(t *testing.T) {
 }
 
 func TestRareHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{414, 1890, 2615, 5626, 3018, 507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749, 1440, 4248, 43860, 68779} {
+	for _, seed := range []int{414, 1890, 2615, 5626, 6105, 6235, 6256, 3018, 507, 561, 781, 41186, 701011, 3007, 4023, 4969, 7379, 11028, 20357, 20882, 22612, 23568, 26041, 26864, 27073, 27157, 27559, 40527, 60258, 62749, 1440, 4248, 43860, 68779} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}

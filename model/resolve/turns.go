@@ -26,6 +26,7 @@ type turns struct {
 // takeTurn revises the result of a write that later ops have overtaken. resolve resolves it again, so that it leads to a given state.
 func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, resolve func(field.State) field.Result) (field.Result, []lens.Conflict) {
 	r := s.replayInTurn(f, w)
+	r.isWhole = r.isWhole && !s.hasForgottenAny(result.OvertakenBy)
 	// These losses do not come from the order of arrival.
 	standing := slices.DeleteFunc(slices.Clone(result.Losses), func(l field.Loss) bool {
 		if l.Lost.By == l.Won.By {
@@ -56,6 +57,12 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 		s.closeDoubts(f, &r)
 	}
 	return result, append(s.conflictsInTurn(f, &r, &result, isRevised), s.untoldRivals(f, &r, &result)...)
+}
+
+// hasForgottenAny reports whether any of some ops has left the history. A replay would then take it for earlier than all of its steps.
+func (s *step) hasForgottenAny(ops []*field.Actor) bool {
+	oldest, birth := s.record.oldest(stepEntry), s.claims.birth
+	return slices.ContainsFunc(ops, func(by *field.Actor) bool { return by.Position < oldest && (birth == nil || by.Op != birth.Op) })
 }
 
 // onlyRaces reports whether a held op seems to race with the later ones. It has had no turn, so they need not have been made on top of it.

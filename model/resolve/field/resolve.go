@@ -51,8 +51,8 @@ type Result struct {
 	Cell []int
 	// AsWritten says that the cell is the write itself.
 	AsWritten bool
-	// IsOvertaken says that the write has met the claim of a later op.
-	IsOvertaken bool
+	// OvertakenBy has the op of each claim on the field that ranks after the write.
+	OvertakenBy []*Actor
 	Losses      []Loss
 	// OutOfTurn are the further losses of an overtaken write, unless its field can be replayed in turn.
 	OutOfTurn []Loss
@@ -117,7 +117,9 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	} else if w.Logged == nil {
 		result = r.cellFor(r.makeAll(isWhole))
 	}
-	result.IsOvertaken = len(later) > 0
+	for _, c := range later {
+		result.OvertakenBy = append(result.OvertakenBy, c.by)
+	}
 	r.after = snapshot{Graph: g, state: result.Next}
 	r.markRivals()
 	r.updateBook()
