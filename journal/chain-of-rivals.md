@@ -60,6 +60,36 @@ A third of those 2,500 stories use only four new words. In six, a loser of the p
 
 A follower derives the leader's marks in each held story of the law. A repair gave the same conflicts in 1,000 held stories, and 150 rivals who return from a restore had 149 conflicts in reverse order and 301 in a random one.
 
+## A third reading
+
+We played 12,000 new stories on 0.3 and on the changes above, each plainly, with a third of its edits held, and with a restore. Half of them have only four new words. In half, devices also pull between their edits, which the earlier stories never did. Two of the changes were worse than 0.3.
+
+| Stories in which | The second reading | Now |
+|---|---|---|
+| under a hold, 0.3 has the plain story's words, and this code does not | 10 | 1 |
+| under a hold, this code has the plain story's words, and 0.3 does not | 66 | 65 |
+| after a restore, 0.3 has a conflict, and this code has none | 1 | 0 |
+| after a restore, there is a conflict, and neither 0.3 nor the plain story has one | 26 | 0 |
+| the same under a hold | 78 | 50 |
+
+- **A late write's loss to a later rival kept the replay out.** A held write takes the replay's text only if it has no loss that is independent of the order of arrival. The old loss, of the later rival, was known to come from that order. With its sides exchanged it was not, so the text on arrival stood, and a word that two people had typed came once too often. That loss is now left to the replay too.
+- **A conflict that one replay had closed was never opened again.** While edits return, a replay that lacks some of them may find no conflict, and close the open ones. The last replay found the rivals again, but took their conflict for a settled one. Only a settlement or an expiry now counts as that.
+
+No text differs from that of 0.3 in a plain story or after a restore. Under a hold, 87 texts are nearer to the plain story's than those of 0.3, and 7 are further. Each of the 7 is a story with only four new words, and has an open conflict. We know of no rule that would keep the 87 without them. If a device pulls while a colleague's edit is held, the plain story is not quite the same story, so these counts are rough.
+
+In 23 stories somebody who loses on 0.3 and in the plain story is no loser. In 22 of them she is the winner of a conflict. In the other, two people had typed the same word, and only one of them is told. The text has the same words as on 0.3.
+
+A crowd's conflicts stay linear. Release 0.3 has 780 for 40 rivals in each of these orders.
+
+| Rivals | 40 | 120 | 200 |
+|---|---|---|---|
+| Return from a restore, or are released, in order or in reverse | 39 | 119 | 199 |
+| Return at random | 77 | 243 | 430 |
+| Are all held, and released at random | 108 | 374 | 564 |
+| Every other one is held, and released at random | 82 | 257 | 376 |
+
+We read the changes for a keep and for more than 64 removers, and found no fault. The random stories reach neither, so only their own tests play them.
+
 ## Measured
 
 `shapeshift fleet run lab/scenarios/hot-crew-merging.yaml` on a quiet machine of 32 cores, three runs of each commit in turn. The later commit also has the first changes to removals and restores.

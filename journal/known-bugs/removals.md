@@ -89,3 +89,23 @@ On seed 91002 it had once called a value lost after an amendment had undone a `k
 **The shortcut.** The delete of a record keeps it. So does that of an entry, if the list has no field that the deleter lacks, also after a rename. It is lost for the entries of a list with such a field, even an empty one, and for each write of a map of objects that has a lens, even a rename. Only the cells could tell those apart. None of this was timed.
 
 **A rolling upgrade** is not closed. A leader of 0.3 doubts a removal only if the client marks it, and clients of 0.4 mark none. To mark every removal would need three mechanisms in each client, for items, entries and members, and a guess also makes conflicts with a colleague's placements. To hold back the clients' edits until the last node is upgraded would stop all their syncing. So [the guide](../../docs/operations.md#nodes-of-two-releases) says to upgrade the nodes first. No test plays the other order.
+
+## Lifecycle seeds 5,400 to 6,599
+
+**5626: a sum showed too much.** The product was wrong, in both clients, and the judge was right. Ana's addition is applied. A restore loses it, it is rejected when it returns, and she retries it. A second restore then brings back a backup that has the addition. Her device knew where the op had been applied, but compared that only with its copy's cursor, which is now in a new epoch. So the retry showed on top of its own effect, and the seed has two retries of 5. The server counted it once.
+
+| Option | Result |
+|---|---|
+| Hide the retry if the record lists its edit's number as passed | Reasoned only. A rejected edit is passed too, so an ordinary retry would not show |
+| Send the cluster's lineage to devices | Exact, but a change of the protocol. Not built |
+| **Hide it if a cell of the record is from that epoch, at or after the op's position** | Chosen. It never hides an op that the copy lacks |
+
+The bug remains if every such cell has been written again since the second restore. It lasts until the retry has its verdict. A client asks for a download only after those verdicts, so it also needs a server that makes the queue wait, or a retry that is made just then. [The tests](../../model/resolve/second_restore_test.go) have that case as a known bug.
+
+**6105, 6235 and 6256: a held addition undid a later removal, in silence.** Release 0.3 does so too. Ana adds a member in an edit that is held, and then removes it. The history is trimmed past her removal, and the edit is released. On arrival it gave way, as it should. But the replay in turn, which no longer had the removal, counted as whole, and its value was taken. A replay is now not whole if a later claim's op has left the history. [The test](../../model/resolve/held_trimmed_test.go) has a set, which failed, and a text, which did not.
+
+Such a write then gets the cautious conflicts of any replay that is not whole. In 2,400 seeds that ended three wrong values, and added two needless conflicts, in 857 and 6477. A removal that has expired leaves no claim, so by the code it cannot keep out an addition that is held for longer than the retention.
+
+**6178 and 1596** have a needless conflict, and break no other law. In 6178, which 0.3 passes, Bo adds a word and then cuts its neighbour in a held edit, and Ana replaces that neighbour. The replay takes them for rivals.
+
+The changes to rival words have had [a third reading](../chain-of-rivals.md#a-third-reading).
