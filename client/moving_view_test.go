@@ -307,6 +307,28 @@ func TestARecordShowsWhenItReturnsFromWhereAnOwnEditWasApplied(t *testing.T) {
 	r.await(r.ana, southCrew, "title", "Ana's")
 }
 
+func TestADeviceIsNotSyncedWhileItLacksARecordThatItCannotReadYet(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	operator := admin.New(r.url, "")
+	r.ana.Disconnect()
+	r.move("y", northCrew, southCrew)
+	must.Get(operator.Quarantine(r.ctx, southCrew, true))
+	r.hear(northCrew)
+	atSync := make(chan int, 1)
+	go func() {
+		if err := r.ana.Sync(r.ctx); err != nil {
+			t.Error(err)
+		}
+		atSync <- len(r.ana.Space(southCrew).List(inspections))
+	}()
+	r.hear(northCrew)
+	must.Get(operator.Quarantine(r.ctx, southCrew, false))
+	if <-atSync != 1 {
+		t.Error("Sync returned before the record had come")
+	}
+}
+
 // A briefConn breaks once it has brought so many bytes.
 type briefConn struct {
 	net.Conn

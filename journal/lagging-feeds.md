@@ -36,12 +36,14 @@ The alternative is to hold the old space's whole feed at the departure until the
 | Stop at the departure | One space's outage or quarantine freezes another space, perhaps for days |
 | Go on, and drop the job | The job shows in neither space, although each space is a true moment of its log |
 
-To show the kept job in the new space is the first choice again, for that space. The gateway makes the second choice for 10 s and then the third, and makes the third at once for a quarantine. The row stays open, since the device does not say that it lacks a job.
+To show the kept job in the new space is the first choice again, for that space. The gateway makes the second choice for 10 s and then the third, and makes the third at once for a quarantine. The row stays open, since the device does not say which job it lacks.
+
+**The device is not `synced` meanwhile.** One that connects during the outage never was, since the new space's feed does not catch up. One that was already level there stayed `synced`, and was sent the departure after 10 s. The gateway now closes its connection instead, and the next one is of the first kind. A new frame would have saved the reconnection, but the released SDKs could not read it.
 
 **On brief connections it now waits too.** It did not, because each connection's wait begins anew, so it might never end (P13). Two things that outlast a connection now end it:
 
 - The node remembers for how long its pulls of a shard have brought nothing. After 10 s, brief connections stop waiting for that shard.
-- A feed is not waited for if the device had read it to a minute after the departure. Otherwise a space that is busier than the link would stop the other for good. A wrong clock costs only the old gap, or a longer wait.
+- A feed is not waited for if the device had read it to 2 s after the departure. Otherwise a space that is busier than the link would stop the other for good. A wrong clock costs only the old gap, or a longer wait. The margin was a minute at first, but that is a minute of the busy space's log, which a slow link takes far longer to read. With a space about twice as busy as the link, the old space still waited when we stopped after 89 connections. With 2 s it waited for 79, and with 0.3, which does not wait, for 6.
 
 Over connections that broke after 800 bytes, the job had shown in neither space on both clients. It now stays on show there, and on the SDKs of 0.2 and 0.3. A device with one space, or whose spaces have had no move, is sent the same frames as before. Each pull takes one more lock, which was not measured. A brief connection now gets a segment with a departure unpacked, as others do.
 

@@ -44,3 +44,15 @@ One case remains. A photo that was given to another job is not erased, so the lo
 - **Changed tests.** The law of orphans had lost its first workload, which still passes. It now runs with both. The changes to the tests of arrivals, places, a full storage and retries are as strict as before.
 - **Planted bugs.** The tests of sign-outs, of lingering edits and of each new rule of the gateway failed with their fixes taken out.
 - **A sign-out** that is repeated in one tab means the same user again, which keeps it from signing out a colleague. We left that. Half a minute of random stories with three tabs and two users, which had 18 sign-outs, found nothing.
+
+## A third reading
+
+It covered the three fixes of the second.
+
+- **The hold does not stall a device.** Twenty devices followed four spaces while jobs went round them, back and forth, and into a space that the user may not read. Their connections broke after 900, 1,500 or 4,000 bytes, or after 1 to 3 s. All twenty finished, in 373 connections against 364 on 0.3, and a job was missing from no read, against 723 times. They also finished with the SDK of 0.3, with a node of 0.3, and on three nodes of which two ran 0.3. Only a gateway of 0.3 showed the gap. A smaller ring is now [a test](../../lab/bugs/moving-view.test.js).
+- **It does delay the old space,** by as long as the device needs to reach the arrival. A margin of a minute for clocks added to that, and is now [2 s](../lagging-feeds.md#holding-the-old-feed). The test demands that, and failed first.
+- **A third shard that is down** can take all four of a connection's pulls, so that the awaited feed gets no turn. With eight spaces on it, 15 of 40 brief connections still got past the departure, so we left that.
+- **A device that was level in both spaces stayed `synced`** without the job, if the new space went down just after the move. It must now reconnect. [The gateway's test](../../internal/edge/gateway/move_test.go) failed first. Each client has a test that it is not synced on such a new connection, which passed from the start.
+- **An erasure that is killed still finishes.** We killed the node at three points of the erasure of a job with 108 large photos. After each restart, a device that caught up saw no erased value, and kept the 12 other photos. The points were chosen by time, so we do not know that each fell within the blanking.
+- **The rule for overtaken edits** was read in both clients, and we found no fault. We wrote no new story for it.
+- The three marked remainders are still open. We found no small fix for them.

@@ -25,6 +25,16 @@ knownBug("a job stays on show while its new space cannot be read", /neither spac
   assert.ok(shown().some(Boolean), "it shows in neither space");
 });
 
+story("a device is not synced while it lacks a job that it cannot read yet", async () => {
+  const { w, ana, shown } = await moved([SPACE, TO], "--read", TO);
+  await ana.catchUp();
+  const atSync = ana.db.synced().then(shown);
+  await ana.catchUp();
+  assert.equal(ana.db.status, "syncing");
+  await w.quarantine(TO, false);
+  assert.deepEqual(await atSync, [undefined, 1]);
+});
+
 for (const [name, ...device] of [
   ["does not follow", [SPACE], "--read", TO],
   ["may not read", [SPACE, TO]],
@@ -74,6 +84,34 @@ story("jobs that swap spaces stay on show over very brief connections", async (t
   await ana.sync();
   assert.equal(gaps, 0, "a job showed in neither space");
   assert.ok(jobs[0].get(TO) && jobs[1].get(SPACE));
+});
+
+story("jobs that go round a ring of spaces do not stall such connections", async (t) => {
+  const ring = [SPACE, TO, "i:third"];
+  const w = await World.start([JOBS]);
+  for (const space of ring)
+    await w.post(1, { op: "create", collection: "jobs", id: space }, { space, writer: space });
+  const ana = (await w.device(1, ring)).off();
+  const at = (step) => ring[step % ring.length];
+  for (let turn = 0; turn < 4; turn++)
+    for (const [i, id] of ring.entries())
+      await w.http(
+        `records/jobs/${id}/move?version=1`,
+        { to: at(i + turn + 1) },
+        { space: at(i + turn) },
+      );
+  ana.options.url = await breakingAfter(t, 800, w.url);
+  await ana.launch();
+  const jobs = ring.map((space) => ana.db.space(space).jobs);
+  let gaps = 0;
+  const look = () => (gaps += ring.filter((id) => !jobs.some((all) => all.get(id))).length);
+  for (const all of jobs) all.watch({}, look);
+  await ana.sync();
+  assert.equal(gaps, 0, "a job showed in no space");
+  assert.deepEqual(
+    jobs.map((all) => all.list().map(({ id }) => id)),
+    [[ring[2]], [ring[0]], [ring[1]]],
+  );
 });
 
 knownBug("a job stays on show while its spaces download that way", /neither space/, async (t) => {

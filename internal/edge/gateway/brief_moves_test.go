@@ -11,16 +11,27 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// startWithUnreadableArrival returns a node on which a record has left crew for a space whose shard no longer answers pulls.
-func startWithUnreadableArrival(t *testing.T) (s server, to string) {
-	s = startNodes(t, 1, nil)[0]
-	for i := 0; to == "" || s.Shards.Of(to) == s.Shards.Of(crew); i++ {
-		to = fmt.Sprintf("south%d:crew", i)
+// apartFromCrew returns a space of another shard than crew's.
+func apartFromCrew(s server) (space string) {
+	for i := 0; space == "" || s.Shards.Of(space) == s.Shards.Of(crew); i++ {
+		space = fmt.Sprintf("south%d:crew", i)
 	}
-	s.dial(t, hello("ana:north", 1)).push(run(crew, 1, 1, create("a", "moving")))
+	return space
+}
+
+// moveOutOfReach moves the record "a" from crew to a space whose shard no longer answers pulls.
+func moveOutOfReach(t *testing.T, s server, to string) {
+	s.Gateway.StallPulls(to)
 	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "a"}
 	must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: to, Record: key, Seen: 1}, nil))
-	s.Gateway.StallPulls(to)
+}
+
+// startWithUnreadableArrival returns a node on which that has happened.
+func startWithUnreadableArrival(t *testing.T) (s server, to string) {
+	s = startNodes(t, 1, nil)[0]
+	to = apartFromCrew(s)
+	s.dial(t, hello("ana:north", 1)).push(run(crew, 1, 1, create("a", "moving")))
+	moveOutOfReach(t, s, to)
 	return s, to
 }
 
@@ -60,11 +71,12 @@ func TestBriefConnectionsStopWaitingForAShardThatStaysDown(t *testing.T) {
 	t.Error("the old space's feed still waits")
 }
 
-// A space that is busier than the link can carry never gets level.
+// A space that is busier than the link can carry never gets level. The device falls ever further behind there, so each
+// second of that log which it must read beyond the arrival can hold up the old space for many.
 func TestABriefConnectionDoesNotWaitForAFeedThatIsPastTheDeparture(t *testing.T) {
 	t.Parallel()
 	s, to := startWithUnreadableArrival(t)
-	ahead := &wire.Follow{Space: to, Cursor: 3, Time: uint64(time.Now().Add(time.Hour).UnixMilli())}
+	ahead := &wire.Follow{Space: to, Cursor: 3, Time: uint64(time.Now().Add(5 * time.Second).UnixMilli())}
 	for range 3 { // a busy machine may need more than one, and these are too few for the shard to seem down
 		if catchesUpBriefly(t, s, ahead) {
 			return

@@ -24,7 +24,8 @@ import (
 const maxStall, stallPoll = 10 * time.Second, time.Second
 
 // clockSlack is how far the clocks of two shards' leaders are taken to differ. If they differ by more, a brief connection may not wait.
-const clockSlack = time.Minute
+// It is short, since a device on a slow link can take far longer to read that much of a busy space's log.
+const clockSlack = 2 * time.Second
 
 // A departure is an entry in which records leave for another space.
 type departure struct {
@@ -52,6 +53,10 @@ type crossing struct {
 func (f *follow) isGivenUp() bool {
 	return f.isFailing || f.left || !f.fetchBegan.IsZero() && time.Since(f.fetchBegan) >= maxStall
 }
+
+// isLevelOnlyInName reports whether the feed is given up after it has sent CaughtUp. Only a new connection takes that back, so without
+// one the device would call itself synced while it lacks an arrival. The caller holds conn.mu.
+func (f *follow) isLevelOnlyInName() bool { return f.caughtUp && !f.left && f.isGivenUp() }
 
 // isWorthWaitingFor reports whether a departure for this feed's space should wait for it. A brief connection may never see this
 // feed finish a round, if its space is busy or its shard is down. The caller holds conn.mu.
@@ -234,6 +239,9 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 			return other.finished < rounds[other] && other.waitsAt < d.time && other.isWorthWaitingFor(d)
 		})
 		f.waitsAt, c.fetched = 0, c.fetched-len(frames)
+		if other.finished < rounds[other] && other.isLevelOnlyInName() {
+			c.closeLocked(elsewhere("a space that a record has moved to cannot be read just now"))
+		}
 	}
 	return frames, true
 }

@@ -116,6 +116,38 @@ func TestAConnectedDeviceHearsOfAnArrivalThatItsNodeHasYetToHearOf(t *testing.T)
 	expectArrivalsFirst(t, d, map[string]int{"a": 1}, 1)
 }
 
+// A device that has been told that it is level in both spaces would call itself synced, with the record in neither.
+func TestALevelDeviceMustReconnectForADepartureWhoseArrivalCannotBeRead(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	to := apartFromCrew(s)
+	d := s.dial(t, hello("ana:*", 1))
+	d.push(run(crew, 1, 1, create("a", "moving")))
+	d.send(&wire.Follow{Space: crew}, &wire.Follow{Space: to}, &wire.Sync{ID: 1})
+	await[*wire.Synced](d)
+	s.Gateway.WithholdNews(to)
+	moveOutOfReach(t, s, to)
+	for isOpen := true; isOpen; {
+		switch frame := d.next().(type) {
+		case *wire.Change:
+			must.Do(t, frame.EachResult(func(result *wire.Result) {
+				if result.Effects[0].Kind == lens.Drop {
+					t.Fatal("it was sent the departure")
+				}
+			}))
+		case *wire.Close:
+			if isOpen = false; frame.Cause != wire.Busy {
+				t.Errorf("closed with %v", frame)
+			}
+		}
+	}
+	d = s.dial(t, hello("ana:*", 1), &wire.Follow{Space: crew, Cursor: 1}, &wire.Follow{Space: to})
+	d.cursors[crew] = 1
+	if level := await[*wire.CaughtUp](d); level.Space != crew {
+		t.Errorf("on its next connection it is level in %s", level.Space)
+	}
+}
+
 // expectArrivalsFirst reads so many departures, none of which may take a device's last copy of a record.
 func expectArrivalsFirst(t *testing.T, d *device, copies map[string]int, count int) {
 	t.Helper()
