@@ -56,3 +56,4 @@ It covered the three fixes of the second.
 - **An erasure that is killed still finishes.** We killed the node at three points of the erasure of a job with 108 large photos. After each restart, a device that caught up saw no erased value, and kept the 12 other photos. The points were chosen by time, so we do not know that each fell within the blanking.
 - **The rule for overtaken edits** was read in both clients, and we found no fault. We wrote no new story for it.
 - The three marked remainders are still open. We found no small fix for them.
+- The marked test of downloads depended on which of two ended first, and missed the bug in five of six runs with one thread. Its jobs now swap spaces, so either order shows it.

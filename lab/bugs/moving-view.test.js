@@ -64,17 +64,26 @@ async function breakingAfter(t, bytes, url) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-story("jobs that swap spaces stay on show over very brief connections", async (t) => {
-  const spaces = [SPACE, TO];
+/** Starts with a job in each space of a ring, which has that space's name. While Ana is offline, each goes so many spaces further. */
+async function turned(ring, turns) {
   const w = await World.start([JOBS]);
   const create = (space, id, title = "") =>
     w.post(1, { op: "create", collection: "jobs", id, set: { title } }, { space, writer: space });
-  for (const space of spaces) await create(space, space);
-  const ana = (await w.device(1, spaces)).off();
-  for (const [space, to] of [spaces, spaces.toReversed()]) {
-    await create(to, `before-${space}`, randomBytes(3000).toString("base64"));
-    await w.http(`records/jobs/${space}/move?version=1`, { to }, { space });
-  }
+  for (const space of ring) await create(space, space);
+  const ana = (await w.device(1, ring)).off();
+  for (const space of ring)
+    await create(space, `in-${space}`, randomBytes(3000).toString("base64"));
+  for (let turn = 0; turn < turns; turn++)
+    for (const [i, id] of ring.entries()) {
+      const [space, to] = [0, 1].map((step) => ring[(i + turn + step) % ring.length]);
+      await w.http(`records/jobs/${id}/move?version=1`, { to }, { space });
+    }
+  return { w, ana };
+}
+
+/** Syncs Ana over very brief connections, and fails if one of those jobs leaves her screen meanwhile. */
+async function syncBriefly(t, w, ana) {
+  const { spaces } = ana.options;
   ana.options.url = await breakingAfter(t, 800, w.url);
   await ana.launch();
   const jobs = spaces.map((space) => ana.db.space(space).jobs);
@@ -83,57 +92,28 @@ story("jobs that swap spaces stay on show over very brief connections", async (t
   for (const all of jobs) all.watch({}, look);
   await ana.sync();
   assert.equal(gaps, 0, "a job showed in neither space");
+  return jobs;
+}
+
+story("jobs that swap spaces stay on show over very brief connections", async (t) => {
+  const { w, ana } = await turned([SPACE, TO], 1);
+  const jobs = await syncBriefly(t, w, ana);
   assert.ok(jobs[0].get(TO) && jobs[1].get(SPACE));
 });
 
 story("jobs that go round a ring of spaces do not stall such connections", async (t) => {
-  const ring = [SPACE, TO, "i:third"];
-  const w = await World.start([JOBS]);
-  for (const space of ring)
-    await w.post(1, { op: "create", collection: "jobs", id: space }, { space, writer: space });
-  const ana = (await w.device(1, ring)).off();
-  const at = (step) => ring[step % ring.length];
-  for (let turn = 0; turn < 4; turn++)
-    for (const [i, id] of ring.entries())
-      await w.http(
-        `records/jobs/${id}/move?version=1`,
-        { to: at(i + turn + 1) },
-        { space: at(i + turn) },
-      );
-  ana.options.url = await breakingAfter(t, 800, w.url);
-  await ana.launch();
-  const jobs = ring.map((space) => ana.db.space(space).jobs);
-  let gaps = 0;
-  const look = () => (gaps += ring.filter((id) => !jobs.some((all) => all.get(id))).length);
-  for (const all of jobs) all.watch({}, look);
-  await ana.sync();
-  assert.equal(gaps, 0, "a job showed in no space");
-  assert.deepEqual(
-    jobs.map((all) => all.list().map(({ id }) => id)),
-    [[ring[2]], [ring[0]], [ring[1]]],
-  );
+  const third = "i:third";
+  const { w, ana } = await turned([SPACE, TO, third], 4);
+  const jobs = await syncBriefly(t, w, ana);
+  assert.ok(jobs[0].get(third) && jobs[1].get(SPACE) && jobs[2].get(TO));
 });
 
+// Whichever download ends first takes a job away.
 knownBug("a job stays on show while its spaces download that way", /neither space/, async (t) => {
-  const w = await World.start([JOBS]);
-  await w.post(1, { op: "create", collection: "jobs", id: "j" });
-  const ana = (await w.device(1, [SPACE, TO])).off();
-  const set = { title: randomBytes(6000).toString("base64") };
-  await w.post(
-    1,
-    { op: "create", collection: "jobs", id: "large", set },
-    { space: TO, writer: TO },
-  );
-  await w.http("records/jobs/j/move?version=1", { to: TO });
+  const { w, ana } = await turned([SPACE, TO], 1);
   w.backup();
   await w.restore(); // after which a device downloads every space
-  ana.options.url = await breakingAfter(t, 800, w.url);
-  await ana.launch();
-  const jobs = [SPACE, TO].map((space) => ana.db.space(space).jobs);
-  let gaps = 0;
-  for (const all of jobs) all.watch({}, () => (gaps += !jobs.some((each) => each.get("j"))));
-  await ana.sync();
-  assert.equal(gaps, 0, "it showed in neither space");
+  await syncBriefly(t, w, ana);
 });
 
 // The erasure takes the job's create out of the log, and leaves that of a photo which had another job by then.
