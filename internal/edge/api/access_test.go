@@ -107,7 +107,7 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 
 	for _, endpoint := range api.Endpoints() {
 		method, path, _ := strings.Cut(endpoint, " ")
-		target := fill.Replace(path) + "?cluster=1&format=20&version=1&subject=a&follow=false&size=none&generation=" + fmt.Sprint(row.Generation)
+		target := fill.Replace(path) + "?cluster=1&format=21&version=1&subject=a&follow=false&size=none&generation=" + fmt.Sprint(row.Generation)
 		erases := strings.HasSuffix(path, "{id}/erase")
 		if erases { // it needs no body, so it is stopped by an id that does not exist
 			target = strings.Replace(target, "/i1/", "/none/", 1)
