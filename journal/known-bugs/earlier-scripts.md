@@ -5,7 +5,7 @@ Each earlier bug came with a script that drives the built programs, and fails wh
 | Scripts | Number | Pass | Do not pass |
 |---|---|---|---|
 | The bugs of 0.3 | 43 | 43 | |
-| The bugs of 0.2, five of them with a build of 0.1 | 154 | 151 | Two by an adopted rule, and one that was not played |
+| The bugs of 0.2, five of them with a build of 0.1 | 154 | 152 | Two, by an adopted rule |
 | Older findings | 41 | 41 | |
 
 ## Outcomes that have changed
@@ -33,6 +33,5 @@ A copy that calls `update` still gets 100, and nobody is told. An app that has n
 
 ## What this does not show
 
-- `one-killed-node-stops-the-cluster.mjs` was not played. It asks for eight cores, and refused to run on the four that we had.
-- `overload-stops-all-verdicts.mjs` passed, but it ran beside other scripts, and is meant to run alone.
+- Only some were played again at commit 8304880d, where they pass: the 43, `one-killed-node-stops-the-cluster.mjs` and `overload-stops-all-verdicts.mjs`.
 - The first checker of what release 0.1 stored fails alike on 0.3 and at commit 02859cc4, with 3,232 differences in 1,939 values. It lacks [the intended differences](../../lab/released/README.md#the-intended-differences) that its successor in the repository allows. The counts of all four of its runs are equal on both, and 0.3 also prints each of the 48 differences that we printed for the newer commit. The rest were not compared, and it was not run again, because another program held one of its ports.

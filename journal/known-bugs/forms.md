@@ -59,3 +59,8 @@ To refuse both would keep a user from that field for as long as the hold lasts.
 
 We read the changed tests: moves.test.ts, resaves_test.go, hidden_values_test.go, copies-of-unknown-age, forms-that-save-again and open-forms. Each demands what the new rule gives.
 One had become too loose: a sequence of saves in forms-that-save-again ended at any refusal. It now allows only the one that the rule's last row demands.
+
+## Two reads that are equal
+
+We played two separate reads of a sum of 10, each of which then took 1 with `update`. Release 0.3 gives 8 and a conflict, and this release gives 9 and says nothing. Reading again before the second change gives 8 in both.
+That is the first row of the rule, and the price of making a repeated save write nothing. But it is a silent difference, so the known issues list it. One way out, not built, is to list the second save of a sum for a retry whenever it writes nothing, at the cost of a listed edit for each idle autosave.

@@ -119,4 +119,4 @@ Twice the judge missed a word while a user was away: once behind a conflict that
 - **The departure from the design** is right, once births fall and do not rise: old SDKs read the right order, which a new cell could not have given them.
 - **The SDK of 0.2** lists a held increment as rejected after it is applied. A retry then counted it once.
 - **Changed tests.** The arrays' judge now demands a stray for a move behind a later real move, as it did behind a shared one. The story of a changed record's history now looks at the late record, since the other no longer changes.
-- **Not traced:** the arrays' law fails on seeds 1145 and 1301, on 0.3 too, so these changes are not their cause. Not run: the PostgreSQL sink, and the postponement for a record that is moving out.
+- **The arrays' law failed on seeds 1145 and 1301,** on 0.3 too, and the judge was wrong. A whole copy brought an item back under a new id, and its device then moved it. The server carries that id along, and the judge now does too. Not run: the PostgreSQL sink, and the postponement for a record that is moving out.

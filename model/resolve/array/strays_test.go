@@ -140,6 +140,7 @@ func (e *edit) land(top string) {
 }
 
 func (t *trial) move(by *actor, from, id, to string) {
+	named := id
 	if t.isSimple = false; t.truths[id] == nil || t.truths[id].job != from {
 		id = cmp.Or(t.aliases[from+id], id)
 	}
@@ -174,6 +175,9 @@ func (t *trial) move(by *actor, from, id, to string) {
 		}
 		t.count("moves")
 		delete(t.aliases, to+id)
+		if named != id { // the mover goes on knowing the item by its alias
+			t.aliases[to+named] = id
+		}
 		t.leftFor[from+id], t.leftFor[to+id] = to, ""
 		t.made[change{by.key, id}], x.owners["added"] = true, append(slices.DeleteFunc(slices.Clone(x.owners["added"]), isReplaced), e.owner(id))
 		e.land(id)
