@@ -162,6 +162,13 @@ func (e *Edit) Ops() (named []lens.NamedOp) {
 // Body returns the bytes in which the edit is sent.
 func (e *Edit) Body() []byte { return bytes.Clone(locked(e.client, &e.body)) }
 
+// Starts returns what the device keeps beside the body, in order to show the edit while it is pending.
+func (e *Edit) Starts() []pending.Start {
+	e.client.mu.Lock()
+	defer e.client.mu.Unlock()
+	return e.edit.Starts()
+}
+
 // Seen returns the last position of the log that the edit's author had seen, by the op that had seen least.
 func (e *Edit) Seen() (position uint64) {
 	for i, op := range locked(e.client, &e.edit.Ops) {

@@ -1508,6 +1508,10 @@ A file says so if its bug is still open.
 - [A retry deleted a form's new row](retry-of-a-needless-rejection-deletes-a-new-row.md)
 - [Two old apps that picked one lead each added him](two-old-apps-that-pick-one-lead-each-add-him.md)
 
+## Found in release 0.4 before it was released
+
+- [The judge of histories blamed a device for showing a pending figure rightly](judge-lacked-a-figures-revision.md)
+
 ## Limits
 
 [The manual](../../docs/limits.md) states each of these.

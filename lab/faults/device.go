@@ -207,7 +207,7 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 }
 
 func (d *device) made(edit *client.Edit, intent *history.Edit) {
-	intent.EditID, intent.Body = d.idOf(edit), edit.Body()
+	intent.EditID, intent.Body, intent.Starts = d.idOf(edit), edit.Body(), edit.Starts()
 	for i, op := range madeOf(intent.Ops, edit) {
 		intent.Ops[i].Set = withoutLeftOut(intent.Ops[i].Set, op)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -62,8 +63,10 @@ type Edit struct {
 	Version uint32 `json:"version"`
 	Ops     []Op   `json:"ops"` // as its user asked for them
 	// Body is the bytes that a device has made of those, with their bases and what it had seen.
-	Body  []byte `json:"body,omitempty"`
-	Start Time   `json:"start"` // before the edit could have left the client
+	Body []byte `json:"body,omitempty"`
+	// Starts are what the device keeps beside those bytes. How a pending figure shows depends on them.
+	Starts []pending.Start `json:"starts,omitempty"`
+	Start  Time            `json:"start"` // before the edit could have left the client
 	// Unsure is set if the device died or failed while saving the edit, so that it may not exist.
 	Unsure bool `json:"unsure,omitempty"`
 	// Expect is the ground on which the client provoked a rejection, where the ops do not show it:

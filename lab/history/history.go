@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -243,7 +244,14 @@ func opsIn(body string) []lens.Op {
 	return e.Ops
 }
 
-func (e *edit) made() []lens.Op { return opsIn(wire.Freeze(e.Body)) }
+// made returns an edit's ops as its device has them, or none if the record of them makes no sense.
+func (e *edit) made() []lens.Op {
+	made := pending.Edit{Ops: opsIn(wire.Freeze(e.Body))}
+	if made.SetStarts(e.Starts) != nil {
+		return nil
+	}
+	return made.Ops
+}
 
 func (h *History) addRead(r *read, part int) {
 	s := h.space(r.Space)
