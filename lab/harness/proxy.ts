@@ -26,10 +26,14 @@ const PACKET_BYTES = 200;
 
 export class Proxy {
   port = 0;
+  /** The bytes that callers have sent, and those that have been sent to them. */
+  readonly taken = { up: 0, down: 0 };
   private readonly connections = new Set<Connection>();
   private readonly server = createServer({ noDelay: true }, (caller) => {
     const callee = connect({ host: "127.0.0.1", port: this.target, noDelay: true });
     const connection = new Connection(caller, callee, this.faults);
+    caller.on("data", (data) => (this.taken.up += data.length));
+    callee.on("data", (data) => (this.taken.down += data.length));
     this.connections.add(connection);
     void connection.closed.then(() => this.connections.delete(connection));
   });
@@ -144,8 +148,9 @@ class Connection {
     // The other end still gets what was carried before.
     if (this.applies(breaks, direction)) return void direction.from.destroy();
 
+    const pieceBytes = pace && pace.bytesPerMs < Infinity ? PACKET_BYTES : data.length;
     while (data.length > 0 && this.bytesLeft > 0) {
-      const piece = data.subarray(0, Math.min(this.bytesLeft, pace ? PACKET_BYTES : data.length));
+      const piece = data.subarray(0, Math.min(this.bytesLeft, pieceBytes));
       data = data.subarray(piece.length);
       this.bytesLeft -= piece.length;
       let due = 0;
