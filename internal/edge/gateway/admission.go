@@ -102,16 +102,16 @@ func (a *admission) enterLive(shard uint32, space string, isLate bool) (*rota, e
 	return places, nil
 }
 
-// A backlog is a push on its way through admission. It goes to its shards in parts, one after another.
+// A backlog is a push on its way through admission. It goes to its shards in short turns, one after another.
 type backlog struct {
 	*admission
 	edits, bytes int
 	leave        func() // nil until it has entered the window
 }
 
-// next runs the work for a part in its turn. The first waits in its shard's lane, and then for room for the whole push in the node's
-// window. That queue is bounded by [admission.hold]. A later part waits only for other backlogs that have begun, so one that
-// goes to and fro between shards queues once. Late edits have a lane of their own, since they may wait for another shard.
+// next runs the work of one turn. The first waits in its shard's lane, and then for room for the whole push in the node's
+// window. That queue is bounded by [admission.hold]. A later turn waits only for other backlogs that have begun, so one that
+// takes many commits queues once, and holds up no newcomer. Late edits have a lane of their own, since they may wait for another shard.
 func (b *backlog) next(ctx context.Context, shard uint32, space string, isLate bool, work func(context.Context) error) error {
 	lanes := b.lanesOf(shard)
 	l := lanes.long

@@ -371,3 +371,17 @@ func TestADeviceThatKeepsLosingFramesIsSentSmallOnes(t *testing.T) {
 		t.Errorf("the first page has %d bytes", size)
 	}
 }
+
+// A device may send a push again whole, though its first runs were decided before the rest failed.
+func TestAPushThatFailedIsLookedUpWhenItComesAgain(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	must.Do(t, s.Shards.Quarantine(t.Context(), "north:closed", true))
+	push := pushOf(backlogRun(crew, 1, 2), backlogRun("north:closed", 1, 2))
+	d := s.dial(t, hello("ana:north", 1), push)
+	first := await[*wire.Verdicts](d)
+	d.send(&wire.Rewind{}, push)
+	if again := await[*wire.Verdicts](d); first.Wait == 0 || again.Wait != 0 || len(again.Outcomes) != 1 {
+		t.Errorf("it got %+v, and then %+v, which should be only the receipts", first, again)
+	}
+}

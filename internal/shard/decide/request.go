@@ -264,7 +264,7 @@ const (
 
 // A Reply answers a [Request].
 type Reply struct {
-	// Outcomes are those of the first runs. If there is a Stop, the last lacks some of its verdicts, or all.
+	// Outcomes are those of the first runs, and of at least one. If there is a Stop, the last lacks some of its verdicts, or all.
 	Outcomes []wire.Outcome
 	Stop     Stop
 	// Search is set if Stop is [Elsewhere].

@@ -1,12 +1,15 @@
 package routing_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -83,4 +86,26 @@ func TestAnEditThatDeletesARecordAndCreatesItAgainHasSeenIt(t *testing.T) {
 	bo := n.tablet("bo", a)
 	n.expect(bo.push(bo.edit(`{"op": "delete", "collection": "jobs", "id": "j"}`, create("j", `"count": 2`), `{"op": "restore", "collection": "jobs", "id": "j"}`)), "ok")
 	n.expect(n.field(a, "j", "count"), "2")
+}
+
+func TestASlowSubmissionTakesATurnForEachCall(t *testing.T) {
+	n := startNode(t)
+	decide.New(decide.Config{Leader: n.leader, Now: func() time.Time { // so that each commit seems slow
+		time.Sleep(60 * time.Millisecond)
+		return time.Now()
+	}})
+	ana, billing := n.tablet("ana", a), n.tablet("ana", "a:billing")
+	for _, d := range []*tablet{ana, billing, ana} {
+		ana.Runs = append(ana.Runs, d.run(d.edit(create(fmt.Sprint(d.seq), ``))))
+	}
+	var turns []string
+	outcomes := must.Get(n.SubmitInTurns(ana.Submission, func(space string, _ bool, work func(context.Context) error) error {
+		before := n.head(space)
+		err := work(t.Context())
+		if n.head(space) > before {
+			turns = append(turns, space)
+		}
+		return err
+	}))
+	n.expect([]any{codes(outcomes), turns}, []any{"ok ok ok", []string{a, "a:billing", a}})
 }

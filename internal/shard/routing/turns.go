@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// lateTurn is for how long edits to records that have moved are carried, before other submissions have a turn.
-	lateTurn = 100 * time.Millisecond
-	// answerAfter is for how long they are carried before the runs that are decided are answered, or one of them waits for a move.
+	// turnTime is for how long a submission goes on to further calls, before other submissions have a turn.
+	turnTime = 50 * time.Millisecond
+	// answerAfter is for how long it takes further turns before the runs that are decided are answered, or one of them waits for a move.
 	answerAfter = 10 * time.Second
 )
 
@@ -20,21 +20,20 @@ var ErrPartlyDecided = errors.New("only the first runs have been decided so far"
 
 var errStillMoving = errors.New("a record is moving to another space")
 
-// A Turn waits until a submission may go on, and then calls work with a deadline. isLate says that the work is on records that
-// have moved or are moving. It then mostly waits, and perhaps for other shards than the submission's own.
-type Turn func(isLate bool, work func(context.Context) error) error
+// A Turn waits until a submission may go on at the shard of a space, and then calls work with a deadline. isLate says that the work is on
+// records that have moved or are moving. It then mostly waits, and perhaps for other shards.
+type Turn func(space string, isLate bool, work func(context.Context) error) error
 
-// SubmitInTurns is [Client.Submit] with no deadline for the whole. Late edits are decided one after another, and a run is answered
-// only whole, so no deadline would do for every run. A submission with no late edit takes one turn.
+// SubmitInTurns is [Client.Submit] with no deadline for the whole. A submission may need any number of commits, and a run is answered
+// only whole, so no deadline would do for every one. Most take one turn.
 func (c *Client) SubmitInTurns(s Submission, turn Turn) ([]wire.Outcome, error) {
 	k := carrier{Client: c, Submission: &s, rest: s.Runs}
-	err := turn(false, func(ctx context.Context) error {
-		return k.stepWhile(ctx, func() bool { return !k.hasMetMove })
-	})
-	for began, unhindered := time.Now(), time.Now(); err == nil && len(k.rest) > 0; {
-		isDue := func() bool {
-			return len(k.outcomes) > 0 && len(k.begun.Verdicts) == 0 && time.Since(began) > answerAfter
-		}
+	err := k.takeTurn(turn, func() bool { return false })
+	began, unhindered := time.Now(), time.Now()
+	isDue := func() bool {
+		return len(k.outcomes) > 0 && len(k.begun.Verdicts) == 0 && time.Since(began) > answerAfter
+	}
+	for err == nil && len(k.rest) > 0 {
 		if isDue() {
 			return k.outcomes, ErrPartlyDecided
 		} else if k.waits == 0 {
@@ -42,10 +41,20 @@ func (c *Client) SubmitInTurns(s Submission, turn Turn) ([]wire.Outcome, error) 
 		} else if time.Since(unhindered) > answerAfter {
 			return k.outcomes, errStillMoving
 		}
-		err = turn(true, func(ctx context.Context) error {
-			end := time.Now().Add(lateTurn)
-			return k.stepWhile(ctx, func() bool { return !isDue() && time.Now().Before(end) })
-		})
+		err = k.takeTurn(turn, isDue)
 	}
 	return k.outcomes, err
+}
+
+// takeTurn takes steps until its time is over, an answer is due, or the next belongs in another queue.
+func (k *carrier) takeTurn(turn Turn, isDue func() bool) error {
+	first, isLate := k.rest[0].Space, k.hasMetMove
+	isSameQueue := func() bool {
+		next := k.rest[0].Space
+		return isLate || !k.hasMetMove && (next == first || k.Of(next) == k.Of(first))
+	}
+	return turn(first, isLate, func(ctx context.Context) error {
+		end := time.Now().Add(turnTime)
+		return k.stepWhile(ctx, func() bool { return isSameQueue() && !isDue() && time.Now().Before(end) })
+	})
 }
