@@ -3,8 +3,9 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { SightBuilder } from "../src/replica/sight.js";
 import { Rows } from "../src/store/rows.js";
+import { Table } from "../src/store/table.js";
 import { launch } from "./support/device.js";
-import { scripted, verdicts } from "./support/script.js";
+import { change, op, page, pass, scripted, UPDATE, verdicts } from "./support/script.js";
 
 const BACKLOG = 2000;
 
@@ -35,4 +36,33 @@ test("a save looks at only a few of its record's pending edits", async () => {
   await inspections.update("a", { notes: "One more" });
   expect(named.mock.calls.length).toBeLessThan(10);
   expect(db.pending).toHaveLength(BACKLOG + 2);
+});
+
+test("a return reads each record only a few times, however long its edits wait for their feed", async () => {
+  const [edits, missed] = [300, 100];
+  const ids = Array.from({ length: edits }, (_, i) => `job-${1000 + i}`);
+  const server = scripted();
+  const { db, inspections } = await launch(1, server.options);
+  let line = await server.accept();
+  await line.welcome();
+  await line.say(page(Object.fromEntries(ids.map((id) => [id, "Valve"])), { cursor: 1 }));
+  db.disconnect();
+  await Promise.all([pass(10), ...ids.map((id) => inspections.update(id, { notes: "Seen" }))]);
+  db.connect();
+  line = await server.accept();
+  await line.welcome();
+  await pass(10);
+
+  const reads = vi.spyOn(Table.prototype, "get");
+  const [run] = line.runs;
+  await line.say(verdicts([{ through: 1 + missed + edits }]));
+  for (let i = 0; i < missed; i++) {
+    await line.say(change(2 + i, [op(UPDATE, ids[i], { title: "Pump" })]));
+    await pass(10);
+  }
+  await line.say(line.echo(run, 2 + missed));
+  await pass(100);
+  expect(reads.mock.calls.length).toBeLessThan(5 * (edits + missed));
+  expect(db.pending).toEqual([]);
+  expect(inspections.list({ where: { title: "Pump", notes: "Seen" } })).toHaveLength(missed);
 });

@@ -89,12 +89,10 @@ export class Ledger {
   /** Returns how many edits each user has that are pending, set aside or waiting for access. */
   get unsent(): Readonly<Record<string, number>> {
     if (this.counted?.revision === this.revision) return this.counted.unsent;
-    const counts = new Map<string, number>();
     const { rows } = this.store;
-    const count = (user: string) => counts.set(user, (counts.get(user) ?? 0) + 1);
-    for (const { user, applied, quiet } of rows.all(QUEUE).values())
-      if (!applied && !quiet) count(user);
-    for (const { user, awaitsAccess } of rows.all(REJECTED).values()) if (awaitsAccess) count(user);
+    const counts = new Map([...rows.backlog.unsent].filter(([, count]) => count > 0));
+    for (const { user, awaitsAccess } of rows.all(REJECTED).values())
+      if (awaitsAccess) counts.set(user, (counts.get(user) ?? 0) + 1);
     const unsent = freeze(Object.fromEntries(counts));
     const before = this.counted?.unsent;
     this.counted = { revision: this.revision, unsent: equal(unsent, before) ? before! : unsent };

@@ -250,12 +250,15 @@ export class Intake {
       acknowledge(tx, key, { at, ...(via && { space }), ...(strayed && { strayed }) });
     };
     let unknown = edits.filter((_, i) => !results[i]?.code).length;
-    for (const [key, edit] of tx.all(QUEUE)) {
-      if (!isOfWriter(edit)) continue;
-      const index = edit.seq - seq;
-      if (index >= edits.length) break; // the rest of a backlog is later still
-      if (results[index]?.code) tx.put(QUEUE, key, { ...edit, refused: true });
-      if (index < 0 || results[index]?.code) continue;
+    const keys = tx.before.backlog.keysOf(writer, via || space);
+    for (const index of edits.keys()) {
+      const key = keys?.get(seq + index);
+      const edit = key && tx.get(QUEUE, key);
+      if (!edit || !isOfWriter(edit)) continue;
+      if (results[index]?.code) {
+        tx.put(QUEUE, key, { ...edit, refused: true });
+        continue;
+      }
       unknown--;
       if (!edit.applied) apply(key, edit, index);
     }

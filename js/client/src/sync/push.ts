@@ -1,9 +1,9 @@
 // The queue on its way to the server, as pushes.
 
 import { sharedEnds } from "../base/data.js";
-import type { Readable } from "../store/buckets.js";
 import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
 import { isPending, undecided } from "../store/queue.js";
+import type { Rows } from "../store/rows.js";
 import type { Writer } from "../wire/codec.js";
 import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
 import { encodeFrames, encodePush, nameOf } from "../wire/encode.js";
@@ -82,7 +82,7 @@ export class Pushes {
   private pongs = 0;
 
   constructor(
-    private readonly rows: Readable,
+    private readonly rows: Rows,
     readonly user: string,
   ) {
     this.restores = device(rows).restores;
@@ -248,7 +248,9 @@ export class Pushes {
     if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
-    const { runs, edits, left } = cut(this.due(), after, limit);
+    const { runs, edits, passed, isLast } = cut(this.due(), after, limit);
+    const { unsent } = this.rows.backlog;
+    const left = isLast ? 0 : Math.max((unsent.get(this.user) ?? 0) - passed - edits, 1);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
@@ -273,18 +275,17 @@ export class Pushes {
   }
 }
 
-/** Takes the edits whose keys follow `after`, up to so many bytes but at least one, and counts the rest. */
+/** Takes the edits whose keys follow `after`, up to so many bytes but at least one, and counts those that it has passed. */
 function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number) {
   const runs: SentRun[] = [];
   let edits = 0;
-  let left = 0;
+  let passed = 0;
   let bytes = 0;
   let runBytes = 0;
   let previous: QueuedEdit | undefined;
   for (const [key, edit] of queue) {
-    if (key <= after) continue;
-    if (left > 0) {
-      left++;
+    if (key <= after) {
+      passed++;
       continue;
     }
     let body = encodeEdit(edit);
@@ -294,17 +295,14 @@ function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number
     previous = edit;
     const joins = continues(runs.at(-1), edit) && runBytes + weight <= RUN_BYTES;
     const full = edits === MAX_PUSH_EDITS || (!joins && runs.length === MAX_PUSH_RUNS);
-    if (full || (edits > 0 && bytes + size > limit)) {
-      left = 1;
-      continue;
-    }
+    if (full || (edits > 0 && bytes + size > limit)) return { runs, edits, passed, isLast: false };
     const { space, writer, seq, version, fingerprint } = edit;
     if (!joins) runs.push({ space, writer, seq, version, fingerprint, edits: [], keys: [] });
     runs.at(-1)!.edits.push(body);
     runs.at(-1)!.keys.push(key);
     [edits, bytes, runBytes] = [edits + 1, bytes + size, joins ? runBytes + weight : size];
   }
-  return { runs, edits, left };
+  return { runs, edits, passed, isLast: true };
 }
 
 /** Estimates how many of an edit's bytes are those of a long text or array that the edit before it wrote too. */
