@@ -46,6 +46,8 @@ type work struct {
 	standing standing
 	judge    rules.Judge
 	holding  holding
+	// stored is the standing as the work found it.
+	stored standing
 	// expired returns the position through which deletes may have expired.
 	expired func() uint64
 
@@ -62,29 +64,45 @@ type work struct {
 	afterRejection bool
 	// decided are the verdicts on the run so far.
 	decided []wire.Verdict
+	progress
+}
+
+// A progress is how far a work has got with its run.
+type progress struct {
+	// index is that of the next edit, and rows has the bodies from that one on.
+	index int
+	rows  wire.Reader
+	// receipts are the writer's, as they were before the run.
+	receipts receipts
+	// known and inherited are the verdicts that the next edits have had before, under this subject and under others.
+	known, inherited []wire.Verdict
+	// fresh are the verdicts that have no receipts yet.
+	fresh []wire.Verdict
+	// mayForecast says that a forecast is to begin with the next edit that is applied, and isForecast that one has.
+	mayForecast, isForecast bool
 }
 
 // decideAll decides runs in order, and stops at the first edit that it cannot decide, so that none is decided before an earlier one.
 func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
-	w.seats, w.standing = seat.IndexOf(w.tx), readStanding(w.tx, w.request.Subject)
-	w.expired = sync.OnceValue(func() uint64 { return w.tx.HistoryFloor().Through })
-	began := w.standing
-	for i := 0; i < len(runs) && w.reply.Stop == NotStopped && w.tx.Err() == nil; i++ {
-		var outcome wire.Outcome
-		w.run = &runs[i]
-		switch catalog := w.tx.Translator().Catalog(); {
-		case catalog.Version(w.run.Version) == nil:
-			w.reply.Stop = Behind
-		case catalog.Retired(w.request.AppVersion):
-			w.reply.Stop = Retired
-		case w.run.Redo != nil:
-			outcome = w.redo(unpacked[i])
-		default:
-			outcome = w.decideRun(unpacked[i])
-		}
-		w.reply.Outcomes = append(w.reply.Outcomes, outcome)
+	w.begin()
+	defer w.endForecast() // if the work panics
+	for i := 0; i < len(runs) && w.goesOn(); i++ {
+		w.reply.Outcomes = append(w.reply.Outcomes, w.decideRun(&runs[i], unpacked[i]))
 	}
-	if w.tellLosers(); w.standing != began {
+	w.end()
+}
+
+func (w *work) goesOn() bool { return w.reply.Stop == NotStopped && w.tx.Err() == nil }
+
+// begin comes before the work's first run.
+func (w *work) begin() {
+	w.seats, w.standing = seat.IndexOf(w.tx), readStanding(w.tx, w.request.Subject)
+	w.stored, w.expired = w.standing, sync.OnceValue(func() uint64 { return w.tx.HistoryFloor().Through })
+}
+
+// end comes after its last.
+func (w *work) end() {
+	if w.tellLosers(); w.standing != w.stored {
 		w.standing.save(w.tx, w.request.Subject)
 	}
 	if w.hasLateCreates {
@@ -101,20 +119,45 @@ func (w *work) isGuest() bool {
 	return w.run.Space != w.tx.Name() || w.request.Visit != nil && w.request.Visit.IsPart
 }
 
-func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
-	run, rs := w.run, receipts{next: 1}
+func (w *work) decideRun(run *Run, bodies wire.Edits) wire.Outcome {
+	if !w.admits(run) {
+		return wire.Outcome{}
+	} else if run.Redo != nil {
+		return w.redo(bodies)
+	} else if !w.beginRun(bodies) {
+		return wire.Outcome{Next: w.receipts.next}
+	}
+	w.decideNext(run.Count())
+	return w.endRun()
+}
+
+// admits makes a run the work's own, and stops the work unless the catalog allows it.
+func (w *work) admits(run *Run) bool {
+	w.run = run
+	switch catalog := w.tx.Translator().Catalog(); {
+	case catalog.Version(run.Version) == nil:
+		w.reply.Stop = Behind
+	case catalog.Retired(w.request.AppVersion):
+		w.reply.Stop = Retired
+	}
+	return w.reply.Stop == NotStopped
+}
+
+// beginRun finds what is known of the run's edits already. Unless that stops the work, [work.endRun] must follow.
+func (w *work) beginRun(bodies wire.Edits) bool {
+	run, rs := w.run, &w.receipts
+	w.progress, w.decided, w.firstOwn = progress{rows: wire.NewReader(bodies.Joined()), receipts: receipts{next: 1}}, nil, 0
 	if !w.isGuest() {
-		rs = readReceipts(w.tx.View, w.request.Subject, run.Writer)
+		*rs = readReceipts(w.tx.View, w.request.Subject, run.Writer)
 	}
-	known := rs.between(run.Seq, run.Seq+uint64(run.Count()))
-	var inherited []wire.Verdict
-	if w.firstOwn = 0; len(run.Drafts) == 0 && !w.isGuest() {
+	w.known = rs.between(run.Seq, run.Seq+uint64(run.Count()))
+	if len(run.Drafts) == 0 && !w.isGuest() {
 		w.firstOwn = rs.firstOwn(run.Seq)
-		inherited = w.inheritedVerdicts(bodies)
+		w.inherited = w.inheritedVerdicts(bodies)
 	}
-	if outcome.Next = rs.next; len(run.Drafts) > 0 && !w.isGuest() {
-		if w.reply.Stop = w.checkNumbers(&rs); w.reply.Stop != NotStopped {
-			return outcome
+	if len(run.Drafts) > 0 && !w.isGuest() {
+		if w.reply.Stop = w.checkNumbers(rs); w.reply.Stop != NotStopped {
+			return false
 		}
 	}
 	follows := run.Before != nil && run.Before.Seq < run.Seq
@@ -122,62 +165,80 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	if run.Seq > rs.next && !w.isGuest() && !isExplained { // the edits in the gap may have been rejected in another space
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
-	var fresh []wire.Verdict
 	if follows && len(rs.between(run.Seq-1, run.Seq)) == 0 {
-		fresh = append(fresh, *run.Before)
+		w.fresh = append(w.fresh, *run.Before)
 	}
 	w.log.begin(run, "")
-	rows, mayForecast, applied := wire.NewReader(bodies.Joined()), w.isWorthAForecast(), w.applied
-	for i := 0; i < run.Count() && w.tx.Err() == nil; i++ {
+	w.mayForecast = w.isWorthAForecast()
+	return true
+}
+
+// decideNext gives their verdicts to the run's next few edits, unless one of them stops the work.
+func (w *work) decideNext(count int) {
+	for end := w.index + count; w.index < end && w.tx.Err() == nil; w.index++ {
 		w.core.Yield()
-		e := edit{index: i, seq: run.Seq + uint64(i)}
-		w.decided = outcome.Verdicts
-		if len(run.Drafts) == 0 {
-			e.body = rows.Text()
+		e, applied := edit{index: w.index, seq: w.run.Seq + uint64(w.index)}, w.applied
+		if len(w.run.Drafts) == 0 {
+			e.body = w.rows.Text()
 		}
-		if e.isOvertaken = run.IsOvertaken(e.seq, rs.next); len(known) > 0 && seek(&known, e.seq) != nil {
-			e.verdict, e.isRepeat = known[0].Of(e.seq), true
-		} else if len(inherited) > 0 && seek(&inherited, e.seq) != nil {
-			e.verdict, e.isRepeat = inherited[0].Of(e.seq), true
-		} else if len(run.Drafts) > 0 && run.Drafts[i].Decided != nil {
-			w.flush()
-			e.verdict = *run.Drafts[i].Decided
-		} else if run.Before != nil && run.Before.Seq == e.seq {
-			e.verdict = *run.Before
-		} else if w.resultBytes > maxResultBytes {
-			w.reply.Stop = Full
-			break
-		} else if w.reply.Stop = w.decideEdit(&e); w.reply.Stop != NotStopped {
-			break
+		if w.reply.Stop = w.findVerdict(&e); w.reply.Stop != NotStopped {
+			return
 		}
 		if e.isRepeat {
 			w.flush()
 		} else {
-			fresh = wire.AddVerdict(fresh, e.verdict)
+			w.fresh = wire.AddVerdict(w.fresh, e.verdict)
 			w.keepGuestReceipt(&e)
 		}
-		outcome.Verdicts, w.afterRejection = wire.AddVerdict(outcome.Verdicts, e.verdict), w.afterRejection || e.verdict.Code != ""
-		if mayForecast && w.applied > applied { // so the run has passed the checks that hold for all of it
-			mayForecast = false
-			w.marks.Forecast(w.stamp, rows, w.now, w.standing.rejected)
-			defer w.endForecast()
+		w.decided, w.afterRejection = wire.AddVerdict(w.decided, e.verdict), w.afterRejection || e.verdict.Code != ""
+		if w.mayForecast && w.applied > applied { // so the run has passed the checks that hold for all of it
+			w.mayForecast, w.isForecast = false, true
+			w.marks.Forecast(w.stamp, w.rows, w.now, w.standing.rejected)
 		}
 	}
-	reserved := w.toReserve(&rs, outcome.Verdicts)
-	if w.flush(); (len(fresh) > 0 || reserved != 0) && !w.isGuest() {
+}
+
+// findVerdict gives an edit the verdict that it has had before, or else decides it.
+func (w *work) findVerdict(e *edit) Stop {
+	run := w.run
+	e.isOvertaken = run.IsOvertaken(e.seq, w.receipts.next)
+	switch {
+	case seek(&w.known, e.seq) != nil:
+		e.verdict, e.isRepeat = w.known[0].Of(e.seq), true
+	case seek(&w.inherited, e.seq) != nil:
+		e.verdict, e.isRepeat = w.inherited[0].Of(e.seq), true
+	case len(run.Drafts) > 0 && run.Drafts[e.index].Decided != nil:
+		w.flush()
+		e.verdict = *run.Drafts[e.index].Decided
+	case run.Before != nil && run.Before.Seq == e.seq:
+		e.verdict = *run.Before
+	case w.resultBytes > maxResultBytes:
+		return Full
+	default:
+		return w.decideEdit(e)
+	}
+	return NotStopped
+}
+
+// endRun logs the edits of the run that have been decided, and keeps their receipts.
+func (w *work) endRun() wire.Outcome {
+	run, rs := w.run, &w.receipts
+	reserved := w.toReserve(rs, w.decided)
+	if w.flush(); (len(w.fresh) > 0 || reserved != 0) && !w.isGuest() {
 		began := rs.next
 		rs.by = sender{w.request.Author, run.Version, w.now}
-		if rs.add(w.tx, fresh); reserved != 0 {
+		if rs.add(w.tx, w.fresh); reserved != 0 {
 			rs.put(w.tx, isGap, &wire.Verdict{Seq: reserved, Count: 1})
 			rs.next = reserved + 1
 		}
-		if w.keepDigests(&rs, began); began == 1 && len(run.Drafts) == 0 && !run.Forbidden {
+		if w.keepDigests(rs, began); began == 1 && len(run.Drafts) == 0 && !run.Forbidden {
 			w.noteDeviceUser()
 		}
 		rs.save(w.tx, w.now)
-		outcome.Next, w.written = rs.next, w.written+quota.RunBytes
+		w.written += quota.RunBytes
 	}
-	return outcome
+	w.endForecast()
+	return wire.Outcome{Next: rs.next, Verdicts: w.decided}
 }
 
 // minForecastEdits is the shortest run for which it pays to start goroutines.
@@ -188,7 +249,12 @@ func (w *work) isWorthAForecast() bool {
 	return len(w.run.Drafts) == 0 && !w.isGuest() && !w.noShortcuts && (w.alwaysForecasts || w.run.Count() >= minForecastEdits && w.tx.IsAwaited())
 }
 
-func (w *work) endForecast() { w.reply.Work += w.marks.EndForecast() }
+// endForecast may be called at any time.
+func (w *work) endForecast() {
+	if w.isForecast {
+		w.reply.Work, w.isForecast = w.reply.Work+w.marks.EndForecast(), false
+	}
+}
 
 // A stretch is the consecutive edits of a run that have been decided, and have yet to be appended to the log as one change.
 type stretch struct {
