@@ -13,13 +13,14 @@ import (
 const maxForgotten = 1000
 
 func (c *Client) past() pending.Past {
-	past := pending.Past{Forgotten: map[uint64]bool{}}
+	past := pending.Past{Forgotten: map[uint64]bool{}, LacksWriters: !c.identity.KnowsWriters}
 	for _, writer := range c.identity.Forgotten {
 		past.Forgotten[writer] = true
 	}
 	for _, e := range c.editsWhere(func(e *Edit) bool { return c.own(e) && e.mayBeOfForm() }) {
 		if e.edit.LacksNotes {
 			past.Forgotten[e.edit.Writer] = true
+			past.Unnoted = append(past.Unnoted, &e.edit)
 		} else {
 			past.Edits = append(past.Edits, &e.edit)
 		}
@@ -34,6 +35,7 @@ func (c *Client) noteForgotten(e *Edit) {
 	all := c.identity.Forgotten
 	if e.isApplied() && e.mayBeOfForm() && !slices.Contains(all, e.edit.Writer) {
 		c.identity.Forgotten = append(all[max(0, len(all)+1-maxForgotten):], e.edit.Writer)
+		c.identity.KnowsWriters = c.identity.KnowsWriters && len(all) < maxForgotten
 		c.saveIdentity()
 	}
 }

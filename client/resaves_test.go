@@ -115,10 +115,12 @@ func TestARestoredFormSavesAnEntryThatItHasAddedBefore(t *testing.T) {
 }
 
 // rewrite changes the JSON of each edit in Ana's storage.
-func (c *crew) rewrite(change func(edit fields)) {
+func (c *crew) rewrite(change func(edit fields)) { c.rewriteAll("edit/", change) }
+
+func (c *crew) rewriteAll(prefix string, change func(entry fields)) {
 	table := crc32.MakeTable(crc32.Castagnoli)
 	for key, data := range must.Get(c.storage.Load()) {
-		if strings.HasPrefix(key, "edit/") {
+		if strings.HasPrefix(key, prefix) {
 			var edit fields
 			must.Do(c.T, json.Unmarshal(data[:len(data)-crc32.Size], &edit)) // a writer fits in a float64
 			change(edit)
@@ -187,6 +189,13 @@ func TestARestoredFormIsJudgedWithoutItsNote(t *testing.T) {
 				c.Errorf("the steps are %v, and %d edits are listed", steps, len(c.ana.Rejected()))
 			}
 		})
+		run(name+": a colleague's equal item is not taken for a later form's", func(c *crew) {
+			shown, values := later(c, fields{"due": checks("Red")}), fields{"due": checks("Red", "Blue")}
+			c.boWrites(jobs, "j", values)
+			if _, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: values, Base: shown}); err == nil {
+				c.Errorf("the job is %v", c.job())
+			}
+		})
 		run(name+": a later form's withdrawal counts beside a colleague's equal one", func(c *crew) {
 			shown := later(c, fields{"stock": 9})
 			c.boWrites(jobs, "j", fields{"stock": 8})
@@ -201,6 +210,30 @@ func TestARestoredFormIsJudgedWithoutItsNote(t *testing.T) {
 			c.boWrites(jobs, "j", fields{"due": checks("Red", "Blue")})
 			c.save(shown, fields{"due": shown["due"], "tags": []any{"a"}})
 			c.ends(fields{"due": checks("Red", "Blue")})
+		})
+	}
+}
+
+func TestASaveThatRelease03HasTrimmedIsNotRepeated(t *testing.T) {
+	run := resavers(t)
+	for _, field := range []string{"due", "steps"} {
+		run(field, func(c *crew) {
+			shown, values := copyOf(c.job()), fields{field: checks("Red")}
+			c.save(shown, values)
+			c.sync(c.ana)
+			must.Do(c.T, c.ana.Leave(c.space))
+			c.rewriteAll("identity/copy", func(identity fields) {
+				delete(identity, "forgotten")
+				delete(identity, "knowsWriters")
+				must.Do(c.T, c.storage.Commit(map[string][]byte{"identity": must.Get(json.Marshal(identity))}))
+			})
+			c.relaunch(1)
+			c.sync(c.ana)
+			c.save(shown, values)
+			c.sync(c.ana)
+			if items := c.job()[field].([]any); len(items) != 1 {
+				c.Errorf("the items are %v", items)
+			}
 		})
 	}
 }

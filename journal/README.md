@@ -153,6 +153,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A different cluster](cluster-id.md) | How does a device tell the wrong cluster from its own after a restore? |
 | [Tabs](tabs.md) | How do tabs on different versions share one queue? |
 | [A second save from one `shown` is judged before it is written](second-saves.md) | What does a form that saves again, or is restored, write? |
+| [Two forms that show equal values](equal-forms.md) | What if a second form makes the same change, or a save has left no trace? |
 | [What shows while feeds lag](lagging-feeds.md) | What does a device show of a moving record while one of its feeds is behind? |
 | [Text that is typed and not yet saved](typed-text.md) | Where do the example apps keep drafts, and who may save them? |
 

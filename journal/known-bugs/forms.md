@@ -54,7 +54,7 @@ With lost notes, an item that a colleague has added to an array is likewise take
 
 A restored form whose sum or merging text a colleague has changed since its save makes its change again, and has its value listed. The record may have been back at the form's first values meanwhile, so a new form makes the same call. That case of S3 is told and kept.
 
-**Still open.** A restored form repeats a save of which no trace is left, such as [a held one whose note an erasure has blanked](../../lab/bugs/known-repeated-saves.test.js). The record then shows the form's first values, so a new form makes the same call.
+**Open at first, and [since refused](../equal-forms.md#saves-that-left-no-trace).** A restored form repeats a save of which no trace is left, such as [a held one whose note an erasure has blanked](../../lab/bugs/held-saves.test.js). The record then shows the form's first values, so a new form makes the same call.
 To refuse both would keep a user from that field for as long as the hold lasts.
 
 We read the changed tests: moves.test.ts, resaves_test.go, hidden_values_test.go, copies-of-unknown-age, forms-that-save-again and open-forms. Each demands what the new rule gives.
@@ -64,3 +64,4 @@ One had become too loose: a sequence of saves in forms-that-save-again ended at 
 
 We played two separate reads of a sum of 10, each of which then took 1 with `update`. Release 0.3 gives 8 and a conflict, and this release gives 9 and says nothing. Reading again before the second change gives 8 in both.
 That is the first row of the rule, and the price of making a repeated save write nothing. But it is a silent difference, so the known issues list it. One way out, not built, is to list the second save of a sum for a retry whenever it writes nothing, at the cost of a listed edit for each idle autosave.
+[A later entry](../equal-forms.md) tells how that was built.

@@ -7,6 +7,10 @@
 //   meant    the form's own words on show are then those of its last save that did not fail, unless there is a conflict
 //   quiet    a form that goes on from its saved values is never refused, and has nothing listed, while the device has its notes
 //
+// Several forms are then opened on equal values, and each takes from one sum:
+//
+//   counted  every withdrawal counts once, if the app reads again after a refusal and retries only what is listed as maybe repeated
+//
 // SEED and STORIES set the first seed and how many are played.
 import assert from "node:assert/strict";
 import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
@@ -26,8 +30,9 @@ const FIELDS = {
   texts: "{type: list, of: string}",
   set: "{type: array, of: string, merge: set}",
   merged: "{type: array, of: string, merge: list}",
+  stock: "{type: int, merge: sum}",
 };
-const LISTS = Object.keys(FIELDS).slice(1);
+const LISTS = Object.keys(FIELDS).slice(1, -1);
 const hasObjects = (field) => FIELDS[field].includes(ITEM);
 const wordsIn = (value, by) => show(value).match(new RegExp(`"${by}\\d+"`, "g")) ?? [];
 
@@ -125,6 +130,41 @@ class Story {
       this.log.push("relaunch");
     }
     await this.judge(meant);
+    await this.withdrawInEqualForms();
+  }
+
+  async withdrawInEqualForms() {
+    const { world, ana, bo, id } = this;
+    let stock = 100;
+    await bo.change(id, (job) => (job.stock = stock));
+    await settle(bo, ana);
+    const forms = [];
+    for (let count = 2 + this.below(2); count > 0; count--) {
+      const read = await ana.read(id);
+      forms.push(this.style === "object" ? read : copyOf(read));
+    }
+    for (const shown of forms) {
+      const taken = this.pick([1, 1, 1, 2]);
+      const note = this.below(2) ? { note: this.word("form") } : {};
+      const refusal = await ana.save(shown, { stock: shown.stock - taken, ...note });
+      if (refusal) await ana.change(id, (job) => (job.stock -= taken));
+      stock -= taken;
+      const listed = await ana.rejected();
+      for (const edit of listed)
+        await (edit.code === "maybe_repeated" ? edit.retry() : edit.dismiss());
+      const next = this.pick(["nothing", "sync", "relaunch", "colleague", "erasure"]);
+      this.log.push(
+        `take ${taken} ${refusal ?? ""} listed ${listed.map(({ code }) => code)}, then ${next}`,
+      );
+      if (next === "colleague") await bo.change(id, (job) => (job.stock -= 1));
+      if (next === "colleague") stock--;
+      if (next === "sync" || next === "colleague") await settle(bo, ana);
+      if (next === "relaunch") await ana.relaunch();
+      if (next === "erasure" && this.below(4) === 0) await this.eraseAnotherJob();
+    }
+    await settle(ana, bo);
+    if ((await world.get(1, "jobs", id)).stock !== stock) this.broken.add("counted");
+    for (const user of [ana, bo]) for (const each of await user.conflicts()) await each.dismiss();
   }
 
   async judge(meant) {

@@ -59,7 +59,8 @@ for (const client of Object.keys(CLIENTS)) {
         await c.save(values);
         if (!isPending) await c.ana.sync();
         await c.ana.relaunch();
-        assert.equal(await c.save(values), undefined);
+        assert.equal(await c.save(values), "invalid"); // it may be a second form's sum
+        assert.equal(await c.save({ ...values, hours: undefined }), undefined);
         const [{ list, array, names, hours }, told] = await c.outcome();
         assert.deepEqual(
           [list.length, array.length, names.length, hours, told],

@@ -94,6 +94,43 @@ func (t *Translator) MayHoldWorkOf(writers map[uint64]bool, f *Saved, added []st
 	return last != nil && writers[last.Op.Writer]
 }
 
+// MayHoldAdditionOfOthers reports whether another author than a device may have added one of the items that an array has gained,
+// or one of a list's added entries.
+func (t *Translator) MayHoldAdditionOfOthers(author string, f *Saved, added []string, src Source) bool {
+	if f.list == nil {
+		last := t.LastWrite(f, src)
+		return f.Rule != schema.MergeSet && last != nil && last.Author != author
+	}
+	return slices.ContainsFunc(added, func(id string) bool {
+		r := src.Record(f.list.Slot, id)
+		return r != nil && slices.ContainsFunc(r.Cells, func(c Cell) bool { return c.Slot == f.list.Link.Slot && c.Author != author })
+	})
+}
+
+// MayChange reports whether an op, which need not be on show, may change a field. One of another version may write other slots and
+// tables, so only its ids are compared with those of a list.
+func (t *Translator) MayChange(op *Op, f *Saved, src Source) bool {
+	if f.list == nil {
+		return op.ID == f.record.ID && slices.ContainsFunc(op.Writes, func(w Write) bool { return t.cellSets(&Cell{Set: w.Set}, f.slot) })
+	}
+	var isAt func(list *shape, id string) bool
+	isAt = func(list *shape, id string) bool {
+		name, _ := value.Encode(id)
+		if op.ID == id || slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Value == name }) {
+			return true
+		} else if list == nil {
+			return false
+		}
+		for child := range src.Children(list.Slot, list.Link.Slot, id) {
+			if isAt(nil, child) || slices.ContainsFunc(list.lists, func(inner *shape) bool { return isAt(inner, child) }) {
+				return true
+			}
+		}
+		return false
+	}
+	return isAt(f.list, f.record.ID)
+}
+
 // LastWrite returns the stamp of the last write to a field, or nil.
 func (t *Translator) LastWrite(f *Saved, src Source) *Stamp {
 	for _, c := range slices.Backward(src.Record(f.record.Table, f.record.ID).Cells) {

@@ -39,6 +39,10 @@ type Past struct {
 	Edits []*Edit
 	// Forgotten are the writers of those that may have been forms' saves, and whose notes are missing.
 	Forgotten map[uint64]bool
+	// Unnoted are those of their edits that it still keeps.
+	Unnoted []*Edit
+	// LacksWriters says that there may be more such writers, which it no longer knows.
+	LacksWriters bool
 }
 
 func digestOf(v any) uint32 {
@@ -147,13 +151,18 @@ func (p Past) forgottenAt(id, path string) map[uint64]bool {
 	writers := map[uint64]bool{}
 	maps.Copy(writers, p.Forgotten)
 	for _, e := range p.Edits {
-		for _, note := range e.Notes {
-			if _, isNamed := note.Fields[path]; isNamed && note.IsBlank && note.ID == id && e.stands() {
-				writers[e.Writer] = true
-			}
+		if e.stands() && e.hasBlankNoteOf(id, path) {
+			writers[e.Writer] = true
 		}
 	}
 	return writers
+}
+
+func (e *Edit) hasBlankNoteOf(id, path string) bool {
+	return slices.ContainsFunc(e.Notes, func(note Note) bool {
+		_, isNamed := note.Fields[path]
+		return isNamed && note.IsBlank && note.ID == id
+	})
 }
 
 // HasDigests reports whether an edit has a note that is not blank.

@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -22,11 +23,17 @@ import (
 //	has other changes, and none of that    its own changes         all else in which the record differs from it
 //	has other changes, and part of that    nothing: the call fails
 //
+// A change to a sum that is left out as a repeat is withheld too, unless a save from the very same map has made it.
 // Lowering never hears of an earlier save. It is given the Base that this file chooses.
 
 const savedBefore = "a save from this Base has changed the record, so pass the values that were saved in its place"
 
-var errSavedBefore = &lens.Error{Code: lens.Invalid, Reason: savedBefore}
+const maybeRepeated = "a save from an equal Base has made the same change to a sum, so retry this only if it came from another form"
+
+var (
+	errSavedBefore = &lens.Error{Code: lens.Invalid, Reason: savedBefore}
+	errHeldBefore  = &lens.Error{Code: lens.Invalid, Reason: "an earlier change to this field is held, and this may repeat it, so read the record again"}
+)
 
 // recentSaves is how many of its forms' saves a space remembers in full.
 const recentSaves = 256
@@ -65,6 +72,8 @@ type doubt struct {
 	lens.Saved
 	// takesBack says that the save has no change but part of the earlier one.
 	takesBack bool
+	// repeated is set if the save is taken to repeat some changes to sums. It is the value of the Base with only those.
+	repeated any
 }
 
 // judge returns an op as a form. Any op but an update with a Base has no fields.
@@ -78,7 +87,10 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		return f, nil
 	}
 	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, s)
-	f.findEarlier(present)
+	own, hasSaved := f.lastValues()
+	if err := f.findEarlier(present, own, hasSaved); err != nil {
+		return nil, err
+	}
 	for _, field := range f.fields {
 		before, ok := f.earlier[field.Path]
 		if !ok || field.Base == "" || field.Value == "" {
@@ -86,22 +98,55 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		}
 		was, is, how := field.Base.Decode(), field.Value.Decode(), leeway{before.isOwn && !field.Merges, before.isOwn || before.isAsLeft}
 		now := lens.ValueAt(present, field.Path)
+		keepsAll := isCopyOf(is, now) || how.goesOn(was, before.saved, is) || field.Rule == schema.MergeText && typesOn(was, before.saved, is)
 		switch {
 		case f.isEqualByChance(&field, now):
-			f.doubts = append(f.doubts, doubt{field, false})
+			f.doubts = append(f.doubts, doubt{Saved: field})
+		case keepsAll && f.mayTakeColleaguesItem(&field):
+			return nil, errSavedBefore
 		case isCopyOf(is, now):
-			f.judged.Base = lens.WithValue(f.judged.Base, field.Path, is)
-		case how.goesOn(was, before.saved, is), field.Rule == schema.MergeText && typesOn(was, before.saved, is):
-			f.judged.Base = lens.WithValue(f.judged.Base, field.Path, before.saved)
+			f.rebase(field, is, own)
+		case keepsAll:
+			f.rebase(field, before.saved, own)
 		case leeway{}.goesOn(was, is, before.saved):
-			f.judged.Base, f.doubts = lens.WithValue(f.judged.Base, field.Path, is), append(f.doubts, doubt{field, true})
+			f.rebase(field, is, own)
+			f.doubts = append(f.doubts, doubt{Saved: field, takesBack: true})
 		case addsAgain(was, before.saved, is):
 			return nil, errSavedBefore
 		default:
-			f.doubts = append(f.doubts, doubt{field, false})
+			f.doubts = append(f.doubts, doubt{Saved: field})
 		}
 	}
 	return f, nil
+}
+
+// rebase has a field compared with another base. own has what the very same form has saved.
+func (f *form) rebase(field lens.Saved, base any, own map[string]value.Raw) {
+	f.judged.Base = lens.WithValue(f.judged.Base, field.Path, base)
+	if !field.Merges {
+		return
+	}
+	saved := cmp.Or(own[field.Path], field.Base).Decode()
+	if repeated, ok := f.device.t.WithRepeatedSums(f.version, &field, saved, encoded(base).Decode()); ok {
+		f.doubts = append(f.doubts, doubt{Saved: field, repeated: repeated})
+	}
+}
+
+// mayTakeColleaguesItem reports whether a new item of the form equals one that the record has gained, and that may not be its own.
+func (f *form) mayTakeColleaguesItem(field *lens.Saved) bool {
+	before, was := f.earlier[field.Path], field.Base.Decode()
+	return !before.isOwn && !before.isAsLeft && addsAgain(was, before.saved, field.Value.Decode()) &&
+		f.device.t.MayHoldAdditionOfOthers(f.device.Author, field, addedIDs(was, before.saved), f.Space)
+}
+
+// wouldCountTwice reports whether the change to a field would, if an earlier save had left some value there.
+func (f *form) wouldCountTwice(field *lens.Saved, left any) bool {
+	if field.Value == field.Base || field.Base == "" || field.Value == "" || field.Rule == schema.MergeSet {
+		return false
+	}
+	was, is := field.Base.Decode(), field.Value.Decode()
+	_, changesSum := f.device.t.WithRepeatedSums(f.version, field, was, is)
+	return changesSum || field.Rule == schema.MergeText || addsAgain(was, left, is)
 }
 
 // isEqualByChance reports whether a sum already has a form's new figure, but not because the form has saved that.
@@ -127,9 +172,8 @@ func (f *form) lastShown() lens.Opening {
 	return lens.Opening{}
 }
 
-func (f *form) findEarlier(present map[string]any) {
+func (f *form) findEarlier(present map[string]any, last map[string]value.Raw, hasSaved bool) error {
 	// A remembered save counts even if it no longer shows, since it may be held, or a colleague may have undone it.
-	last, hasSaved := f.lastValues()
 	var stale []lens.Saved
 	for _, field := range f.fields {
 		now := lens.ValueAt(present, field.Path)
@@ -142,15 +186,19 @@ func (f *form) findEarlier(present map[string]any) {
 	}
 	isFirstSave := !hasSaved && f.hasHandedOut(&f.op)
 	if isFirstSave || f.device.Past == nil || len(stale) == 0 && f.isFromSavedValues() {
-		return
+		return nil
 	}
 	past := f.device.Past()
-	f.findHeld(past, present)
+	if err := f.findHeld(past, present); err != nil {
+		return err
+	}
 	notes, isNoted := past.since(f.lastShown()).notesFrom(f.from)
 	isKnown := isNoted || f.isLatestShown()
 	mayBeForgotten := func(field *lens.Saved) bool {
 		if isKnown {
 			return false
+		} else if past.LacksWriters && f.wouldCountTwice(field, lens.ValueAt(present, field.Path)) {
+			return true
 		}
 		added := addedIDs(field.Base.Decode(), lens.ValueAt(present, field.Path))
 		return f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), field, added, f.Space)
@@ -167,19 +215,37 @@ func (f *form) findEarlier(present map[string]any) {
 			f.earlier[field.Path] = earlier{saved: now, isAsLeft: hasNote && note.Left == digestOf(now)}
 		}
 	}
+	return nil
 }
 
 // findHeld counts a held save only where this one goes on from it, since the form may have been opened after it had left the screen.
-func (f *form) findHeld(past Past, present map[string]any) {
+// If the note is missing, a change that might repeat the held one is refused.
+func (f *form) findHeld(past Past, present map[string]any) error {
 	held := past.heldNotesFrom(f.from)
 	for _, field := range f.fields {
 		note, isHeld := held[field.Path]
-		if _, isFound := f.earlier[field.Path]; isFound || !isHeld {
+		if _, isFound := f.earlier[field.Path]; isFound {
 			continue
-		} else if saved, ok := note.given(field.Base.Decode(), field.Value.Decode(), field.Value.Decode()); ok {
-			f.setOwn(field, saved, lens.ValueAt(present, field.Path))
+		}
+		if isHeld {
+			if saved, ok := note.given(field.Base.Decode(), field.Value.Decode(), field.Value.Decode()); ok {
+				f.setOwn(field, saved, lens.ValueAt(present, field.Path))
+				continue
+			}
+		}
+		if f.mayBeHeld(past, &field) && f.wouldCountTwice(&field, field.Value.Decode()) {
+			return errHeldBefore
 		}
 	}
+	return nil
+}
+
+// mayBeHeld reports whether a held save whose note is missing may have changed a field.
+func (f *form) mayBeHeld(past Past, field *lens.Saved) bool {
+	isBlank := func(e *Edit) bool { return e.isHeld() && e.hasBlankNoteOf(f.op.ID, field.Path) }
+	mayChange := func(op lens.Op) bool { return f.device.t.MayChange(&op, field, f.Space) }
+	return slices.ContainsFunc(past.Edits, isBlank) ||
+		slices.ContainsFunc(past.Unnoted, func(e *Edit) bool { return e.isHeld() && slices.ContainsFunc(e.Ops, mayChange) })
 }
 
 // isFromSavedValues reports whether the Base is what a save of this launch has left, and is used for the first time.
@@ -223,7 +289,7 @@ func (f *form) overlaps(other *form) bool {
 
 // addsAnew reports whether the save is written whole, beside an earlier one.
 func (f *form) addsAnew() bool {
-	return slices.ContainsFunc(f.doubts, func(d doubt) bool { return !d.takesBack })
+	return slices.ContainsFunc(f.doubts, func(d doubt) bool { return !d.takesBack && d.repeated == nil })
 }
 
 // withhold gives an edit, which has its ops, those that its forms may have meant as well.
@@ -256,7 +322,11 @@ func (s *Space) withhold(e *Edit, forms []*form) error {
 func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
 	n := lens.NamedOp{Op: f.op.Op, Collection: f.op.Collection, ID: f.op.ID, Set: map[string]any{d.Path: d.Value.Decode()}}
 	var view *View
-	if d.takesBack {
+	verdict := wire.Verdict{Code: lens.Invalid, Reason: savedBefore}
+	if d.repeated != nil {
+		n.Set[d.Path], n.Base = d.repeated, f.op.Base
+		verdict = wire.Verdict{Code: lens.MaybeRepeated, Reason: maybeRepeated}
+	} else if d.takesBack {
 		n.Base = map[string]any{d.Path: f.earlier[d.Path].saved}
 	} else {
 		n.Base, _, view = f.Get(f.version, n.Collection, n.ID)
@@ -276,7 +346,7 @@ func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
 		// It has seen what the edit itself has, which includes all of its writer's earlier ones.
 		op.Seen.Mine = withMine(op.Seen.Mine, lens.Numbered{Writer: e.Writer, Seq: e.Seq})
 	}
-	trial.Verdict = &wire.Verdict{Code: lens.Invalid, Reason: savedBefore}
+	trial.Verdict = &verdict
 	return trial, nil
 }
 

@@ -6,7 +6,8 @@ import { describe, expect, onTestFinished, test } from "vitest";
 import { places } from "../src/api/collection.js";
 import { erase, erasuresIn } from "../src/store/erase.js";
 import { blankNote, changeHistory, dropHistory, keptNotes } from "../src/store/history.js";
-import { REJECTED } from "../src/store/layout.js";
+import { numbered, REJECTED, WRITERS } from "../src/store/layout.js";
+import { MAX_WRITERS } from "../src/store/queue.js";
 import type { Transaction } from "../src/store/rows.js";
 import { memory } from "../src/storage/memory.js";
 import { startCluster } from "./support/cluster.js";
@@ -81,6 +82,24 @@ describe.each(Object.entries(LOSSES))("if %s", (_, lose) => {
     expect([ana.jobs.get("j").list.length, ana.db.rejected]).toEqual([3, []]);
   });
 
+  test.each(["list", "array"])(
+    "a colleague's equal item in the %s is not taken for a later form's",
+    async (field) => {
+      const { ana, boWrites, later } = await restored({ [field]: [{ name: "Valve" }] }, lose);
+      await boWrites((job) => job[field].push({ name: "Pump" }));
+      const before = structuredClone(ana.jobs.get("j"));
+      // Either the device knows whose it is, and adds the form's too, or it refuses.
+      const values = { [field]: [...later[field], { name: "Pump" }] };
+      const refusal = await ana.jobs.update(later, values).then(
+        () => undefined,
+        (error) => error.code,
+      );
+      expect(ana.jobs.get("j")[field].length).toBe(
+        before[field].length + (refusal === "invalid" ? 0 : 1),
+      );
+    },
+  );
+
   test("a later form's withdrawal counts beside a colleague's equal one", async () => {
     const { ana, boWrites, later } = await restored({ stock: 9 }, lose);
     await boWrites((job) => (job.stock = 8));
@@ -96,6 +115,42 @@ describe.each(Object.entries(LOSSES))("if %s", (_, lose) => {
     expect([ana.jobs.get("j").array.length, ana.db.rejected]).toEqual([2, []]);
   });
 });
+
+test.each(["list", "array"])(
+  "a save to the %s is not repeated once its writer is forgotten",
+  async (field) => {
+    const values = { [field]: [{ name: "Valve" }] };
+    const { ana, shown } = await restored(values, (tx) => {
+      dropHistory(tx);
+      for (const [writer] of [...tx.all(WRITERS)]) tx.delete(WRITERS, writer);
+      for (let edits = 1; edits <= MAX_WRITERS; edits++)
+        tx.put(WRITERS, String(edits), { user: "", edits });
+    });
+    await ana.jobs.update(shown, values);
+    expect(ana.jobs.get("j")[field]).toHaveLength(1);
+  },
+);
+
+test.each([{ list: [{ name: "Valve" }] }, { array: [{ name: "Valve" }] }, { stock: 9 }])(
+  "a held save of release 0.3 is not repeated: %j",
+  async (values) => {
+    const { ana } = await restored(values, (tx) => {
+      changeHistory(tx, (edit) => {
+        const ops = edit.ops.map((op) => ({ ...op, note: undefined }));
+        tx.put(REJECTED, numbered(1), { ...edit, ops, code: "rule_undecided", reason: "" });
+        return edit;
+      });
+      dropHistory(tx);
+    });
+    const shown = structuredClone(ana.jobs.get("j"));
+    const [[name, value]] = Object.entries(values);
+    const again = { [name]: name === "stock" ? 8 : [...shown[name], ...value] };
+    await expect(ana.jobs.update(shown, again)).rejects.toThrow(/is held/);
+    await ana.jobs.update(shown, { notes: "Gate" });
+    await ana.jobs.update(ana.jobs.get("j"), again);
+    expect(ana.db.pending).toHaveLength(2);
+  },
+);
 
 test("an erased field is asked about for a rejected edit that has only a digest of it", () => {
   const note = { id: "j", from: "digest", saved: "digest", fields: [] };

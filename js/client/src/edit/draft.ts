@@ -1,7 +1,7 @@
 // A draft is a copy of a record that remembers where the app has assigned to it. Comparing values
 // is not enough: assigning the value already shown is sometimes a write (see ops.ts).
 
-import { define, isPlain, type Plain } from "../base/data.js";
+import { define, isPlain, put, type Plain } from "../base/data.js";
 
 /** Deeper than any valid value, so a cycle ends here and is then refused as too deep. */
 const MAX_COPY_DEPTH = 40;
@@ -127,4 +127,12 @@ export const kept = (value: unknown) => (Object.isFrozen(value) ? value : detach
 export function keptForm(values: object): Plain {
   const given = Object.entries(values).filter(([, value]) => value !== undefined);
   return Object.fromEntries(given.map(([name, value]) => [name, kept(value)]));
+}
+
+/** Returns a copy of a record with another value at a path. */
+export function withValue(record: Plain, keys: readonly string[], value: unknown): Plain {
+  const copy = { ...record };
+  if (keys.length > 1) copy[keys[0]] = detach(copy[keys[0]]);
+  put(copy, keys, value);
+  return copy;
 }

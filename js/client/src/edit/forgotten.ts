@@ -3,25 +3,34 @@
 // have changed it.
 
 import { valueAt, type Plain } from "../base/data.js";
-import type { Cell, Key, Shape } from "../lens/index.js";
+import { lastCell, type Cell, type Key, type Numbered, type Shape } from "../lens/index.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import type { NotedEdit } from "../store/history.js";
-import { WRITERS } from "../store/layout.js";
-import { isOwn } from "../store/queue.js";
+import { device, REJECTED, WRITERS, type OwnOp } from "../store/layout.js";
+import { isHold, isOwn, MAX_WRITERS } from "../store/queue.js";
 import type { SpaceView } from "../view/space-view.js";
 import { hasPassed } from "../wire/writers.js";
 import { mayBeCopyOf } from "./copies.js";
+import { notedEdits } from "./notes.js";
 import { addedIds } from "./overlap.js";
 import { isAt, lastWrite, storedAs } from "./stored-field.js";
 import { descendants } from "./unseen.js";
 
-/** Returns a test of whether a save whose note is missing may have changed a path since a form showed some values. */
+type Path = readonly string[];
+
+const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
+
+/**
+ * Returns a test of whether a save whose note is missing may have changed a path since a form showed some values. A device that has
+ * forgotten writers too cannot rule that out, so it then asks whether a repeat would do harm.
+ */
 export function forgottenSaves(
   view: SpaceView,
   shape: Shape,
   shown: Plain,
   present: Plain,
   noted: NotedEdit[],
-): (path: readonly string[]) => boolean {
+): (path: Path, isHarmful: () => boolean) => boolean {
   const { reader, version } = view.lenses;
   const id = shown.id as string;
   const { stored, root, isItem } = storedAs(view, shape, id);
@@ -29,9 +38,9 @@ export function forgottenSaves(
     return () => false;
   const unnoted = unnotedWriters(view, noted);
   const blanked = noted.filter(({ note, stands }) => stands && note.id === id && !note.from);
-  const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
 
-  return (keys) => {
+  return (keys, isHarmful) => {
+    if (view.rows.all(WRITERS).size >= MAX_WRITERS && isHarmful()) return true;
     const path = keys.join(".");
     const others = blanked.filter(({ note }) => note.fields!.some(([each]) => each === path));
     const writers = new Set([...unnoted, ...others.map(({ writer }) => writer)]);
@@ -55,8 +64,61 @@ export function forgottenSaves(
   };
 }
 
+/** Returns a test of whether a held save whose note is missing may have changed a path. It does not show, so no record tells of it. */
+export function mayBeHeld(view: SpaceView, shape: Shape, shown: Plain): (path: Path) => boolean {
+  const rejected = [...view.rows.all(REJECTED).values()];
+  const held = rejected.filter((edit) => isHold(edit) && isOwn(edit, view.replica.user));
+  if (held.length === 0) return () => false;
+  const unnoted = unnotedWriters(view, [
+    ...notedEdits(view),
+    ...rejected.filter(({ ops }) => ops[0].note),
+  ]);
+  const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
+  const blanked = held.flatMap(({ ops }) =>
+    ops.flatMap(({ note }) => (note?.id === shown.id && !note!.from ? note!.fields! : [])),
+  );
+  const ops = held.flatMap(({ writer, ops }) =>
+    unnoted.has(writer) && !ops.some(({ note }) => note) ? ops : [],
+  );
+  return (keys) => {
+    const field = isItem ? stored.fields[0] : stored.fields.find(isAt(keys));
+    const lists = stored.lists.filter(isAt(keys)).flatMap(listsIn);
+    const ids = new Set(descendants(view, root, lists).map(({ id }) => id));
+    // An op of another version may write other slots and tables, so only its ids are compared with the form's.
+    const touches = ({ id, writes }: OwnOp) =>
+      field
+        ? id === root.id && writes.some(({ slot }) => view.lenses.reader.marks(slot, field.slot))
+        : ids.has(id) || writes.some(({ value }) => ids.has(value as string));
+    return blanked.some(([path]) => path === keys.join(".")) || ops.some(touches);
+  };
+}
+
+/** Reports whether a colleague may have added one of the items that an array or a list has gained since a form showed it. */
+export function mayBeColleagues(
+  view: SpaceView,
+  shape: Shape,
+  shown: Plain,
+  present: Plain,
+  keys: Path,
+): boolean {
+  const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
+  const isTheirs = (cell?: Cell) =>
+    !!cell &&
+    cell.stamp.position < FIRST_PENDING_POSITION &&
+    cell.stamp.author !== device(view.rows).author;
+  const field = isItem ? stored.fields[0] : stored.fields.find(isAt(keys));
+  const { reader, version } = view.lenses;
+  if (field)
+    return reader.rules.of(field.slot, version) !== "set" && isTheirs(lastWrite(view, root, field));
+  const list = stored.lists.find(isAt(keys));
+  const added = addedIds(valueAt(shown, keys), valueAt(present, keys)) ?? [];
+  return (
+    !!list && added.some((id) => isTheirs(lastCell(view.record(list.slot, id), list.link!.slot)))
+  );
+}
+
 /** Notes are lost oldest first, and each writer's first edit has one. */
-function unnotedWriters({ rows, replica }: SpaceView, noted: NotedEdit[]): Set<number> {
+function unnotedWriters({ rows, replica }: SpaceView, noted: Numbered[]): Set<number> {
   const own = [...rows.all(WRITERS)].filter(([, row]) => isOwn(row, replica.user));
   const forgotten = new Set(own.map(([writer]) => Number(writer)));
   for (const { writer, seq } of noted) if (seq === 1) forgotten.delete(writer);

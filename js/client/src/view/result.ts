@@ -40,6 +40,7 @@ export class Result {
     private readonly query: Query<any>,
   ) {
     this.plan = new Plan(this.shape, query);
+    view.recall.queried.add(name);
   }
 
   /** An observer of the collection. */
