@@ -57,6 +57,7 @@ To write out constant strings gained nothing. Terser on each module would gain a
 The cost is that a stack trace shows an internal method by its short name. Its file and line are still right. The SDK's own tests run on the source, and the checkers run on the built files.
 
 Closing [the known bugs of release 0.3](known-bugs/README.md) took the core to 122,246 bytes, although the matching of removed items left it. Notes of earlier saves, edits that linger and the rule for retries came in. We raised the guard from 122,000 to 124,000, and saved nothing to make up for it.
+[Telling two equal forms apart](equal-forms.md) took it about 250 bytes past that, and the guard is now 125,000.
 
 ## What would reach 90
 

@@ -122,7 +122,7 @@ test.each(["list", "array"])(
     const values = { [field]: [{ name: "Valve" }] };
     const { ana, shown } = await restored(values, (tx) => {
       dropHistory(tx);
-      for (const [writer] of [...tx.all(WRITERS)]) tx.delete(WRITERS, writer);
+      for (const [writer] of new Map(tx.all(WRITERS))) tx.delete(WRITERS, writer);
       for (let edits = 1; edits <= MAX_WRITERS; edits++)
         tx.put(WRITERS, String(edits), { user: "", edits });
     });

@@ -4,21 +4,18 @@
 
 import { valueAt, type Plain } from "../base/data.js";
 import { lastCell, type Cell, type Key, type Numbered, type Shape } from "../lens/index.js";
-import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import type { NotedEdit } from "../store/history.js";
-import { device, REJECTED, WRITERS, type OwnOp } from "../store/layout.js";
+import { REJECTED, WRITERS, type OwnOp } from "../store/layout.js";
 import { isHold, isOwn, MAX_WRITERS } from "../store/queue.js";
 import type { SpaceView } from "../view/space-view.js";
 import { hasPassed } from "../wire/writers.js";
 import { mayBeCopyOf } from "./copies.js";
 import { notedEdits } from "./notes.js";
 import { addedIds } from "./overlap.js";
-import { isAt, lastWrite, storedAs } from "./stored-field.js";
+import { isAt, isColleagues, lastWrite, listsIn, storedAs } from "./stored-field.js";
 import { descendants } from "./unseen.js";
 
 type Path = readonly string[];
-
-const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
 
 /**
  * Returns a test of whether a save whose note is missing may have changed a path since a form showed some values. A device that has
@@ -102,18 +99,18 @@ export function mayBeColleagues(
   keys: Path,
 ): boolean {
   const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
-  const isTheirs = (cell?: Cell) =>
-    !!cell &&
-    cell.stamp.position < FIRST_PENDING_POSITION &&
-    cell.stamp.author !== device(view.rows).author;
   const field = isItem ? stored.fields[0] : stored.fields.find(isAt(keys));
   const { reader, version } = view.lenses;
   if (field)
-    return reader.rules.of(field.slot, version) !== "set" && isTheirs(lastWrite(view, root, field));
+    return (
+      reader.rules.of(field.slot, version) !== "set" &&
+      isColleagues(view, lastWrite(view, root, field))
+    );
   const list = stored.lists.find(isAt(keys));
   const added = addedIds(valueAt(shown, keys), valueAt(present, keys)) ?? [];
   return (
-    !!list && added.some((id) => isTheirs(lastCell(view.record(list.slot, id), list.link!.slot)))
+    !!list &&
+    added.some((id) => isColleagues(view, lastCell(view.record(list.slot, id), list.link!.slot)))
   );
 }
 

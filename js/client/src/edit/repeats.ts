@@ -6,6 +6,7 @@ import { kindOf, type Shape } from "../lens/index.js";
 import type { Layer, PendingOp } from "../replica/pending.js";
 import type { SpaceView } from "../view/space-view.js";
 import { hasAssigned } from "./draft.js";
+import { listsIn } from "./stored-field.js";
 import type { Verdict } from "./types.js";
 import { descendants } from "./unseen.js";
 
@@ -28,14 +29,13 @@ export function repeatOf(view: SpaceView, shape: Shape, id: string, values: Plai
   const stored = row?.source ?? shape;
   const isAsked = ({ keys }: { keys: string[] }) => !!row?.item || names.includes(keys[0]);
   const slots = stored.fields.filter(isAsked).map(({ slot }) => slot);
-  const lists = (each: Shape): Shape[] => [each, ...each.lists.flatMap(lists)];
   const root = { table: stored.slot, id: row?.record ?? id };
   const matters = ({ op }: PendingOp) =>
     op.table !== root.table ||
     kindOf(op) !== "update" ||
     op.writes.length === 0 ||
     op.writes.some((write) => slots.some((slot) => view.lenses.reader.marks(write.slot, slot)));
-  const layers = descendants(view, root, stored.lists.filter(isAsked).flatMap(lists))
+  const layers = descendants(view, root, stored.lists.filter(isAsked).flatMap(listsIn))
     .flatMap((key) => [...(view.replica.pending.in(key.table).get(key.id) ?? [])])
     .flatMap((part) =>
       names.length > 0 && !part.layer.applied && matters(part) ? part.layer : [],

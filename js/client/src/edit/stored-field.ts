@@ -1,6 +1,8 @@
 // Where a field of a form's record is stored, and who wrote it last.
 
 import type { Cell, Key, Shape, ShapeField } from "../lens/index.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
+import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 
 /** A record of a composite is stored in one of its sources, and a row in an item of that. */
@@ -26,3 +28,12 @@ export function storedField(view: SpaceView, shape: Shape, id: string, path: rea
   const { reader, version } = view.lenses;
   return field && { stored, root, field, rule: reader.rules.of(field.slot, version) };
 }
+
+/** Reports whether another device has written a cell. */
+export const isColleagues = ({ rows }: SpaceView, cell?: Cell): boolean =>
+  !!cell &&
+  cell.stamp.position < FIRST_PENDING_POSITION &&
+  cell.stamp.author !== device(rows).author;
+
+/** Returns a list with those inside it, at any depth. */
+export const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
