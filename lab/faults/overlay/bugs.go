@@ -3,8 +3,8 @@ package overlay
 // These are the bugs that both the fault suite and the simulator must catch.
 var (
 	// NoDeduplication decides a run again if it is its writer's latest.
-	NoDeduplication = InShard("decide/run.go", "\tknown := rs.between(",
-		"\tif len(run.Drafts) == 0 && rs.next == run.Seq+uint64(run.Count()) {\n\t\trs = receipts{view: rs.view, row: rs.row, next: run.Seq}\n\t}\n\tknown := rs.between(")
+	NoDeduplication = InShard("decide/run.go", "\tw.known = rs.between(",
+		"\tif len(run.Drafts) == 0 && rs.next == run.Seq+uint64(run.Count()) {\n\t\t*rs = receipts{view: rs.view, row: rs.row, next: run.Seq}\n\t}\n\tw.known = rs.between(")
 	// NoFreeze applies edits to a record that is on its way out.
 	NoFreeze = InShard("decide/seats.go", "} else if s.Frozen != 0 {", "} else if false {")
 	// ChildrenLeftBehind moves a record alone.
