@@ -117,6 +117,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Lost files](lost-files.md) | How can a node notice that any one of its files has gone, without a guard for each? |
 | [A core without I/O](core.md) | Was it worth replacing that library, and what should the log, the heartbeats and the simulator look like? |
 | [Demoting a silent voter](demotion.md) | How can a node restart while another is dead, and still never vote data away? |
+| [Serving without the directory](serving-without-the-directory.md) | How does a node that starts after a power cut learn what is revoked, while the directory waits? |
 | [Why two nodes of three sometimes wait](two-of-three.md) | Can a shard go on by itself when a demoted node returns and a voter is silent? |
 | [Alone at the start](alone-at-the-start.md) | Can nodes on empty or early disks know that their cluster lives on out of reach? |
 | [Latent damage](latent-damage.md) | What happens when a flipped bit is first read long afterwards, and by what? *Partly replaced.* |

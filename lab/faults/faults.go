@@ -58,6 +58,7 @@ var faults = []fault{
 // A run has namedFaults only if they are named. The long ones leave every shard a healthy quorum, so none may stall.
 var namedFaults = []fault{
 	{"replaced-machine-wakes", (*nemesis).wakeReplacedMachine, true},
+	{"power-loss-one-stays-away", (*nemesis).losePowerAndANode, true},
 	{"long-dead-node", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.leader(ctx)) }), true},
 	{"long-paused-node", lasting(func(n *nemesis, ctx context.Context) { pause(n, ctx, n.leader(ctx)) }), true},
 	{"long-one-link", lasting((*nemesis).cutOneLink), true},

@@ -73,7 +73,7 @@ type Cluster interface {
 	FoundingID() uint64
 	Self() cluster.NodeInfo
 	Nodes() []cluster.NodeInfo
-	List(ctx context.Context, list string, after uint64) ([][]byte, error)
+	Recall(ctx context.Context, list string, after uint64) ([][]byte, error)
 	Append(ctx context.Context, list string, after uint64, item []byte) error
 }
 
@@ -242,7 +242,7 @@ type record struct {
 }
 
 func (g *Guard) refresh(ctx context.Context) (r record, _ error) {
-	items, err := g.Cluster.List(ctx, listName, 0)
+	items, err := g.Cluster.Recall(ctx, listName, 0)
 	if err != nil {
 		return r, err
 	}

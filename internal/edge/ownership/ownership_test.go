@@ -36,7 +36,7 @@ type site struct {
 
 func (s *site) FoundingID() uint64 { return s.id }
 
-func (s *site) List(_ context.Context, list string, after uint64) ([][]byte, error) {
+func (s *site) Recall(_ context.Context, list string, after uint64) ([][]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.down != nil {

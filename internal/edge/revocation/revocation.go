@@ -2,7 +2,7 @@
 //
 // A revocation is an item of a list in the directory, and each node reads that list once a second. A node
 // also keeps a copy of what it has read in its data directory. A node that has just started may have missed
-// some, so it serves nobody until it has read the list. So it is after an unsafe recovery.
+// some, so it serves nobody until it has read the list, or enough of its mirrors: see [cluster.Node.Recall]. So it is after an unsafe recovery.
 // Admins are excepted after a short wait, since it may take an
 // admin to bring the directory back. But an admin's token must then have been issued since the node started, so that no
 // revocation which it has missed can apply. A token that may only read metrics is judged by the copy.
@@ -78,7 +78,7 @@ func Stored(dir string) (known auth.Cutoffs, _ error) {
 func (l *List) Learn(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	_, err := l.refresh(ctx)
+	_, err := l.read(ctx, l.node.Recall)
 	if err == nil {
 		l.learned.Store(epoch)
 	}
@@ -96,7 +96,7 @@ func (l *List) Run(ctx context.Context) {
 	var given uint64
 	for pause.For(ctx, pollEvery) {
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
-		_, err := l.refresh(poll)
+		_, err := l.read(poll, l.node.Recall)
 		if epoch := l.node.Identity().Epoch; err == nil && epoch != given { // a recovery may have lost some that the copy has
 			if _, err := l.give(poll, l.All()); err == nil {
 				given = epoch
@@ -146,13 +146,16 @@ func (v informed) Verify(ctx context.Context, token string) (*auth.Grant, error)
 }
 
 // refresh returns the length of the directory's list.
-func (l *List) refresh(ctx context.Context) (uint64, error) {
+func (l *List) refresh(ctx context.Context) (uint64, error) { return l.read(ctx, l.node.List) }
+
+// read takes in the items that list gives, and returns how many the node has had in all.
+func (l *List) read(ctx context.Context, list func(context.Context, string, uint64) ([][]byte, error)) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if epoch := l.node.Identity().Epoch; epoch != l.epoch {
 		l.epoch, l.items, l.listed = epoch, 0, auth.Cutoffs{}
 	}
-	items, err := l.node.List(ctx, listName, l.items)
+	items, err := list(ctx, listName, l.items)
 	if err != nil || len(items) == 0 {
 		return l.items, err
 	}

@@ -30,6 +30,7 @@ const DatedFormat = 20
 // What the data directory holds, beside the Machines' own "state".
 const (
 	labelFile     = "NODE"          // whose directory this is
+	mirrorFile    = "LISTS"         // the mirror of the directory's lists
 	lockFile      = "LOCK"          // held while a node runs
 	logDir        = "log"           // Raft logs, the map and the directory's state
 	damagedLogDir = "log.damaged"   // the last log that could not be read, kept for inspection

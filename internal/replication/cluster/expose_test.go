@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Running reports whether this node's replica of a shard has passed the fence.
 func (n *Node) Running(shard uint32) bool {
@@ -36,3 +39,9 @@ func (n *Node) Recovering() bool {
 
 // Knows reports whether the node's map lists an address.
 func (n *Node) Knows(addr string) bool { return n.layout.Load().Node(addr) != nil }
+
+// UpdateMirror returns once the node's mirror is level with the directory.
+func (n *Node) UpdateMirror(ctx context.Context) error {
+	_, err := n.answerUpdateMirror(ctx, struct{}{})
+	return err
+}

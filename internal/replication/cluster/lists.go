@@ -21,9 +21,12 @@ var ErrConflict = errors.New("the list has changed")
 
 // Append adds item to a named list in the directory, if the list has exactly after items. It also
 // succeeds if that very item is already at that place. The item travels as JSON, so it may be up
-// to about three quarters of MaxCommandBytes.
+// to about three quarters of MaxCommandBytes. Once Append has succeeded, [Node.Recall] finds the item after any restart.
 func (n *Node) Append(ctx context.Context, list string, after uint64, item []byte) error {
-	return n.commandDirectory(ctx, directory.Command{List: list, After: after, Item: item})
+	if err := n.commandDirectory(ctx, directory.Command{List: list, After: after, Item: item}); err != nil {
+		return err
+	}
+	return n.spreadLists(ctx)
 }
 
 // List returns a named list's items but the first after. It is linearizable.

@@ -8,6 +8,7 @@ package directory
 
 import (
 	"bytes"
+	"maps"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 )
@@ -32,17 +33,24 @@ type Command struct {
 	Item  []byte `json:"item,omitempty"`
 }
 
-// A Query asks for the map, or for a list's items beyond the first After.
+// A Query asks for the map, for a list's items beyond the first After, or for those of all lists beyond their Lengths.
 type Query struct {
 	Map   bool   `json:"map,omitempty"`
 	List  string `json:"list,omitempty"`
 	After uint64 `json:"after,omitempty"`
+
+	All     bool              `json:"all,omitempty"`
+	Lengths map[string]uint64 `json:"lengths,omitempty"`
 }
 
 // An Answer holds what a Query asked for.
 type Answer struct {
 	Map   *placement.Map `json:"map,omitempty"`
 	Items [][]byte       `json:"items,omitempty"`
+
+	// Tails are the items that follow the Lengths. If any list is shorter than that, they are Whole instead.
+	Tails map[string][][]byte `json:"tails,omitempty"`
+	Whole bool                `json:"whole,omitempty"`
 }
 
 // Apply carries out a command, and reports whether it was accepted.
@@ -74,7 +82,24 @@ func (s *State) Apply(c Command) bool {
 func (s *State) Answer(q Query) Answer {
 	if q.Map {
 		return Answer{Map: s.Map}
+	} else if q.All {
+		return s.tails(q.Lengths)
 	}
 	items := s.Lists[q.List]
 	return Answer{Items: items[min(q.After, uint64(len(items))):]}
+}
+
+func (s *State) tails(lengths map[string]uint64) Answer {
+	for name, length := range lengths {
+		if length > uint64(len(s.Lists[name])) {
+			return Answer{Tails: maps.Clone(s.Lists), Whole: true}
+		}
+	}
+	tails := map[string][][]byte{}
+	for name, items := range s.Lists {
+		if tail := items[lengths[name]:]; len(tail) > 0 {
+			tails[name] = tail
+		}
+	}
+	return Answer{Tails: tails}
 }

@@ -129,6 +129,17 @@ func (m *Map) Admit(addr string) *Node {
 	return &m.Nodes[i]
 }
 
+// Holders returns the addresses of the nodes that have a replica, in order.
+func (m *Map) Holders() (addrs []string) {
+	for _, g := range m.Groups {
+		for _, member := range g.Members {
+			addrs = append(addrs, member.Address)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
 // At returns the group's member at addr.
 func (g Group) At(addr string) (Member, bool) {
 	return g.find(func(m Member) bool { return m.Address == addr })

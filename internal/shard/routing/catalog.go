@@ -112,12 +112,20 @@ func (c *Client) learn(ctx context.Context, shard uint32) (revision uint64, err 
 }
 
 // Refresh brings the node's catalog up to the directory's. If the two differ, it stops the node.
-func (c *Client) Refresh(ctx context.Context) error {
+func (c *Client) Refresh(ctx context.Context) error { return c.refresh(ctx, c.node.List) }
+
+// Recall is [Client.Refresh], but makes do with the nodes' mirrors while the directory is down.
+func (c *Client) Recall(ctx context.Context) error { return c.refresh(ctx, c.node.Recall) }
+
+// A lister is [Node.List] or [Node.Recall].
+type lister func(ctx context.Context, list string, after uint64) ([][]byte, error)
+
+func (c *Client) refresh(ctx context.Context, list lister) error {
 	epoch, after := c.node.Identity().Epoch, uint64(0)
 	if c.confirmed.Load() == epoch {
 		after = c.Revision()
 	}
-	items, err := c.node.List(ctx, catalogList, after)
+	items, err := list(ctx, catalogList, after)
 	if err != nil {
 		return err
 	}
@@ -143,12 +151,12 @@ func isSameEntry(a, b schema.Entry) bool {
 	return bytes.Equal(one, other)
 }
 
-// confirm is [Client.Refresh], unless that has confirmed the catalog in this epoch.
+// confirm is [Client.Recall], unless that has confirmed the catalog in this epoch.
 func (c *Client) confirm(ctx context.Context) error {
 	if c.confirmed.Load() == c.node.Identity().Epoch {
 		return nil
 	}
-	return c.Refresh(ctx)
+	return c.Recall(ctx)
 }
 
 // Evolve appends the entry that next makes of the current catalog, asking again if somebody else
@@ -305,8 +313,9 @@ func catalogCommands(entries []schema.Entry) (commands [][]byte, err error) {
 // directory's, until ctx ends. What fails in one round is tried in the next.
 func (c *Client) Maintain(ctx context.Context) {
 	for {
+		changed := c.node.ListsChanged()
 		round, cancel := context.WithTimeout(ctx, stepTimeout)
-		_ = c.Refresh(round)
+		_ = c.Recall(round)
 		for shard := range uint32(c.Count()) {
 			if c.node.Leads(shard) && round.Err() == nil {
 				_ = c.inform(round, shard, c.Revision())
@@ -314,7 +323,7 @@ func (c *Client) Maintain(ctx context.Context) {
 		}
 		_ = c.gather(round)
 		cancel()
-		if !pause.For(ctx, catalogPoll) {
+		if !pause.Until(ctx, catalogPoll, changed) {
 			return
 		}
 	}

@@ -26,6 +26,8 @@ type Node interface {
 	Download(ctx context.Context, shard uint32, query []byte, atLeader bool) ([]byte, error)
 
 	List(ctx context.Context, list string, after uint64) ([][]byte, error)
+	Recall(ctx context.Context, list string, after uint64) ([][]byte, error)
+	ListsChanged() <-chan struct{}
 	Append(ctx context.Context, list string, after uint64, item []byte) error
 
 	BeginSplit(ctx context.Context, shard uint32) error
