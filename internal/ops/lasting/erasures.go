@@ -75,6 +75,8 @@ func (k *Keeper) repeat(ctx context.Context, last *attempts) error {
 	defer cancel()
 	if shards, err := k.Shards.TakeInventory(ctx); err != nil || !shards.IsRepaired {
 		return errUnrepaired
+	} else if k.Shards.InformShards(ctx) != nil { // one that has begun again empty would say that nothing is published
+		return errUnrepaired
 	} else if err := k.countEmpty(ctx, done, last.epoch); err != nil {
 		return err
 	}

@@ -177,6 +177,11 @@ func (c *Client) Evolve(ctx context.Context, next func(*schema.Catalog) (schema.
 	return c.everyShard(ctx, func(ctx context.Context, shard uint32) error { return c.inform(ctx, shard, revision) })
 }
 
+// InformShards returns once every shard has the whole catalog.
+func (c *Client) InformShards(ctx context.Context) error {
+	return c.Evolve(ctx, func(*schema.Catalog) (_ schema.Entry, _ bool, _ error) { return })
+}
+
 func (c *Client) tryAppend(ctx context.Context, next func(*schema.Catalog) (schema.Entry, bool, error)) error {
 	if err := c.refuseWhileRestoring(ctx); err != nil {
 		return err
