@@ -20,8 +20,8 @@ const (
 type Meter struct {
 	ctx   context.Context
 	tab   Tab
-	began time.Time // of the work that has not been charged yet
-	done  func()    // ends its turn; nil while the job is light
+	watch pause.Stopwatch // for the work that has not been charged yet
+	done  func()          // ends its turn; nil while the job is light
 	core  pause.Yielder
 }
 
@@ -31,13 +31,13 @@ func (a *Account) Meter(ctx context.Context) (*Meter, error) {
 	if err := a.Pace(ctx, 0); err != nil {
 		return nil, err
 	}
-	return &Meter{ctx: ctx, tab: Tab{Account: a}, began: time.Now()}, nil
+	return &Meter{ctx: ctx, tab: Tab{Account: a}, watch: pause.StartStopwatch()}, nil
 }
 
 // Use charges memory that the job is about to use, and keeps until it stops. After an error the job
 // must give up.
 func (m *Meter) Use(bytes int) error {
-	if m.done == nil && (m.tab.bytes+bytes > lightBytes || time.Since(m.began) > lightWork) {
+	if m.done == nil && (m.tab.bytes+bytes > lightBytes || m.watch.Work(0) > lightWork) {
 		if err := m.wait(m.takeTurn); err != nil {
 			return err
 		}
@@ -72,15 +72,17 @@ func (m *Meter) takeTurn() (err error) {
 
 // wait charges the work so far, and nothing for the time that f takes.
 func (m *Meter) wait(f func() error) error {
-	m.tab.Account.Spend(time.Since(m.began))
+	m.charge()
 	err := f()
-	m.began = time.Now()
+	m.watch, m.core.Waited = pause.StartStopwatch(), 0
 	return err
 }
 
-// Stop charges the time that the job took, and gives back its memory.
+func (m *Meter) charge() { m.tab.Account.Spend(m.watch.Work(m.core.Waited)) }
+
+// Stop charges the job's work, and gives back its memory.
 func (m *Meter) Stop() {
-	m.tab.Account.Spend(time.Since(m.began))
+	m.charge()
 	m.tab.Settle()
 	if m.done != nil {
 		m.done()

@@ -1510,6 +1510,7 @@ A file says so if its bug is still open.
 
 ## Found in release 0.4 before it was released
 
+- [A node's pause is charged to whoever was reading or writing](pause-is-charged-to-a-reader.md)
 - [The judge of histories blamed a device for showing a pending figure rightly](judge-lacked-a-figures-revision.md)
 
 ## Limits

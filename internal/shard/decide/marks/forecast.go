@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -138,10 +139,10 @@ func (w *forecasting) run() {
 }
 
 func (w *forecasting) resolve(f *forecast, t *tail) {
-	began := time.Now()
+	watch := pause.StartStopwatch()
 	defer func() {
 		_ = recover() // if the write is ever made, the space's own goroutine meets the same fault, and reports it
-		f.took = time.Since(began)
+		f.took = watch.Work(0)
 		close(f.resolved)
 	}()
 	f.head.catchUp(w.resolver, t, &f.lag)
