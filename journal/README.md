@@ -131,6 +131,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
 | [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? *Partly replaced.* |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
+| [A node that is starved of CPU](starved-nodes.md) | How does a node that still sends heartbeats come to give up its shards? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 | [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |
 | [A second reading of the defaults](defaults-read-again.md) | Which defaults still lost, leaked or misled? |

@@ -61,6 +61,7 @@ var namedFaults = []fault{
 	{"power-loss-one-stays-away", (*nemesis).losePowerAndANode, true},
 	{"long-dead-node", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.leader(ctx)) }), true},
 	{"long-paused-node", lasting(func(n *nemesis, ctx context.Context) { pause(n, ctx, n.leader(ctx)) }), true},
+	{"long-starved-node", (*nemesis).starveLeader, true},
 	{"long-one-link", lasting((*nemesis).cutOneLink), true},
 	{"long-stuck-store", lasting((*nemesis).hangTables), true},
 	{"long-dead-zone", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.zone(ctx)) }), true},

@@ -36,3 +36,22 @@ func (n *nemesis) losePowerAndANode(ctx context.Context) {
 	}))
 	n.hold(ctx)
 }
+
+// starveLeader lets a leader run for a tenth of the time. It must give up its shards, and none may stall.
+func (n *nemesis) starveLeader(ctx context.Context) {
+	victim := n.leader(ctx)[0]
+	n.strike([]*local.Node{victim}, func(*local.Node) error { return nil })
+	starving, stop := context.WithCancel(ctx)
+	ended := make(chan error)
+	go func() { ended <- victim.Starve(starving, 180*time.Millisecond, 20*time.Millisecond) }()
+	n.must(n.await(ctx, "the starved node to give up its shards", func(ctx context.Context) error {
+		status, err := n.status(ctx)
+		if err == nil && slices.ContainsFunc(status.Placement, func(s cluster.ShardStatus) bool { return s.Leader == victim.Peer }) {
+			return fmt.Errorf("%s still leads", victim.Name)
+		}
+		return err
+	}))
+	lasting(func(*nemesis, context.Context) {})(n, ctx)
+	stop()
+	n.must(<-ended)
+}

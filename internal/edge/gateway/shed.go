@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -58,5 +60,34 @@ func (c *conn) shed(s *shedder, now time.Time, leaderURL func(shard uint32) stri
 		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: reason, URL: leaderURL(c.home)})
 	} else {
 		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(drainWait)})
+	}
+}
+
+// starvedSweep is how often a node that is starved of CPU looks for devices to send away.
+const starvedSweep = 100 * time.Millisecond
+
+// sendAfterShards sends each device to the leader of its shard, as soon as that is another node and for as long as this one is starved.
+// A device that has not offered to move is left to the shedder.
+func (g *Gateway) sendAfterShards(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.Cluster.Starving():
+		}
+		for g.Cluster.IsStarved() && pause.For(ctx, starvedSweep) {
+			leaderURL := g.leaderURLs()
+			for _, c := range g.all() {
+				c.guard(func() { c.leaveStarved(leaderURL) })
+			}
+		}
+	}
+}
+
+func (c *conn) leaveStarved(leaderURL func(shard uint32) string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hasHome && leaderURL(c.home) != "" {
+		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "this node is starved of CPU", URL: leaderURL(c.home)})
 	}
 }

@@ -113,6 +113,16 @@ func (n *Node) Pause() error { return n.signal(syscall.SIGSTOP) }
 // Resume wakes a paused node.
 func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }
 
+// Starve pauses and resumes the node in turn until ctx ends, as a container's quota would.
+func (n *Node) Starve(ctx context.Context, paused, running time.Duration) (err error) {
+	for err == nil && pause.For(ctx, running) {
+		err = n.Pause()
+		pause.For(ctx, paused)
+		err = errors.Join(err, n.Resume())
+	}
+	return err
+}
+
 // Kill ends the node as a crash would, and waits until it is gone.
 func (n *Node) Kill() error {
 	if err := n.signal(syscall.SIGKILL); err != nil {

@@ -238,7 +238,7 @@ func (c *contact) view() placement.NodeView {
 	default:
 		return placement.NodeView{
 			URL: s.URL, Zone: s.Zone, Process: s.Process, Protocol: s.Protocol, Health: placement.Live,
-			Closed: s.Draining || s.LowDisk,
+			Closed: s.Draining || s.LowDisk || s.Starved,
 		}
 	}
 }

@@ -29,6 +29,7 @@ type state struct {
 	Address, URL, Zone string
 	Process, Protocol  uint64
 	Draining, LowDisk  bool
+	Hungry, Starved    bool `json:",omitempty"`
 	Strain             placement.Strain
 	Pressure           float64
 	Replicas           []replicaState
@@ -71,6 +72,7 @@ func (n *Node) state() state {
 		Address: n.config.Advertise, URL: n.config.URL, Zone: n.config.Zone, Process: n.process, Protocol: n.config.Protocols.Newest,
 		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, MapRevision: n.layout.Load().Revision,
 		Strain: placement.Strain{Stolen: n.coreUse().Stolen, Idle: n.coreUse().Idle}, Pressure: n.config.Pressure(),
+		Hungry: n.hungry.Load(), Starved: n.IsStarved(),
 	}
 	s.Strain.LeastSync, s.Strain.MostSync = n.storage.timer.spread()
 	for group, v := range n.views {
@@ -87,7 +89,9 @@ func (n *Node) state() state {
 }
 
 // closedToWork reports whether the node should be given neither replicas nor leadership.
-func (n *Node) closedToWork() bool { return n.draining.Load() || n.room.Load() != roomy }
+func (n *Node) closedToWork() bool {
+	return n.draining.Load() || n.room.Load() != roomy || n.IsStarved()
+}
 
 // silentNodes returns the nodes that the directory's leader last said it does not hear.
 func (n *Node) silentNodes() []string {

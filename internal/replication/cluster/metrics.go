@@ -49,6 +49,12 @@ func newMetrics(n *Node) *metrics {
 	m.gauge("stolen_ratio", "The share of the processor time that this machine asked for lately, and its host withheld.", func() float64 {
 		return n.coreUse().Stolen
 	})
+	m.gauge("starved", "1 while the node is starved of CPU, and has given its shards away.", func() float64 {
+		if n.IsStarved() {
+			return 1
+		}
+		return 0
+	})
 	m.gauge("disk_pressure", "0 with room on the disk, 1 when it is low, 2 when it is full.", func() float64 {
 		return float64(n.room.Load())
 	})

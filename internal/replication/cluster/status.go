@@ -88,7 +88,7 @@ func (n *Node) Nodes() (nodes []NodeInfo) {
 		info := NodeInfo{node.Address, node.URL, node.Zone, !slices.Contains(silent, node.Address), node.Leaving, node.Slow}
 		if node.Address == n.config.Advertise {
 			info = n.Self()
-			info.Slow = node.Slow
+			info.Slow = node.Slow || n.IsStarved()
 		}
 		nodes = append(nodes, info)
 	}
@@ -194,6 +194,8 @@ func (s state) problem(node placement.Node) string {
 		return "disk nearly full"
 	case s.Draining:
 		return "draining"
+	case s.Starved:
+		return "starved of CPU: others lead its shards"
 	case node.Slow:
 		return "slow: others lead its shards"
 	}

@@ -20,7 +20,7 @@ type NodeView struct {
 	// Protocol is the newest version that its release speaks.
 	Protocol uint64
 	Health   Health
-	// Closed is set while the node takes no new replicas: it is draining, or short of disk.
+	// Closed is set while the node takes no new replicas: it is draining, short of disk or starved of CPU.
 	Closed bool
 }
 
