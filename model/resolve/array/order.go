@@ -57,6 +57,16 @@ func (a arrangement) moves(p placement, id string) (wasShown bool) {
 	return wasShown
 }
 
+// carries reports whether a placement brought its item from another record.
+func (a arrangement) carries(p placement, id string) bool {
+	if p.isBirth || len(p.shown) > 0 {
+		return false
+	}
+	at := a.pathOf(id)
+	n := a.book.get(a.keyOf(at.top())).nodes[a.name(a.form, at)]
+	return n != nil && slices.ContainsFunc(n.claims, func(c claim) bool { return c.carried && c.by.First == p.by.First })
+}
+
 // A wishIndex has the place of each id in the two lists of a wish.
 type wishIndex struct{ wanted, shown map[string]int }
 
@@ -233,14 +243,14 @@ func (w *wish) passed(order []string, isOwn []bool) (pairs []pair) {
 
 // pairs returns the wanted pairs that an order has, and those that it lacks and that are due. Only the op's own are due,
 // unless it comes out of its time, so that others may have built on it.
-// An author wants each item that she placed to stand as it did to the others, unless those have been reordered without her knowledge.
-// The items that nobody has placed keep their order.
+// An author wants each item that she placed to stand as it did to the others, unless those have been reordered without her knowledge,
+// or have left and come back. The items that nobody has placed keep their order.
 func (a arrangement) pairs(order []string) (met, due []pair) {
 	placements, indexes, unplaced := make([]placement, len(order)), indexesOf(order), -1
 	isMoved := make([]bool, len(order))
 	for i, id := range order {
 		if placements[i] = a.placementOf(id); placements[i].wish != nil {
-			isMoved[i] = a.moves(placements[i], id)
+			isMoved[i] = a.moves(placements[i], id) || a.carries(placements[i], id)
 			continue
 		} else if unplaced >= 0 {
 			met = append(met, pair{unplaced, i})

@@ -65,3 +65,25 @@ func TestAnItemEndsWhereItsLastMoverPutItUnlessSheIsTold(t *testing.T) {
 		}
 	}
 }
+
+// An item leaves its job and comes back, behind one that a colleague had added. That addition returns last from a restore.
+func TestAnItemThatWasMovedBackKeepsItsPlaceAfterARestore(t *testing.T) {
+	w := newWorld(t, three, false)
+	backup, di := w.BackUp(), w.tablet(1).sync().edit(add(task("Gas"))).sync()
+	ana := w.tablet(1).sync().edit(add(task("Vent"))).sync()
+	bo := w.tablet(2).sync().send("Valve", "j", "k").sync()
+	ana.sync().edit(remove(2)).sync()
+	bo.sync().send("Valve", "k", "j").sync().edit(add(task("Pipe"))).sync()
+	before := w.list("j")
+	w.Restore(backup)
+	w.sync(di, bo, ana)
+	if after := w.list("j"); after != before || w.told() != "" {
+		t.Errorf("the order %s has become %s, with the conflicts %q", before, after, w.told())
+	}
+}
+
+func TestAHistoryWithAnItemThatWasMovedBackHasNoNeedlessConflict(t *testing.T) {
+	if broken := play(t, 7300590, map[string]int{}); broken != nil {
+		t.Error(broken)
+	}
+}
