@@ -8,15 +8,20 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -297,6 +302,34 @@ func TestARowThatChangesItsSpaceMakesNoTwin(t *testing.T) {
 		d.succeed("a.csv", "id,crew,title\nj,c,Pump\nj,b,Valve\n", "1 record imported, 1 already there", byCrew)
 		d.succeed("a.csv", "id,crew,title\nj,d,Tap\n", "1 record imported", byCrew, "--twins=new")
 	})
+}
+
+func TestANewRowIsBadIfItsTokenCannotLookForItsID(t *testing.T) {
+	t.Parallel()
+	key := filepath.Join(t.TempDir(), "key")
+	must.Do(t, auth.GenerateKey(key))
+	urls := localtest.Start(t, local.Config{Shards: 1, AuthKey: key}).URLs()
+	sign := func(grant auth.Grant) string {
+		grant.Subject, grant.Expires = "office", time.Now().Add(time.Hour)
+		return must.Get(must.Get(auth.NewSigner(key)).Sign(auth.Claims{Grant: grant}))
+	}
+	client := &admin.Client{URLs: urls, Token: sign(auth.Grant{Admin: true}), Patience: patience}
+	must.Get(client.Publish(t.Context(), model.File{Name: "001.yaml", Source: partsMigration}))
+	d := importDesk{t, localtest.Binary(t), "north:a", "parts", client}
+	d.succeed("a.csv", "id,title\nj,Valve\n", "1 record imported", "--token="+client.Token)
+
+	d.space = "north:b"
+	own := "--token=" + sign(auth.Grant{Write: []string{d.space}})
+	wide := "--token=" + sign(auth.Grant{Write: []string{d.space}, Read: []string{"north:*"}})
+	for _, id := range []string{"j", "k"} { // the answer does not tell which of them another space has
+		d.refuse("a.csv", "id,title\n"+id+",Valve\n", "use one that may read north:*, or give --twins new", own)
+	}
+	d.refuse("a.csv", "id,crew,title\nj,b,Valve\n", "may read north:*", own, "--space=north:{crew}")
+	d.refuse("a.csv", "id,title\nj,Valve\n", `north:a has a record with the id "j"`, wide)
+	d.succeed("a.csv", "id,title\nk,Pump\n", "1 record imported", wide)
+	d.succeed("a.csv", "id,title\nl,Tap\n", "1 record imported", own, "--twins=new")
+	d.succeed("a.csv", "id,title\nl,Tap 2\n", "1 updated", own, "--upsert")
+	d.succeed("a.csv", "title\nSeal\n", "1 record imported", own)
 }
 
 func TestANullIsStoredOrReported(t *testing.T) {

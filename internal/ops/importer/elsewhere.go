@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A row and its record can come to be in different spaces. If the record has moved, its row follows it. If the source has given
@@ -75,14 +77,39 @@ func (r *run) lookUpEverywhere(ctx context.Context, rows []*item) error {
 	return nil
 }
 
-// findNeighbours returns the spaces in which the source may have had a row before: those that its rows could name, or else those of the
-// group of its one space. It leaves out those that have no record of the collection, or that the token may not read.
-func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
-	pattern := r.Space
-	if group, _, _ := strings.Cut(r.Space, ":"); !placeholder.MatchString(pattern) {
-		pattern = group + ":{name}"
+// neighbourhood returns the text around the gaps in the names of the spaces in which the source may have had a row before: those that
+// its rows could name, or else those of the group of its one space.
+func (r *run) neighbourhood() []string {
+	if group, _, _ := strings.Cut(r.Space, ":"); !placeholder.MatchString(r.Space) {
+		return []string{group + ":", ""}
 	}
-	parts := placeholder.Split(pattern, -1)
+	return placeholder.Split(r.Space, -1)
+}
+
+var errUnreadable = errors.New("the token may not read every space in which its id could be")
+
+// checkReach returns [errUnreadable] unless the token may read all such spaces. Only a pattern that allows any name allows a random one,
+// so the answer tells of no real space.
+func (r *run) checkReach(ctx context.Context) error {
+	parts := r.neighbourhood()
+	room := (wire.MaxSpaceBytes - len(strings.Join(parts, ""))) / (len(parts) - 1)
+	gap := strings.ToLower(rand.Text()[:min(max(room, 1), 12)])
+	if !strings.Contains(r.Space, ":") { // a column has the group too
+		gap = gap[:len(gap)/2] + ":" + gap[min(len(gap)/2+1, len(gap)):]
+	}
+	_, err := r.Client.HasRecords(ctx, strings.Join(parts, gap), r.Collection, r.Version)
+	if admin.Is(err, model.Forbidden) {
+		return errUnreadable
+	}
+	return err
+}
+
+// findNeighbours returns those of the spaces that have records of the collection.
+func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
+	if err := r.checkReach(ctx); err != nil {
+		return nil, err
+	}
+	parts := r.neighbourhood()
 	for i := range parts {
 		parts[i] = regexp.QuoteMeta(parts[i])
 	}
@@ -120,7 +147,12 @@ func (r *run) findNamesakes(ctx context.Context, rows []*item) error {
 		return nil
 	}
 	spaces, err := r.neighbours()
-	if err != nil {
+	if errors.Is(err, errUnreadable) {
+		for _, it := range slices.Concat(slices.Collect(maps.Values(byID))...) {
+			it.err = fmt.Errorf("%w: use one that may read %s, or give --twins %s if the row is a new record", err, strings.Join(r.neighbourhood(), "*"), NewRecord)
+		}
+		return nil
+	} else if err != nil {
 		return err
 	}
 	shown, err := r.shownIn(ctx, spaces, slices.Collect(maps.Keys(byID)))
