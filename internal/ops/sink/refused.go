@@ -23,6 +23,7 @@ import (
 // and stores a cursor that copies the space again, so that the next run finds the record too.
 //
 // A trigger may refuse only for a while. So its refusal leaves the rows as they are, and the sink starts again from time to time.
+// Only a row that may have an erased value is deleted meanwhile: see erased.go.
 
 // A rowName names a record within its space.
 type rowName struct{ collection, id string }
@@ -45,14 +46,16 @@ func isFromTrigger(err error) bool {
 
 // writeShare commits lines in one transaction, but for the records that PostgreSQL refuses.
 func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *refusedRows, lines []model.FeedLine) error {
-	err := db.transact(ctx, conn, refused, refused.withCursors(lines, refused.forget))
+	err := db.transact(ctx, conn, refused, refused.withCursors(lines, func(line *model.FeedLine, change *model.FeedChange) {
+		refused.forget(line.Space, change)
+	}))
 	if !isAboutValues(err) {
 		return err
 	}
 	var failure error
-	lines = refused.withCursors(lines, func(space string, change *model.FeedChange) {
-		if refused.forget(space, change); failure == nil {
-			failure = db.narrow(ctx, conn, refused, space, change)
+	lines = refused.withCursors(lines, func(line *model.FeedLine, change *model.FeedChange) {
+		if refused.forget(line.Space, change); failure == nil {
+			failure = db.narrow(ctx, conn, refused, line, change)
 		}
 	})
 	if failure != nil {
@@ -62,12 +65,18 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 }
 
 // narrow takes out of a change what PostgreSQL refuses. Removals that it refuses are noted under the empty id.
-func (db *database) narrow(ctx context.Context, conn *pgx.Conn, refused *refusedRows, space string, change *model.FeedChange) (err error) {
-	change.Records, err = db.sift(ctx, conn, space, change.Collection, change.Records, func(id string, why error) {
-		if refused.add(space, rowName{change.Collection, id}, why); !isFromTrigger(why) {
-			change.Removed = append(change.Removed, id)
+func (db *database) narrow(ctx context.Context, conn *pgx.Conn, refused *refusedRows, line *model.FeedLine, change *model.FeedChange) (err error) {
+	space, kept := line.Space, []json.RawMessage(nil)
+	change.Records, err = db.sift(ctx, conn, space, change.Collection, change.Records, func(record json.RawMessage, why error) {
+		if refused.add(space, rowName{change.Collection, idOf(record)}, why); isFromTrigger(why) {
+			kept = append(kept, record)
+		} else {
+			change.Removed = append(change.Removed, idOf(record))
 		}
 	})
+	if err == nil && len(kept) > 0 {
+		err = db.removeErased(ctx, conn, line, change, kept)
+	}
 	if err != nil || change.Range == nil && len(change.Removed) == 0 {
 		return err
 	}
@@ -123,12 +132,12 @@ func (db *database) try(ctx context.Context, conn *pgx.Conn, space string, chang
 }
 
 // withCursors has each change of some lines visited in turn. It returns them with the cursors that should then be stored.
-func (r *refusedRows) withCursors(lines []model.FeedLine, visit func(space string, change *model.FeedChange)) []model.FeedLine {
+func (r *refusedRows) withCursors(lines []model.FeedLine, visit func(line *model.FeedLine, change *model.FeedChange)) []model.FeedLine {
 	lines = slices.Clone(lines)
 	for i := range lines {
 		line := &lines[i]
 		for j := range line.Changes {
-			visit(line.Space, &line.Changes[j])
+			visit(line, &line.Changes[j])
 		}
 		if len((*r)[line.Space]) > 0 {
 			line.Cursor = model.CopyAgain
@@ -178,7 +187,7 @@ func idOf(record json.RawMessage) (id string) {
 
 // sift returns the records that PostgreSQL takes, and tells of the others. It tries them in halves, and commits none.
 func (db *database) sift(
-	ctx context.Context, conn *pgx.Conn, space, collection string, records []json.RawMessage, refused func(id string, why error),
+	ctx context.Context, conn *pgx.Conn, space, collection string, records []json.RawMessage, refused func(record json.RawMessage, why error),
 ) ([]json.RawMessage, error) {
 	if len(records) == 0 {
 		return nil, nil
@@ -186,7 +195,7 @@ func (db *database) sift(
 	if why := db.try(ctx, conn, space, model.FeedChange{Collection: collection, Records: records}, nil); !isAboutValues(why) {
 		return records, why
 	} else if len(records) == 1 {
-		refused(idOf(records[0]), why)
+		refused(records[0], why)
 		return nil, nil
 	}
 	first, err := db.sift(ctx, conn, space, collection, records[:len(records)/2], refused)
@@ -213,7 +222,7 @@ func (db *database) lacking() (all []error) {
 			}
 			why := fmt.Sprint(names[first])
 			if slices.ContainsFunc(slices.Collect(maps.Values(names)), isFromTrigger) {
-				why += "; the rows that a trigger keeps as they were still have any values that have been erased since"
+				why += "; a row that a trigger also refuses to delete still has any values that have been erased since it was written"
 			}
 			all = append(all, fmt.Errorf("%s lacks %s: %s", space, what, why))
 		}

@@ -2,7 +2,6 @@ package sink_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -103,7 +102,7 @@ func TestATriggerThatRefusesForAWhileCostsNoRow(t *testing.T) {
 func withRefusedErasure(t *testing.T, exception string) *office {
 	t.Parallel()
 	o := newOfficeWith(t, fmt.Sprintf(orders, ", contacts: {type: list, of: {name: string}}"), customers)
-	o.write("north:a", 1, create("orders", "o", fields{"contacts": []any{fields{"id": "c", "name": "Ana"}}}))
+	o.write("north:a", 1, create("orders", "o", fields{"contacts": []any{fields{"id": "c", "name": "Ana"}}}), create("orders", "unchanged", fields{"customer": "Acme"}))
 	o.copyOrders()
 	o.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE " + exception + "; END $$;" +
 		"CREATE TRIGGER writes BEFORE INSERT ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
@@ -112,7 +111,7 @@ func withRefusedErasure(t *testing.T, exception string) *office {
 }
 
 func (o *office) hasErasedItem() bool {
-	return strings.Contains(o.selects("SELECT contacts FROM v2.orders"), "Ana")
+	return strings.Contains(o.selects("SELECT contacts FROM v2.orders WHERE id = 'o'"), "Ana")
 }
 
 func TestARecordThatATriggerCallsBadDataLosesItsOldRow(t *testing.T) {
@@ -124,6 +123,7 @@ func TestARecordThatATriggerCallsBadDataLosesItsOldRow(t *testing.T) {
 
 func TestARowThatATriggerKeepsIsNamedUntilItsErasedItemHasGone(t *testing.T) {
 	o := withRefusedErasure(t, "'no contact'")
+	o.execute("CREATE TRIGGER deletes BEFORE DELETE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
 	for range 2 {
 		if said := o.fallsShort(); !strings.Contains(said, `orders "o"`) || !strings.Contains(said, "values that have been erased") {
 			t.Errorf("the sink said %q", said)
@@ -137,11 +137,28 @@ func TestARowThatATriggerKeepsIsNamedUntilItsErasedItemHasGone(t *testing.T) {
 
 func TestAnErasedItemLeavesARowThatATriggerKeepsRefusing(t *testing.T) {
 	o := withRefusedErasure(t, "'no contact'")
-	var symptom error
-	if o.fallsShort(); o.hasErasedItem() {
-		symptom = errors.New("the erased item stays in PostgreSQL, although the trigger would let its row be deleted")
+	for range 2 { // the second run copies the space again, so that the trigger refuses every row
+		if said := o.fallsShort(); o.hasErasedItem() || !strings.Contains(said, `orders "o"`) {
+			t.Errorf("the erased item is still there, or its record is not named: %s", said)
+		} else if got := o.selects(orderIDs); got != "north:a/unchanged" {
+			t.Errorf("the orders are %q", got)
+		}
 	}
-	must.KnownBug(t, symptom)
+	o.execute("DROP FUNCTION refuse CASCADE")
+	if o.copyOrders(); o.hasErasedItem() || o.selects(orderIDs) != "north:a/o north:a/unchanged" {
+		t.Errorf("the orders are %q", o.selects(orderIDs))
+	}
+}
+
+func TestAnErasureThatTheTablesHaveLongHadCostsNoRefusedRow(t *testing.T) {
+	o := withRefusedErasure(t, "'no contact'")
+	o.execute("ALTER TABLE v2.orders DISABLE TRIGGER writes")
+	o.copyOrders()
+	o.execute("ALTER TABLE v2.orders ENABLE TRIGGER writes; UPDATE v2._shapeshift SET as_of = as_of + interval '1 hour'")
+	o.write("north:a", 1, lens.NamedOp{Op: "update", Collection: "orders", ID: "unchanged", Set: fields{"customer": "Bolt"}})
+	if o.fallsShort(); o.selects(orderIDs) != "north:a/o north:a/unchanged" {
+		t.Errorf("the orders are %q", o.selects(orderIDs))
+	}
 }
 
 // Windows-1252 has no Ł. It also puts € before é, where the feed's pages have it after.

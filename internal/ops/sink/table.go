@@ -56,6 +56,8 @@ type part struct {
 	from, to int
 
 	create, index, upsert, remove, clear, clearThrough string
+	// hasOther takes the arguments of upsert, and asks whether any value of a stored row would be replaced.
+	hasOther string
 }
 
 // An object says where each key of a JSON object goes: to a column, or to another object.
@@ -135,15 +137,15 @@ func (t *table) layOut(name string, partName func(number int) string) {
 
 func (t *table) newPart(name string, from, to int) part {
 	p, names := part{name: name, from: from, to: to}, t.names[from:to]
-	var definitions, arrays, aliases, values, sets, olds, news string
+	var definitions, arrays, aliases, values, sets, olds, news, others string
 	for i, sqlType := range t.types[from:to] {
 		definitions += fmt.Sprintf(", %s %s", names[i], sqlType)
 		arrays, aliases = arrays+fmt.Sprintf(", unnest($%d::text[])", i+3), aliases+fmt.Sprintf(", c%d", i)
+		value := fmt.Sprintf("u.c%d::%s", i, sqlType)
 		if sqlType == "bytea" {
-			values += fmt.Sprintf(", decode(c%d, 'base64')", i)
-		} else {
-			values += fmt.Sprintf(", c%d::%s", i, sqlType)
+			value = fmt.Sprintf("decode(u.c%d, 'base64')", i)
 		}
+		values, others = values+", "+value, others+fmt.Sprintf(" OR t.%s IS NOT NULL AND t.%[1]s IS DISTINCT FROM %s", names[i], value)
 		sets, olds, news = sets+fmt.Sprintf(", %s = excluded.%[1]s", names[i]), olds+", t."+names[i], news+", excluded."+names[i]
 	}
 	key := "space, id"
@@ -158,8 +160,10 @@ func (t *table) newPart(name string, from, to int) part {
 	if len(names) > 0 { // comparing images tells 1.5 from 1.50
 		conflict = fmt.Sprintf("UPDATE SET %s WHERE record_image_ne(ROW(%s), ROW(%s))", sets[2:], olds[2:], news[2:])
 	}
-	p.upsert = fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT space, id%s FROM (SELECT unnest($1::text[]), unnest($2::text[])%s) u (space, id%s) "+
-		"ON CONFLICT (%s) DO %s", name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, arrays, aliases, key, conflict)
+	given := fmt.Sprintf("(SELECT unnest($1::text[]), unnest($2::text[])%s) u (space, id%s)", arrays, aliases)
+	p.upsert = fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT space, id%s FROM %s ON CONFLICT (%s) DO %s",
+		name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, given, key, conflict)
+	p.hasOther = fmt.Sprintf("SELECT EXISTS (SELECT FROM %s t JOIN %s USING (space, id) WHERE false%s)", name, given, others)
 	id := "id"
 	if t.isRecoded {
 		id = `encode(convert_to(id, 'UTF8'), 'hex') COLLATE "C"`

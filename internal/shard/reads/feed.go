@@ -6,10 +6,12 @@ import (
 	standard "encoding/json"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -130,7 +132,7 @@ var Feed = query.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader
 			if s.Head() > f.mark.Position {
 				f.mark.Ahead = s.Head()
 			}
-			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: f.mark.String(), Changes: f.changes, Problem: f.mark.problem()})
+			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: f.mark.String(), Changes: f.changes, Problem: f.mark.problem(), LastErasure: f.lastErasure()})
 		}
 		place.AtHead = place.Position == s.Head()
 		a.Places = append(a.Places, place)
@@ -287,6 +289,18 @@ func (f *feeding) scan() bool {
 		m.Scans = m.Scans[1:]
 	}
 	return true
+}
+
+// lastErasure returns the time of the space's, if the line has changes.
+func (f *feeding) lastErasure() (at time.Time) {
+	if len(f.changes) == 0 {
+		return at
+	} else if last := erase.ReadState(f.View).Last; last > 0 {
+		for e := range erase.After(f.View, last-1) {
+			return time.UnixMilli(int64(e.Time)).UTC()
+		}
+	}
+	return at
 }
 
 // mayHaveErasedAfter reports whether the log has an erasure after a position, or is trimmed too far to tell.

@@ -27,6 +27,8 @@ type FeedLine struct {
 	Changes  []FeedChange  `json:"changes,omitempty"`
 	Problem  *Problem      `json:"problem,omitempty"` // why some or all of the space is left as it is for now
 	Progress *FeedProgress `json:"progress,omitempty"`
+	// LastErasure comes with changes, if anything has been erased in the space.
+	LastErasure time.Time `json:"lastErasure,omitzero"`
 }
 
 // A FeedChange brings a copy of one collection of one space up to date.
