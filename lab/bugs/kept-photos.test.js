@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
 import fs from "node:fs";
-import { knownBug, show, SPACE, story, World } from "./world.js";
+import { show, SPACE, story, World } from "./world.js";
 
 const BYTES = "a photo";
 const HASH = hash("sha256", BYTES);
@@ -181,9 +181,8 @@ story("a held photo outlasts a repeated erasure of an item's field, beside a new
   assert.ok((await fetch(photoAt(w))).ok, "the photo is gone");
 });
 
-knownBug(
+story(
   "a held photo goes with a new erasure of an item's field, beside a repeated one",
-  /can still be downloaded/,
   async () => {
     const w = await eraseItemFields("photo", "caption");
     assert.ok(!(await fetch(photoAt(w))).ok, "the photo can still be downloaded");

@@ -177,12 +177,11 @@ func ExpiredConflicts(r *lens.Record, position uint64) (ids []lens.ConflictID) {
 	return ids
 }
 
-// EraseSlots takes the values of some slots, which are whole fields, out of a record's cells, conflicts and ledger. The table's own
-// slot stands for the erased fields of its arrays' items. It reports whether there were any.
-func (res *Resolver) EraseSlots(table schema.Slot, r *Record, slots []schema.Slot) bool {
-	e := eraser{slots: slots}
-	if slices.Contains(slots, table) {
-		e.Fields = res.t.Catalog().ErasedItemFields()
+// EraseSlots takes the values of some fields out of a record's cells, conflicts and ledger. It reports whether there were any.
+func (res *Resolver) EraseSlots(table schema.Slot, r *Record, fields schema.Erasing) bool {
+	e := eraser{slots: fields.Slots}
+	if slices.Contains(fields.Slots, table) {
+		e.Fields = fields.Inside
 	}
 	res.prune(table, r)
 	start, before := e.cells(r.start()), r.ledger

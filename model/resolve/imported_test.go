@@ -46,7 +46,7 @@ func TestWhatImportsWroteOutlastsTheHistoryButNoErasure(t *testing.T) {
 			for _, slot := range pick(t.dice, res.Translator().Slots(key.Table)...).Field() {
 				erased = append(erased, slot.ID)
 			}
-			res.EraseSlots(key.Table, r, erased)
+			res.EraseSlots(key.Table, r, schema.Erasing{Slots: erased})
 			r = reopen(res, key.Table, r)
 			before.Cells = slices.DeleteFunc(before.Cells, func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })
 			law(sameViews(res, key, imported(), before), "erasure takes just its field out of a base", key)

@@ -123,7 +123,7 @@ func TestAHistoryCanBeReplayedExpiredAndErased(t *testing.T) {
 			for _, slot := range pick(t.dice, res.Translator().Slots(key.Table)...).Field() {
 				erased = append(erased, slot.ID)
 			}
-			res.EraseSlots(key.Table, r, erased)
+			res.EraseSlots(key.Table, r, schema.Erasing{Slots: erased})
 			r = reopen(res, key.Table, r)
 			res.AllClaims(key.Table, r)
 			before.Cells = slices.DeleteFunc(before.Cells, func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })

@@ -20,16 +20,23 @@ func (c *Catalog) ErasingEntries() (all []Entry) {
 	return all
 }
 
-// ErasedByKind divides the erased slots, from an index on, into those that were erased anew in an epoch and the others.
-// A table's slot stands for all the erased fields of its items, so it is new only if each of those erasures is.
-func (c *Catalog) ErasedByKind(from int, epoch uint64) (repeated, fresh []Slot) {
-	slots := c.erased[from:]
-	for i, e := range c.ErasingEntries()[from:] {
-		if e.Epoch != epoch {
-			repeated = append(repeated, slots[i])
+// An Erasing is what some erasures of fields remove.
+type Erasing struct {
+	// Slots are whole fields, but the slot of a table stands for those of Inside that its arrays have.
+	Slots  []Slot
+	Inside []ItemField
+}
+
+// Erasing returns what those of the erased slots remove that a function chooses, by their index and their entry.
+func (c *Catalog) Erasing(chooses func(index int, e Entry) bool) (all Erasing) {
+	isNeededAgain := func(f ItemField) bool { return !slices.ContainsFunc(c.erasedItemFields, f.Equal) }
+	for i, e := range c.ErasingEntries() {
+		if chooses(i, e) {
+			all.Slots, all.Inside = append(all.Slots, c.erased[i]), append(all.Inside, e.ItemFields...)
 		}
 	}
-	return repeated, slices.DeleteFunc(slices.Clone(slots), func(s Slot) bool { return slices.Contains(repeated, s) })
+	all.Inside = slices.DeleteFunc(all.Inside, isNeededAgain)
+	return all
 }
 
 // SlotsOf returns the slots that can hold the values of a field, which version n has at a path such as

@@ -33,14 +33,14 @@ func isYoung(v *space.View) bool {
 // clean makes the searches that are due. Each finds its work in a snapshot, and does it in short transactions that are safe to repeat.
 func (s *site) clean() error {
 	for {
-		var fields []schema.Slot
+		var fields schema.Erasing
 		var due erase.Due
 		var head uint64
 		var taken int
 		var doom files.Doom // for the files of those fields
 		err := s.do(func(tx *lead.Tx) {
 			fields, doom.IsNew = nextFields(tx.View)
-			if len(fields) > 0 {
+			if len(fields.Slots) > 0 {
 				searchForFields(tx, isYoung(tx.View))
 			}
 			due, head, taken = erase.Searches(tx.View), tx.Head(), countTaken(tx.View)
@@ -53,7 +53,7 @@ func (s *site) clean() error {
 		} else if isOutdated {
 			continue
 		}
-		if len(fields) > 0 {
+		if len(fields.Slots) > 0 {
 			if head, err = s.revisePages(fields, doom); err == nil { // no history that is trimmed after that has their files
 				err = s.condemnFormer(fields, doom)
 			}
@@ -61,7 +61,7 @@ func (s *site) clean() error {
 		if err == nil && due.After == 0 { // the pages lose the erased records, and the log no longer needs its notes
 			err = s.fold(head)
 		}
-		for _, next := range sweepsOf(due, taken, len(fields), doom.IsNew) {
+		for _, next := range sweepsOf(due, taken, len(fields.Slots), doom.IsNew) {
 			if err == nil {
 				err = s.blankEdits(due.After, next)
 			}
@@ -72,10 +72,10 @@ func (s *site) clean() error {
 		var hasMore bool
 		err = s.do(func(tx *lead.Tx) {
 			now := newFields(tx.View)
-			if len(now) >= len(fields) && slices.Equal(now[:len(fields)], fields) { // or else it has been done
+			if countTaken(tx.View) == taken && len(now) >= len(fields.Slots) && slices.Equal(now[:len(fields.Slots)], fields.Slots) { // or else it has been done
 				announceFields(tx, fields, doom)
 			}
-			hasMore = len(now) > len(fields)
+			hasMore = len(newFields(tx.View)) > 0
 			if due.Done(tx); due.IsOfRecords {
 				erase.NoteRewrite(tx)
 			}
@@ -115,13 +115,13 @@ func sweepsOf(due erase.Due, taken, further int, areNew bool) (all []sweep) {
 }
 
 // announceFields comes last, so that nothing after it in the log or in a page has their values.
-func announceFields(tx *lead.Tx, fields []schema.Slot, doom files.Doom) {
-	if len(fields) == 0 {
+func announceFields(tx *lead.Tx, fields schema.Erasing, doom files.Doom) {
+	if len(fields.Slots) == 0 {
 		return
 	}
 	doom.Put(tx, move.EraseSlots(tx, fields))
 	var erased []erase.Erasure
-	for _, slot := range fields {
+	for _, slot := range fields.Slots {
 		erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: slot}}})
 	}
 	erase.Announce(tx, "", erased)
@@ -168,7 +168,7 @@ func (s *site) fold(through uint64) error {
 
 // revisePages takes some fields out of the records. A repair may meanwhile copy their values into the log, so it goes on until it
 // has found a moment at which no record has any. It returns the head at that moment.
-func (s *site) revisePages(fields []schema.Slot, doom files.Doom) (head uint64, _ error) {
+func (s *site) revisePages(fields schema.Erasing, doom files.Doom) (head uint64, _ error) {
 	for {
 		found, named := false, files.Mentions{}
 		err := s.read(func(v *space.View) {

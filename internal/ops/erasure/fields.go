@@ -22,17 +22,17 @@ func newFields(v *space.View) []schema.Slot {
 }
 
 // nextFields returns the first few of the [newFields], of which either all or none are erased anew, and not again after a restore.
-func nextFields(v *space.View) (fields []schema.Slot, isNew bool) {
-	if fields = newFields(v); len(fields) == 0 {
-		return nil, false
+func nextFields(v *space.View) (fields schema.Erasing, isNew bool) {
+	catalog, from := v.Translator().Catalog(), countTaken(v)
+	entries, to := catalog.ErasingEntries(), from
+	if from == len(entries) {
+		return fields, false
 	}
-	_, fresh := v.Translator().Catalog().ErasedByKind(countTaken(v), v.Epoch())
-	isNew = slices.Contains(fresh, fields[0])
-	isOtherKind := func(slot schema.Slot) bool { return slices.Contains(fresh, slot) != isNew }
-	if other := slices.IndexFunc(fields, isOtherKind); other >= 0 {
-		fields = fields[:other]
+	isNew = entries[from].Epoch == v.Epoch()
+	for to < len(entries) && (entries[to].Epoch == v.Epoch()) == isNew {
+		to++
 	}
-	return fields, isNew
+	return catalog.Erasing(func(i int, _ schema.Entry) bool { return from <= i && i < to }), isNew
 }
 
 // firstErased returns so many of a catalog's erased slots, and the fields of items that those stand for.

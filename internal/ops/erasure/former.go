@@ -13,12 +13,12 @@ import (
 )
 
 // condemnFormer condemns the files that some newly erased fields named in values which have since expired.
-func (s *site) condemnFormer(fields []schema.Slot, doom files.Doom) error {
+func (s *site) condemnFormer(fields schema.Erasing, doom files.Doom) error {
 	var former []erase.FormerFile
 	err := s.read(func(v *space.View) {
 		catalog := v.Translator().Catalog()
 		for f := range erase.FormerFiles(v, lens.Address{}) {
-			if slices.ContainsFunc(fields, func(erased schema.Slot) bool { return mayHaveNamed(catalog, erased, &f) }) {
+			if slices.ContainsFunc(fields.Slots, func(erased schema.Slot) bool { return mayHaveNamed(catalog, erased, fields.Inside, &f) }) {
 				former = append(former, erase.FormerFile{Hash: strings.Clone(f.Hash), Sender: strings.Clone(f.Sender)})
 			}
 		}
@@ -37,9 +37,9 @@ func (s *site) condemnFormer(fields []schema.Slot, doom files.Doom) error {
 }
 
 // mayHaveNamed goes by the type of an erased field where the note cannot tell: if it has no slots, or if the field is one of an array's items.
-func mayHaveNamed(catalog *schema.Catalog, erased schema.Slot, f *erase.FormerFile) bool {
+func mayHaveNamed(catalog *schema.Catalog, erased schema.Slot, inside []schema.ItemField, f *erase.FormerFile) bool {
 	if erased == f.Table {
-		return slices.ContainsFunc(catalog.ErasedItemFields(), func(field schema.ItemField) bool {
+		return slices.ContainsFunc(inside, func(field schema.ItemField) bool {
 			return (len(f.Slots) == 0 || slices.Contains(f.Slots, field.Slot)) && hasFilesAt(catalog, f.Table, field)
 		})
 	}

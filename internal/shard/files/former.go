@@ -23,9 +23,9 @@ func Encode(facts *space.Facts, table schema.Slot, record *resolve.Record) strin
 }
 
 // EraseSlots is [resolve.Resolver.EraseSlots], and adds the hashes that the record loses by it.
-func (m Mentions) EraseSlots(facts *space.Facts, table schema.Slot, record *resolve.Record, slots []schema.Slot) bool {
+func (m Mentions) EraseSlots(facts *space.Facts, table schema.Slot, record *resolve.Record, fields schema.Erasing) bool {
 	before := Encode(facts, table, record)
-	if before == "" || !facts.Resolver.EraseSlots(table, record, slots) {
+	if before == "" || !facts.Resolver.EraseSlots(table, record, fields) {
 		return false
 	}
 	m.AddLost(before, Encode(facts, table, record))

@@ -104,13 +104,13 @@ func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
 }
 
 // EraseSlots takes the values of some fields out of all such copies, and returns the files that those named.
-func EraseSlots(tx *lead.Tx, slots []schema.Slot) files.Mentions {
+func EraseSlots(tx *lead.Tx, fields schema.Erasing) files.Mentions {
 	lost := files.Mentions{}
 	for row, stored := range tx.Rows(departedRows, copyRow, "") {
 		var t Traveller
 		r := wire.NewReader(stored)
 		t.read(&r)
-		if tx.Unreadable(r.End()); lost.EraseSlots(tx.Facts(), t.Table, t.Record, slots) {
+		if tx.Unreadable(r.End()); lost.EraseSlots(tx.Facts(), t.Table, t.Record, fields) {
 			t.ledger = tx.Facts().Resolver.Pack(t.Table, t.Record)
 			tx.Put(departedRows, row, wire.Freeze(t.append(nil)))
 		}

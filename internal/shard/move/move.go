@@ -271,15 +271,12 @@ func (t *Traveller) putBytes() int {
 // since the source last looked at the record.
 func (t *Traveller) settle(tx *lead.Tx, a lens.Address, position uint64) *resolve.Record {
 	record := t.Record
-	repeated, fresh := tx.Translator().Catalog().ErasedByKind(0, tx.Epoch())
-	eraseSlots := func(slots []schema.Slot, doom files.Doom) {
-		lost := files.Mentions{}
-		if len(slots) > 0 && lost.EraseSlots(tx.Facts(), a.Table, record, slots) {
-			doom.Put(tx, lost)
+	for _, isNew := range [...]bool{false, true} {
+		fields := tx.Translator().Catalog().Erasing(func(_ int, e schema.Entry) bool { return (e.Epoch == tx.Epoch()) == isNew })
+		if lost := (files.Mentions{}); len(fields.Slots) > 0 && lost.EraseSlots(tx.Facts(), a.Table, record, fields) {
+			files.Doom{IsNew: isNew}.Put(tx, lost)
 		}
 	}
-	eraseSlots(repeated, files.Doom{})
-	eraseSlots(fresh, files.Doom{IsNew: true})
 	record.Home, record.Arrived, record.Frozen = a.Home, position, 0
 	return record
 }
