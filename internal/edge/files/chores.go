@@ -34,7 +34,7 @@ func (s *Service) RunChores(ctx context.Context) {
 // DoChores goes through them once.
 func (s *Service) DoChores(ctx context.Context) error {
 	return s.eachSpace(ctx, rows.ChoreRows, func(shard uint32, name string) error {
-		return cmp.Or(s.Erase(ctx, shard, name), s.copyWanted(ctx, shard, name))
+		return cmp.Or(s.Erase(ctx, shard, name), s.copyWanted(ctx, shard, name), s.forgetReceipts(ctx, shard, name))
 	})
 }
 

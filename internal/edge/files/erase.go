@@ -27,7 +27,20 @@ func (s *Service) takeSentence(ctx context.Context, shard uint32, q sentence) (n
 	return none, s.Leader.Do(ctx, shard, q.Space, func(tx *lead.Tx) error {
 		for _, d := range q.Dooms {
 			rows.Doom{Sender: d.Sender, IsNew: d.IsNew}.Put(tx, rows.Mentions{d.Hash: true})
+			if s.MayKeepReceipts != nil && s.MayKeepReceipts() {
+				rows.PutReceipt(tx, d)
+			}
 		}
+		return nil
+	})
+}
+
+func (s *Service) forgetReceipts(ctx context.Context, shard uint32, name string) error {
+	if old, err := listed(s, shard, name, rows.OldReceipts); err != nil || len(old) == 0 {
+		return err
+	}
+	return s.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+		rows.ForgetOldReceipts(tx)
 		return nil
 	})
 }

@@ -76,8 +76,10 @@ type Config struct {
 	Budget  *budget.Node
 	// EraseWithin is how soon after an erasure the store must be rid of its files.
 	EraseWithin time.Duration
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// MayKeepReceipts reports whether every node knows of a [rows.Receipt].
+	MayKeepReceipts func() bool
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // DefaultOptions have no store.

@@ -3,6 +3,7 @@ package files_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -10,6 +11,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -54,6 +57,22 @@ func TestAnErasureReachesALenderThatNobodyRemembersTelling(t *testing.T) {
 	s.nodes[0].Files.TakeSentenced(other)
 	s.erase(other, "z")
 	s.reads(crew, f, "erased")
+}
+
+func TestALenderKeepsAReceiptForADoomThatItHasCarriedOut(t *testing.T) {
+	s, f := startLending(t)
+	s.erase(other, "z")
+	s.reads(crew, f, "erased")
+	var receipts []rows.Receipt
+	for shard := range uint32(s.nodes[0].Files.Shards.Count()) {
+		_ = s.nodes[0].Files.Leader.Replica(shard).ReadSpace(crew, func(r *space.Reader) error { // only one has the space
+			receipts = slices.AppendSeq(receipts, rows.Receipts(r.Space(crew)))
+			return nil
+		})
+	}
+	if len(receipts) != 1 || receipts[0].Hash != f.Hash {
+		t.Errorf("the receipts are %v", receipts)
+	}
 }
 
 func TestALenderThatIsToldAsItSparesAFileJudgesItAgain(t *testing.T) {

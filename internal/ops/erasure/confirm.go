@@ -21,14 +21,17 @@ import (
 // A space that finishes an erasure says which others it has given work to. That word is lost if its leader changes, or if a call fails
 // and is made again. So before an erasure returns, it looks in every shard for the rows of any work that is left.
 
-var confirmGate = cluster.Gate{Name: "the search for what an erasure has left", Protocol: 21}
+// ConfirmGate is that of the search, and of the receipts on which it rests.
+var ConfirmGate = cluster.Gate{Name: "the search for what an erasure has left", Protocol: 21}
 
 const (
 	// shardsAtOnce bounds the calls that are open while every shard is asked.
 	shardsAtOnce = 16
-	// cleanSearches is how many searches in a row must find nothing. The shards are not read at one moment, so a single search can
-	// miss a file's doom as background work passes it from one to another.
+	// cleanSearches is how many searches in a row must find nothing. The shards are not read at one moment, so a search can miss a
+	// file's doom as background work passes it to a shard that has been read. But the next search then finds a new [files.Receipt].
 	cleanSearches = 2
+	// proofTime is how long all the searches may take, so that no receipt can come and go between them.
+	proofTime = files.ReceiptLife / 2
 )
 
 // A leftover is a space with work to do for some erasure.
@@ -36,6 +39,8 @@ type leftover struct {
 	Space string
 	// Doomed has the files whose fate it has yet to decide.
 	Doomed []doomed
+	// Received has its receipts.
+	Received []doomed `json:",omitempty"`
 	// HasValues says that its log may still have the values of a record that it has marked.
 	HasValues bool
 }
@@ -51,11 +56,30 @@ type pursuit struct {
 	hashes map[string]bool
 	// stamps has the first that was seen of each doom of a rejected edit, by its space, hash, sender and via.
 	stamps map[[4]string]string
+	// receipts has all that have been seen.
+	receipts map[receipt]bool
 }
 
-// sift notes the dooms of a space, and returns them without the later ones.
+type receipt struct {
+	space string
+	doomed
+}
+
+func newPursuit() *pursuit {
+	return &pursuit{hashes: map[string]bool{}, stamps: map[[4]string]string{}, receipts: map[receipt]bool{}}
+}
+
+// sift notes the dooms of a space, and returns them without the later ones. One that has come since the last search counts even if it has gone.
 func (p *pursuit) sift(left leftover) (earlier []doomed) {
-	for _, d := range left.Doomed {
+	all := slices.Clip(left.Doomed)
+	for _, d := range left.Received {
+		if r := (receipt{left.Space, d}); !p.receipts[r] {
+			if p.receipts[r] = true; p.searches > 0 {
+				all = append(all, d)
+			}
+		}
+	}
+	for _, d := range all {
 		if p.searches < cleanSearches {
 			p.hashes[d.Hash] = true
 		}
@@ -80,7 +104,10 @@ var readLeftovers = query.Read[struct{}, []leftover]{Name: "leftovers of erasure
 		for d := range files.Dooms(v) {
 			left.Doomed = append(left.Doomed, doomed{strings.Clone(d.Hash), strings.Clone(d.Sender), strings.Clone(d.Via), d.Stamp()})
 		}
-		if hasWork := left.HasValues || len(left.Doomed) > 0; hasWork && !v.Quarantined() {
+		for r := range files.Receipts(v) {
+			left.Received = append(left.Received, doomed{r.Hash, r.Sender, name, fmt.Sprint(r.Stamp)}) // no doom has come by way of its own space
+		}
+		if hasWork := left.HasValues || len(left.Doomed)+len(left.Received) > 0; hasWork && !v.Quarantined() {
 			all = append(all, left)
 		}
 	}
@@ -100,8 +127,10 @@ var readHasErased = query.Read[leftover, bool]{
 // confirm returns once no space has work left of an erasure that has been finished in some. A repeat no longer knows the record's
 // children, or where they have been, so it also finishes each space that has any record's values to remove.
 func (e *Eraser) confirm(ctx context.Context, finished []string, isRepeat bool) error {
-	seen := &pursuit{hashes: map[string]bool{}, stamps: map[[4]string]string{}}
-	for clean := 0; clean < cleanSearches && e.Cluster.Require(confirmGate) == nil; isRepeat = false {
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	seen := newPursuit()
+	for clean := 0; clean < cleanSearches && e.Cluster.Require(ConfirmGate) == nil; isRepeat = false {
 		due, err := e.spacesWithWork(ctx, finished, isRepeat, seen)
 		seen.searches++
 		if err != nil {

@@ -21,6 +21,7 @@ const (
 	wantedRow = "w" // a hash -> nothing; the file is to be copied from a source
 	trashRow  = "t" // a hash, a generation -> when its bytes were first deleted, or 0
 	doomRow   = "d" // a hash, a subject, a space -> any newDoom, and a stamp; see [Doom]
+	heardRow  = "h" // a hash, a subject -> a time, and a stamp; see [Receipt]
 )
 
 const newDoom = "new"
