@@ -985,6 +985,7 @@ paths:
                 properties:
                   space: { type: string }
                   cursor: { type: string }
+                  lastErasure: { type: string, format: date-time, description: Comes with changes if anything has been erased in the space. }
                   changes:
                     description: To be applied in order.
                     type: array
@@ -1323,6 +1324,7 @@ paths:
                   empty: { type: array, items: { type: integer }, description: Shards that the recovery has left with no space. }
                   listed: { type: boolean, description: The file store had been given all the revocations and erasures that the cluster knew of. }
                   listedSince: { type: string, format: date-time, description: It has had every addition since this time. }
+                  confirmed: { type: string, format: date-time, description: The cluster had last found it whole at this time. }
                   unerased: { type: string, description: Why some erasures are not in force. }
                   checksTokens: { type: boolean }
                   damagedNote: { type: boolean, description: A note in the store was damaged. Every token was therefore revoked. }

@@ -118,6 +118,43 @@ func TestAbandonDoesNotTrustAStoreThatOnlyAnEarlierReleaseHasWritten(t *testing.
 	th.awaitSeal(th.store)
 }
 
+// copyStore stops the node, and returns a copy of the file store that has been confirmed.
+func (s *site) copyStore(store string) string {
+	s.eventually("the store is confirmed", func() bool { return len(must.Get(filepath.Glob(store+"/confirmed/*/*"))) > 0 })
+	copied := filepath.Join(s.t.TempDir(), "copy")
+	must.Do(s.t, errors.Join(s.cluster.Nodes[0].Kill(), os.CopyFS(copied, os.DirFS(store))))
+	return copied
+}
+
+func TestAbandonDoesNotTrustACopyOfTheStoreThatIsOlderThanTheDisk(t *testing.T) {
+	th := newTheft(t)
+	copied, witness := th.copyStore(th.store), filepath.Join(th.node.Dir, "store-confirmed.json")
+	before, _ := os.ReadFile(witness)
+	must.Do(t, errors.Join(th.node.Start(), th.node.WaitReady(th.ctx)))
+	th.eventually("the store is confirmed again", func() bool { now, _ := os.ReadFile(witness); return string(now) != string(before) })
+	th.saved = th.copyDisk(th.node)
+	stolen := th.key.sign(auth.Grant{Subject: "second thief"})
+	must.Get(th.key.admit(th.site).Revoke(th.ctx, "second thief"))
+
+	must.Do(t, errors.Join(th.node.Kill(), os.RemoveAll(th.store), os.Rename(copied, th.store)))
+	th.putDiskBack()
+	th.abandon(false, "it is an old copy")
+	th.isClosed()
+	th.run(true, "recent erasures may be undone", "cluster", "adopt-files", "--token", th.Token)
+	if !th.isRevokedAt(th.URLs[0], stolen) {
+		t.Error("the revoked token works again")
+	}
+	must.Get(th.AllRecords(th.ctx, crew, "inspections", 1))
+}
+
+func TestAbandonSaysWhatACopyThatIsNoOlderThanTheDiskWouldLack(t *testing.T) {
+	th := newTheft(t)
+	copied := th.copyStore(th.store)
+	must.Do(t, errors.Join(os.RemoveAll(th.store), os.Rename(copied, th.store)))
+	th.putDiskBack()
+	th.abandon(true, "all that was revoked or erased after the copy was made is undone")
+}
+
 func TestAbandonOpensAndNamesAnErasureThatItCannotRepeat(t *testing.T) {
 	th := newTheft(t)
 	th.putDiskBack()
@@ -174,7 +211,8 @@ func TestAbandonSaysWhenTheListsWereBegunAndThenTakesTheRealStore(t *testing.T) 
 	key.admit(s).abandon(true, begun())
 
 	must.Do(t, errors.Join(node.Kill(), os.RemoveAll(store), os.Rename(store+".away", store), node.Start(), node.WaitReady(s.ctx)))
-	key.admit(s).abandon(true, begun())
+	key.admit(s).abandon(false, "it is an old copy") // the nodes have since used another, so it looks just like a former store
+	s.run(true, "recent erasures may be undone", "cluster", "adopt-files", "--token", s.Token)
 	if !s.isRevokedAt(s.URLs[0], stolen) {
 		t.Error("the revoked token works again")
 	}

@@ -154,9 +154,9 @@ func describeRecovery(r model.Recovery, keepTokens bool) []string {
 	}
 	switch {
 	case r.Listed && r.Unerased == "":
-		return append(lines, "Every revocation and erasure in the file store is in force."+sinceWhen(r.ListedSince))
+		return append(lines, "Every revocation and erasure in the file store is in force."+sinceWhen(r.ListedSince)+untilWhen(r.Confirmed))
 	case r.Listed:
-		return append(lines, "Every revocation in the file store is in force."+sinceWhen(r.ListedSince))
+		return append(lines, "Every revocation in the file store is in force."+sinceWhen(r.ListedSince)+untilWhen(r.Confirmed))
 	case !r.ChecksTokens:
 	case r.DamagedNote:
 		lines = append(lines, "A note in the file store is damaged, so every earlier token is now revoked.")
@@ -172,6 +172,12 @@ func describeRecovery(r model.Recovery, keepTokens bool) []string {
 func sinceWhen(listed time.Time) string {
 	return when(!listed.IsZero(), "\nIts lists were begun at "+listed.Format(time.RFC3339)+", from what the nodes knew then. "+
 		"If you expected an earlier time, this is not the cluster's store: mount that, restart the nodes, and repeat this command.")
+}
+
+// untilWhen is for a copy of the store that is no older than the disks, which looks just like the store itself.
+func untilWhen(confirmed time.Time) string {
+	return when(!confirmed.IsZero(), "\nIt was last confirmed at "+confirmed.Format(time.RFC3339)+", and no disk knows of a later time. If it is a copy "+
+		"of the store, all that was revoked or erased after the copy was made is undone: repeat that with `token revoke` and `erase again`.")
 }
 
 func shardList(shards []uint32) string {

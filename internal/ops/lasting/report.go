@@ -3,6 +3,7 @@ package lasting
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
@@ -55,6 +56,9 @@ func (k *Keeper) Recover(ctx context.Context, by *auth.Grant, in model.Recover) 
 	default:
 		if r.Open = !r.Restoring; r.Listed {
 			r.ListedSince, err = k.Files.ListedSince(ctx)
+		}
+		if r.Listed && done.Confirmed != 0 {
+			r.Confirmed = time.UnixMilli(done.Confirmed).UTC()
 		}
 		return r, err
 	}

@@ -1,6 +1,7 @@
 package lasting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -14,7 +15,7 @@ import (
 // A file store is sealed once it has been given all that the cluster had revoked, erased and set aside. Whatever comes later is noted
 // there before it is confirmed. So only a sealed store proves anything to a recovery, and a new store or an empty mount point does not.
 
-// sealEvery is how often the seal is checked, since a store that fills up loses it.
+// sealEvery is how often the seal is checked, since a store that fills up loses it, and how often the store is confirmed.
 const sealEvery = time.Minute
 
 var errUnsealed = errors.New("the file store has never been given all the cluster's revocations and erasures")
@@ -39,13 +40,18 @@ func (k *Keeper) maySeal(ctx context.Context) bool {
 	return k.Files.Store != nil && k.Shards.Revision() > 0 && k.Revocations.IsLearned() && k.Shards.CheckOpen(ctx) == nil
 }
 
-// Seal seals the file store, unless it is sealed, or a restore or a recovery is under way.
+// Seal seals and confirms the file store, unless a restore or a recovery is under way.
 func (k *Keeper) Seal(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	if !k.maySeal(ctx) {
 		return nil
-	} else if isSealed, err := k.Files.IsSealed(ctx); err != nil || isSealed {
+	} else if err := k.checkSeal(ctx); err == nil {
+		return k.confirm(ctx)
+	} else if errors.Is(err, errOldCopy) { // the disks may be old too, so only the operator can say that it is the best there is
+		k.Logger.Warn("a recovery cannot rely on the file store: mount the cluster's own, or run `shapeshift cluster adopt-files`", "error", err)
+		return nil
+	} else if !errors.Is(err, errUnsealed) {
 		return err
 	}
 	return k.seal(ctx)
@@ -75,7 +81,10 @@ func (k *Keeper) seal(ctx context.Context) error {
 			return err
 		}
 	}
-	return k.Files.Seal(ctx)
+	if err := k.Files.Seal(ctx); err != nil {
+		return err
+	}
+	return k.confirm(ctx)
 }
 
 // hasLastingStore reports whether the node has a file store that does not share the fate of its disk.
@@ -85,10 +94,17 @@ func (k *Keeper) hasLastingStore() bool { return k.Files.Store != nil && !k.File
 func (k *Keeper) checkStore(ctx context.Context, needsSeal bool) error {
 	if err := k.Files.Owner.CheckMark(ctx); err != nil || !needsSeal { // a missing mount would look like a store with no notes
 		return err
-	} else if isSealed, err := k.Files.IsSealed(ctx); err != nil || isSealed {
-		return err
 	}
-	return errUnsealed
+	return k.checkSeal(ctx)
+}
+
+func (k *Keeper) checkSeal(ctx context.Context) error {
+	if isSealed, err := k.Files.IsSealed(ctx); err != nil || !isSealed {
+		return cmp.Or(err, errUnsealed)
+	} else if !k.hasLastingStore() {
+		return nil
+	}
+	return k.checkAge(ctx)
 }
 
 // noted returns the lists in the file store.

@@ -27,6 +27,8 @@ type Recovery struct {
 	// Listed says that a file store had every revocation and erasure: what the cluster knew when it sealed it, and all since ListedSince.
 	Listed      bool      `json:"listed,omitempty"`
 	ListedSince time.Time `json:"listedSince,omitzero"`
+	// Confirmed is when the cluster had last found that store to be whole. No disk knew of a later time.
+	Confirmed time.Time `json:"confirmed,omitzero"`
 	// Unerased says why some of the listed erasures are not in force.
 	Unerased string `json:"unerased,omitempty"`
 	// ChecksTokens is false if the node takes requests with no token.
