@@ -151,6 +151,17 @@ export class History {
     };
   }
 
+  /**
+   * Reports whether a user's rejected edit is the undelete of a job that she had never seen, since it raced with that job's create.
+   * If it arrives first it is rejected, with no restore too, and otherwise it changes nothing.
+   */
+  beatItsCreate(user, { reason, ops }) {
+    const isSuch = ([a, b]) =>
+      a.user === user && a.kind === "undelete" && a.id === "new" && b.kind === "create";
+    const isUndelete = ops.length === 1 && ops[0].op === "restore";
+    return isUndelete && reason === 'jobs "new" does not exist' && this.races().some(isSuch);
+  }
+
   /** Returns the pairs of edits that raced, each in both orders. */
   races() {
     return this.edits.flatMap((a) =>

@@ -7,7 +7,11 @@ const PLACING = { visits: /^list (add|drag|give)/, checks: /^array (add|drag|giv
 
 /** A drag draws positions at random, and an entry that is given to another list keeps its own. So its place there is left to chance too. */
 const givesDraggedEntry = ({ edits }) =>
-  ["list drag", "list give"].every((start) => edits.some(({ kind }) => kind.startsWith(start)));
+  edits.some(
+    ({ kind }, i) =>
+      kind.startsWith("list drag ") &&
+      edits.slice(i + 1).some((later) => later.kind === kind.replace("drag", "give")),
+  );
 
 /** Returns all that the devices show, with the lists whose order is left to chance as sets. */
 function shown(history, moment) {

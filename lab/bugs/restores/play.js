@@ -121,7 +121,6 @@ export class Play {
 
   /** Notes what some users' devices show of each space, and what they and the server have to say about it. */
   async look(moment, users = Object.keys(USERS)) {
-    const rejected = users.flatMap((user) => this.dbOf(user).rejected);
     const losses = users.flatMap((user) =>
       this.dbOf(user)
         .conflicts.filter(({ outcome }) => outcome === "lost")
@@ -132,7 +131,11 @@ export class Play {
       const read = (path) => this.world.http(`${path}?version=2`, undefined, { space });
       const look = {
         views: users.map((user) => viewOf(this.dbOf(user).space(space), USERS[user])),
-        rejected: rejected.filter((edit) => edit.space === space).map(({ code }) => code),
+        rejected: users.flatMap((user) =>
+          this.dbOf(user)
+            .rejected.filter((edit) => edit.space === space && !history.beatItsCreate(user, edit))
+            .map(({ code }) => code),
+        ),
       };
       look.losses = losses.filter((loss) => loss.space === space).map(({ text }) => text);
       if (moment === "after") look.server = (await read("records/jobs")).records;
