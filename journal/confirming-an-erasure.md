@@ -17,7 +17,7 @@ visited the spaces of the record but not those of its children. We cannot tell w
 | **List the dooms in every shard, and finish those for files that the erasure's spaces have erased** | Chosen. It rests on stored rows alone |
 
 The shards are not read at one moment, so background work can pass a doom from a shard that is not yet read to one that is. The search
-must therefore come up empty twice. **That is not a proof.** To slip through, a doom must do this in both searches, along a chain of at
+must therefore come up empty twice. **That was not a proof, until [receipts](known-bugs/server.md#a-photo-along-a-chain) made it one.** To slip through, a doom had to do this in both searches, along a chain of at
 least three lenders that the erasure has not visited, and chores run every ten seconds. The map stays, since it serves the usual case,
 and is all that a cluster has while a node runs release 0.3. Each erasure makes two more reads of each shard. On three nodes with 16 shards it took 224 to 246 ms, against 200 to 219 ms on release 0.3.
 
@@ -44,7 +44,7 @@ turn, and leaves a record that was erased after it began to the next search. A r
 
 One case remains. The erased fields of an array's items share their table's slot, and leave a record together. If a new and a repeated
 one are due at once, both count as repeated, so a held file is kept until it is unused. The other choice destroyed a kept photo.
-To part them, the resolver would have to be told which fields of items to remove, wherever it removes any. That was not built.
+To part them, the resolver would have to be told which fields of items to remove, wherever it removes any. That [was built later](known-bugs/server.md).
 
 ## Erasures during a copy
 

@@ -57,5 +57,5 @@ The first version passed the stories above but for the two about restores. These
 - A shard that is lost whole in a restored cluster looks like one that missed the restore, so it needs the flag too. The same goes for a lost child whose parent has deleted its half. An operator can then still choose a backup.
 - Exports, the feed of all spaces and backups now wait while the cluster is closed, also at the end of a restore.
 - A node of 0.3 would repair as 0.3 did, so a recovery is refused until every node that is not named runs this release. The gate cannot decide that alone, since it opens only with the directory, so the nodes are asked. To have the recovery open the gate would keep 0.3 out for good, but a node that had missed it could then be sent commands that it cannot read. The command of 0.3 at a node of 0.3 is beyond reach.
-- If the disks and the missing mount are both from before the cluster had any outside store, the nodes take the mount point for a new store. Nothing distinguishes that from a first move to one. So the command claims only that what the store lists is in force, and prints when those lists were begun, and what to do if that is too late. An old copy of the store, such as a former bucket, is trusted for the same reason.
+- If the disks and the missing mount are both from before the cluster had any outside store, the nodes take the mount point for a new store. Nothing distinguishes that from a first move to one. So the command claims only that what the store lists is in force, and prints when those lists were begun, and what to do if that is too late. An old copy of the store, such as a former bucket, was trusted for the same reason, until the store [was confirmed every minute](known-bugs/server.md#an-old-copy-of-the-file-store).
 - A shard that is filled again has what the backup had, however old that is. Devices send their own later edits again.

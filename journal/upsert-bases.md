@@ -75,6 +75,6 @@ We also had 0.3 import 2,000 rows, closed 200 jobs, and started 0.4 on that data
 
 ## What is left
 
-- An import cannot search the spaces that its token may not read, since the answer would tell of their ids. Both records are kept, and a move of one to the other's space is refused.
+- An import cannot search the spaces that its token may not read, since the answer would tell of their ids. It [refuses new rows](known-bugs/server.md#an-import-that-cannot-look) then.
 - Two sources that write one field share one base, so each counts the other's value as its own.
 - A row is not compared while a node of release 0.3 runs, since that node cannot read a base. The upsert stops, and says so.

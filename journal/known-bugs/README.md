@@ -21,6 +21,7 @@ These pages have a line for each. A bug counts as closed in one of three ways, a
 | [The known bugs of imports](imports.md) | N1 to N3, S20, R53 |
 | [The example app and the console](screens.md) | N10 to N13 |
 | [Known bugs of earlier releases, and of a merging crew](earlier-releases.md) | N4, N9, R5, R45, R47, R48, R50 to R52, R54 to R56 |
+| [The last known bugs of the server](server.md) | What was left of S29 to S31, N2, R6, R15 and R27 |
 | [The scripts of earlier bugs, played again](earlier-scripts.md) | None. It checks that earlier bugs stay gone |
 
 ## What was measured afterwards

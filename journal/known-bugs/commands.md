@@ -20,9 +20,9 @@ The decisions are in [a command that cannot prove its result](../commands-that-c
 | R43 | A revert omits a sum that lacked a child | Fixed | Any record that has ever been the sum's child counts | [formulas_test.go](../../internal/ops/revert/formulas_test.go) |
 | R44 | A revert omits merged damage that has left the log | Fixed | It is listed, unless the space's age shows it to be older | [hidden_damage_test.go](../../internal/ops/revert/hidden_damage_test.go) |
 | New | A sum starts offline from damage that is mended before it arrives | Fixed | The revert judges the state that its author saw | [formulas_test.go](../../internal/ops/revert/formulas_test.go) |
-| S29 | A trigger keeps an erased value in PostgreSQL | **Open** if the trigger allows deletes, and told. Otherwise proved | The sink fails, names the record, and says that erased values may stay | [settings_test.go](../../internal/ops/sink/settings_test.go) |
-| S30 | A photo is served after its erasure returns | Fixed, but for a race that is only reasoned | The erasure searches every shard for dooms, and answers 503 until they are done | [loans_test.go](../../internal/edge/files/loans_test.go) |
-| S31 | A held photo outlives a new erasure | Fixed, but **open** for two fields of one table's items | A new field's erasure and a late edit take it | [kept-photos.test.js](../../lab/bugs/kept-photos.test.js) |
+| S29 | A trigger keeps an erased value in PostgreSQL | [Fixed later](server.md) if the trigger allows deletes. Otherwise proved | The sink fails, names the record, and says that erased values may stay | [settings_test.go](../../internal/ops/sink/settings_test.go) |
+| S30 | A photo is served after its erasure returns | Fixed, and [later](server.md) for a race that is only reasoned | The erasure searches every shard for dooms, and answers 503 until they are done | [loans_test.go](../../internal/edge/files/loans_test.go) |
+| S31 | A held photo outlives a new erasure | Fixed, and [later](server.md) for two fields of one table's items | A new field's erasure and a late edit take it | [kept-photos.test.js](../../lab/bugs/kept-photos.test.js) |
 | New | `erase again` of a field destroys a photo that was kept | Fixed | The release waits for the space | The same |
 | S32 | Erasures during a copy hold edits, and keep values | Refused, and a proof for those under way | A new one gets 503. The copy logs that it keeps values | [paced_test.go](../../internal/ops/erasure/paced_test.go), [transfer_test.go](../../internal/shard/store/transfer_test.go) |
 | S33 | An item's earlier values stay in another record's history | Refused | Both answers name that record, and its erasure removes them | [moved-item-outlives-erasure.test.js](../../lab/bugs/moved-item-outlives-erasure.test.js) |

@@ -98,8 +98,8 @@ That is one more bit among a claim's flags, which 0.3 ignores and may drop. It t
 | With the first fix of moves, as in 70104223 | 1,800 | 900 | 0 |
 | With the final one, as in a56e129b and later | 2,700 | 1,300 | 1: seed 113461 |
 
-**Seed 113461 is open, and 0.3 has it too.** An item was moved away and back, to stand behind one that a colleague had added. If that addition returns last, the two change places, and nobody is told. No value is lost.
-[A test](../../model/resolve/array/known_test.go) has the story. To replay arrivals as additions are replayed, in `inTurn`, did not mend it.
+**Seed 113461 was left open, and [is now fixed](server.md). Release 0.3 has it too.** An item was moved away and back, to stand behind one that a colleague had added. If that addition returns last, the two change places, and nobody is told. No value is lost.
+[A test](../../model/resolve/array/returning_moves_test.go) has the story. To replay arrivals as additions are replayed, in `inTurn`, did not mend it.
 
 Four more complaints were the law's own, and it has been mended for each.
 
