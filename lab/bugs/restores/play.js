@@ -124,7 +124,10 @@ export class Play {
     const losses = users.flatMap((user) =>
       this.dbOf(user)
         .conflicts.filter(({ outcome }) => outcome === "lost")
-        .map(({ space, kind }) => ({ space, text: `${user} lost in ${kind}` })),
+        .map(({ space, kind, lost, won }) => {
+          const item = lost.set.name ?? won.set.name ?? ""; // races over two items can each go the other way
+          return { space, text: `${user} lost in ${kind} ${item}` };
+        }),
     );
     const lookAt = async (history) => {
       const { space } = history;
