@@ -71,7 +71,7 @@ These are reasoned, and were not measured or seen.
 - A late record is logged twice. If two devices' records alternate, those of the first are logged once more. A move into a space scans each arriving table that is read in order.
 - The SDK of 0.3 may report a needless conflict for an undated copy of a lowered record, since it counts the create's own hidden values as unseen.
 - Births cannot fall below 1. If a record was created at position *p*, and over 4,096 × *p* others must pass it, it is raised after all, by a position for each further 4,096. The two stories above can then
-  happen to edits within those positions. [A test](../internal/shard/births/births_test.go) has the case. To leave the order wrong instead would be worse, and to skip far ahead in every restored log was not built.
+  happen to edits within those positions. [A test](../internal/shard/births/births_test.go) has the case. To leave the order wrong instead would be worse, so [every restored log now skips far ahead](known-bugs/server.md#room-for-births).
 - A record whose history no longer has its create is never passed, so a child that returns after the retention comes after it.
 
 ## The format of backups

@@ -6,6 +6,7 @@ The ways to close a bug are: (1) it is fixed; (2) the product cannot know, so it
 |---|---|---|---|
 | An item that was moved away and back changes places after a restore | 1 | A wish says nothing of an item that has since arrived anew | [returning_moves_test.go](../../model/resolve/array/returning_moves_test.go) |
 | An import makes a twin where its token may not read | 2 | Its new rows are bad | [import_shared_test.go](../../internal/ops/cli/import_shared_test.go) |
+| Old clients date a record too late | 1 | A restored log leaves room for those that return | [births_test.go](../../internal/shard/births/births_test.go), [order-of-births.test.js](../../lab/bugs/order-of-births.test.js) |
 | An erased value stays behind a trigger | 1, and 2 if the trigger refuses deletes too | The row is deleted | [settings_test.go](../../internal/ops/sink/settings_test.go) |
 | A held file outlives a new erasure of an item's field | 1 | The resolver is told which fields of items to remove, so new and repeated erasures take turns, also in a move | [kept-photos.test.js](../../lab/bugs/kept-photos.test.js) |
 | A lent photo is served after its erasure returns | 1 | A doom leaves a receipt | [confirm_test.go](../../internal/ops/erasure/confirm_test.go), [loans_test.go](../../internal/edge/files/loans_test.go) |
@@ -29,6 +30,13 @@ We first took every placement with an empty `shown` for an arrival. An item that
 | **The import asks for a space with a random name, and refuses new rows if that is forbidden** | Chosen. Only a pattern that allows every name allows that one, so the answer depends on the token alone. It needs nothing new of the server |
 
 The cost is that a token for one space needs `--twins new` for new rows with ids. Changes to existing records, and rows with no ids, need nothing. Our first version failed for `--space {space}`, where the column has the group too.
+
+## Room for births
+
+A record at position *p* has 4,096 × *p* births below it. If more than that return ahead of it, it must be raised, and old clients then date it too late. By then nothing can be mended, so the room must be there first.
+In a cluster that has been restored, a log now skips to position 65,536 before a create, which leaves room for 268 million records: more than a space's default quota holds. A held create needs none, since it has taken a position of its own.
+
+To skip only for tables that a formula reads in order would disturb fewer logs. But a restore can lose the version with that formula, and a join can read any table. Logs already skipped after a restore, so no reader has anything to learn. Three tests had counted edits by the head of a restored log, and now allow for exactly this skip.
 
 ## A row behind a trigger
 
@@ -68,3 +76,5 @@ A copy has the seal and the owner's mark. So the first shard's leader now notes 
 In both seeds one user created a job during the outage, and another undeleted that id, which her device had never had. The two raced. In the twin the create came first, and the undelete changed nothing. In the restored cluster the second restore lost the create, and the undelete then arrived for the first time, ahead of its return. That is the other order of a race, and is rejected with no restore too. The law now leaves out exactly that rejection.
 
 The judge also compared a list as a set if a history had any drag and any entry that changed parents. It now needs a drag and then a give of the same entry.
+
+Seed 113562 of moved items was called silent, with the earlier code too. Two races between a removal and a move had each gone the other way. Both users had a conflict about the other item, but the judge counted only each user's conflicts of each kind. It now tells them apart by their items.

@@ -54,6 +54,17 @@ story("children that return keep their turns, ahead of one that was made since",
   assert.equal((await cy.read(SPACE)).jobs[0].captions, "d c b a since last");
 });
 
+// Older clients date a record by its birth, so the births of those that return must fit below it.
+story("the first record after a restore leaves room for millions to return", async () => {
+  const w = await World.start([TABLES, CAPTIONS]);
+  await loseChildren(w, 2, ["a"]);
+  await w.post(2, photo("since", "j"));
+  const { position } = Object.values(await w.http("log"))
+    .find(Array.isArray)
+    .at(-1);
+  assert.ok(position * 4096 > 2 ** 28, `it has the position ${position}`);
+});
+
 story("they keep them under a formula that is published only after their return", async () => {
   const w = await World.start([TABLES]);
   const [ana, bo] = await loseChildren(w, 1, ["d", "c", "b", "a"]);

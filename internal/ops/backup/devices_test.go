@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/births"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -119,8 +120,8 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	if len(tablet.Rejected()) != 0 || len(twin.Rejected()) != 0 {
 		t.Errorf("%d and %d edits are rejected", len(tablet.Rejected()), len(twin.Rejected()))
 	}
-	if head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head; head != 7 {
-		t.Errorf("the log ends at %v, want 7", head)
+	if head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head; head != births.FirstAfterRestore+6 {
+		t.Errorf("the log ends at %v, want 6 edits after its skip", head)
 	}
 }
 

@@ -31,6 +31,10 @@ var adoptedRow = space.Number(0)
 // entryBytes is about the most that one entry of the log has of such records.
 const entryBytes = 256 << 10
 
+// FirstAfterRestore is the lowest position of a create in a cluster that has been restored. The births below it are enough for 268
+// million records to return ahead of that one, so it is never dated too late.
+const FirstAfterRestore = 1 << 16
+
 // Note notes that a table has gained a record at a position, which may be out of order.
 func Note(tx *lead.Tx, table schema.Slot, position uint64) {
 	row := space.Number(uint64(table))
@@ -152,7 +156,7 @@ func inTurn(v *space.View, d disorder) (all []sibling) {
 const room = lens.MaxOps * 3 / 2
 
 // respace returns those of some records whose births must change so that all rise in this order, each with its new birth.
-// None is put beyond the position of its create, unless the log up to there has too few births for all that come before it.
+// None is put beyond the position of its create, since [FirstAfterRestore] leaves enough births for all that come before it.
 func respace(all []sibling) (changed []sibling) {
 	limits, limit := make([]uint64, len(all)), uint64(math.MaxUint64)
 	for i, s := range slices.Backward(all) {

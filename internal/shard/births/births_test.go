@@ -81,11 +81,12 @@ func TestRecordsThatReturnOneByOneAreEachChangedOnce(t *testing.T) {
 	}
 }
 
-func TestACrowdPassesTheFirstRecordOfALog(t *testing.T) {
+func TestACrowdPassesTheFirstRecordAfterARestore(t *testing.T) {
 	tb := new(table)
-	tb.insert(0, 1, 1)
-	tb.insert(0, lens.MaxOps, 2)
-	tb.insert(lens.MaxOps, lens.MaxOps, 3)
+	tb.insert(0, 1, FirstAfterRestore+1)
+	for i := range 40 {
+		tb.insert(i*lens.MaxOps, lens.MaxOps, FirstAfterRestore+2+uint64(i))
+	}
 	must.Do(t, tb.checkOrder())
-	must.KnownBug(t, tb.checkDates())
+	must.Do(t, tb.checkDates())
 }

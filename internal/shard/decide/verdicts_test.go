@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/births"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
@@ -111,8 +112,9 @@ func TestARepeatGetsItsPositionHoweverManyEditsHaveFollowed(t *testing.T) {
 	// After the retention, an edit gets a position by which it had been applied, and never an earlier one.
 	r.Do(crew, func(tx *lead.Tx) { decide.ExpireReceipts(tx, 40, "", 10) })
 	r.expect([]string{ana.push(edits[:2]...), ana.push(edits[15:17]...)}, []string{"31 31", "31 33"})
-	r.Do(crew, func(tx *lead.Tx) { decide.ExpireReceipts(tx, 100, "", 10) })
-	r.expect([]any{ana.push(edits[0]), ana.push(edits[48:]...), r.head()}, []any{"99", "99 99", uint64(100)})
+	const head = births.FirstAfterRestore + 60 // 40 edits came before the new epoch
+	r.Do(crew, func(tx *lead.Tx) { decide.ExpireReceipts(tx, head, "", 10) })
+	r.expect([]any{ana.push(edits[0]), ana.push(edits[48:]...), r.head()}, []any{fmt.Sprint(head - 1), fmt.Sprint(head-1, head-1), uint64(head)})
 }
 
 func TestANumberThatWasPassedOverIsOvertakenAndKept(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	server "github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/births"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
@@ -31,10 +32,12 @@ import (
 type crews struct {
 	names []string
 	made  []uint64
+	// skipped is how many positions of each log have no edit.
+	skipped []uint64
 }
 
 func newCrews(count int) *crews {
-	c := &crews{made: make([]uint64, count)}
+	c := &crews{made: make([]uint64, count), skipped: make([]uint64, count)}
 	for i := range count {
 		c.names = append(c.names, fmt.Sprintf("g%02d:crew", i))
 	}
@@ -62,7 +65,7 @@ func (c *crews) write(ctx context.Context, client *routing.Client, i int) error 
 		return err
 	}
 	pulled, err := client.Pull(ctx, &query.Pull{Space: c.names[i], Tail: true})
-	if err == nil && (len(outcomes) != 2 || len(outcomes[1].Verdicts) != 1 || outcomes[1].Verdicts[0].Code != "" || pulled.Head != c.made[i]) {
+	if err == nil && (len(outcomes) != 2 || len(outcomes[1].Verdicts) != 1 || outcomes[1].Verdicts[0].Code != "" || pulled.Head != c.made[i]+c.skipped[i]) {
 		err = fmt.Errorf("%s: edit %d got %+v, and then the head was %d", c.names[i], c.made[i], outcomes, pulled.Head)
 	}
 	return err
@@ -176,6 +179,9 @@ func TestABackupIsRestoredIntoOtherShardsAndANewEpoch(t *testing.T) {
 		must.Do(t, into.RestorePart(t.Context(), "monday", i, part))
 	}
 	must.Do(t, into.FinishRestore(t.Context(), "monday", old[0].Shards.Translator(), decide.SetAside{}, false, func() error { return nil }))
+	for i, made := range c.made {
+		c.skipped[i] = births.FirstAfterRestore - made
+	}
 	c.writeDuring(t, fresh, 1, func() {})
 	c.verify(t, fresh)
 	want := []uint64{old[0].Cluster.Identity().Epoch, fresh[0].Cluster.Identity().Epoch}
