@@ -46,4 +46,6 @@ We had feared that the refusal would keep a user from a field for as long as the
 [equal-forms](../lab/bugs/equal-forms.test.js), [held-saves](../lab/bugs/held-saves.test.js), which was marked as expected to fail, and the tests of lost notes in [the SDK](../js/client/test/lost-notes.test.ts) and [Go](../client/resaves_test.go).
 Each story of the law now ends with two or three equal forms that take from one sum. Before this change, that broke the law in 23 of 40 stories of the two clients. Release 0.3 counted them all.
 
+The law then held in 400 stories in each client, with seeds from 40001 and 50001. `make ordinary` with seed 91002 and 3,000 saves gave the same counts before and after: 481 conflicts, of which one was needless.
+
 One test has changed. In [second-saves](../lab/bugs/second-saves.test.js), a restored form that repeats its items and a sum had to succeed. It must now fail, and succeed without the sum. What the record must hold is as before.

@@ -57,3 +57,14 @@ It covered the three fixes of the second.
 - **The rule for overtaken edits** was read in both clients, and we found no fault. We wrote no new story for it.
 - The three marked remainders are still open. We found no small fix for them.
 - The marked test of downloads depended on which of two ended first, and missed the bug in five of six runs with one thread. Its jobs now swap spaces, so either order shows it.
+
+## Why the other wrong reads are not limits
+
+We asked of each whether the device could know better. It could, so they stay known issues. None of these designs was built.
+
+| The read | What would close it | What that needs |
+|---|---|---|
+| A child below an erased job | A download for a device whose cursor is before the job's blanked create, if a child outlived the job | The erasure must store that position, apart from the log's floor, so that no program's cursor breaks |
+| A job without a changed child | An edit lingers until every kept space has been level, and past some number of such edits the unfollowed copy is dropped | A change to both clients' queues. A full storage would have to drop that copy at once |
+| A retry on top of its own effect | The device is told the lineage, with the position at which each epoch ended | A new part of the protocol, in the server and both clients |
+| A job in neither space during a download | Downloads that exchange a record are installed together | A download must say which records have left, and for where |
