@@ -276,3 +276,25 @@ func TestASecondSaveIsStoredWithItsListedPartOrNotAtAll(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldSaveOfRelease03IsNotRepeated(t *testing.T) {
+	for field, v := range (fields{"due": checks("Red"), "steps": checks("Red"), "stock": 9}) {
+		t.Run(field, func(t *testing.T) {
+			resavers(t)("from a copy", func(c *crew) {
+				rules := `{version: 1, rules: [{name: broken, collection: jobs, on: update, allow: "int(after.site.gate) > 0"}]}`
+				must.Get(admin.New(c.url, "").PublishRules(c.ctx, model.File{Name: "rules.yaml", Source: rules}))
+				shown, values := copyOf(c.job()), fields{"site.gate": "Red", field: v}
+				c.save(shown, values)
+				c.sync(c.ana)
+				c.rewrite(func(edit fields) { delete(edit, "forms"); delete(edit, "noted") })
+				c.relaunch(1)
+				_, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: values, Base: shown})
+				if err == nil || !strings.Contains(err.Error(), "is held") {
+					c.Errorf("the error is %v", err)
+				}
+				c.save(shown, fields{"tags": []any{"a"}})
+				c.save(c.job(), values)
+			})
+		})
+	}
+}
