@@ -65,6 +65,22 @@ A copy has the seal and the owner's mark. So the first shard's leader now notes 
 - It also gave an old copy all the lists again, unasked. But a single node serves from an old disk too, and would so have destroyed the evidence before the recovery began. That now takes `cluster adopt-files`.
 - Nodes that have taken an empty mount point for their first store now refuse the real one too, since it looks just like a former bucket. `cluster adopt-files` then repeats its erasures, and revokes every token. The test of that story demanded that the store be trusted, and now demands this.
 
+## What release 0.3 does
+
+**Its `erase again` is now refused before it can destroy a photo.** That command holds the kept files, and then asks for a field's erasure without saying that it is a repeat. A request that does not say is now refused while any shard holds a file, and the command of 0.4 always says. To refuse the hold instead would be worse, since the old command erases fields even if a hold has failed. We played this with the real command: it failed, the photo stayed, and the command of 0.4 then finished the list. [A test](../../lab/bugs/kept-photos.test.js) makes the same requests.
+
+**Before the last node is upgraded, that and its `cluster abandon` are beyond reach.** The command can be pointed at a node of 0.3, which then orders the recovery or adds the catalog's entry by its own code. No code of 0.4 takes part in that decision.
+
+**A sum that its `rollback --amend` left wrong is still open.** We played it: 0.3 left -1,500 and -1,600 where 0.4 gives 300 and 200. After the upgrade they stay, and `migrate review` lists all their edits. An equivalent amendment replays them and does not mend them. By our reading, the repair of 0.3 has replaced the logged cells in which a replay looks for the figure that misled the author. Those could be computed again with the former lens, so this is no proof. Nothing in the catalog says which release made a rollback, and that would be needed too.
+
+**A cut and paste under a leader of 0.3 is still open.** That leader needs a mark which clients of 0.4 no longer make. These were weighed, and none was built.
+
+| Option | Cost |
+|---|---|
+| A capability that says that every node judges removals, without which a client sends nothing | It is exact and small. But an app of 0.4 could then not sync with a server of 0.3, which the guide promises |
+| The client holds its queue only at an edit that removes a hidden value | It needs the server's rule in both clients, and the SDK's core has no room |
+| Nodes judge such removals again after the upgrade | The log does not say which release of the client made one, so every removal within the retention would become a conflict |
+
 ## What is gone
 
 **A copy that is as new as the disks.** Take two histories that are the same until the copy is made, which is after the disks' last confirmation. In one the cluster then stops. In the other it erases a record, and loses the store and all later states of its disks. Both leave the same bytes. The command prints the time, and says what a copy would lack.

@@ -110,6 +110,17 @@ async function eraseField(w, field, again) {
   assert.equal(reply.status, 200);
 }
 
+story("a field's erasure must say whether it is a repeat while a photo is held", async () => {
+  const w = await World.start([`{create: jobs, fields: {photo: file}}`, `{remove: jobs.photo}`]);
+  await w.post(1, job("create", "1", await upload(w)));
+  w.cli("migrate", "retire", 1);
+  await take(w, "hold");
+  await assert.rejects(eraseField(w, "jobs.photo"), { actual: 422 }); // as the command of release 0.3 asks
+  await take(w, "release");
+  assert.ok((await fetch(photoAt(w))).ok, "the photo is gone");
+  await eraseField(w, "jobs.photo");
+});
+
 /** Holds a photo that only a rejected edit names, while the erasures of two fields and of a job fall due together. */
 async function eraseTogether(fields, isRepeat) {
   const w = await World.start([

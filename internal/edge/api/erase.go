@@ -71,7 +71,14 @@ func (s *Server) eraseField(c *call) error {
 		return err
 	}
 	var epoch uint64
-	if !in.Again {
+	if in.Again == nil {
+		if holds, err := s.Eraser.HoldsFiles(c.ctx); err != nil {
+			return err
+		} else if holds { // the command of release 0.3 does not say, and a new erasure would destroy them
+			return model.Refused.With("files are held for `erase again`, so say whether this erasure is a repeat: use the command of this release, or give `again`")
+		}
+	}
+	if in.Again == nil || !*in.Again {
 		if err := s.Eraser.AwaitCopies(c.ctx); err != nil {
 			return err
 		}

@@ -557,7 +557,7 @@ paths:
               properties:
                 version: *version
                 field: { type: string, example: customers.birthday }
-                again: { type: boolean, description: It repeats an erasure from the list. It then spares the files that are held. }
+                again: { type: boolean, description: It repeats an erasure from the list. It then spares the files that are held. It must be given while any are. }
       responses: *evolved
 
   /v1/admin/erasures:

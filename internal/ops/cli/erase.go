@@ -82,8 +82,11 @@ the field back. It is refused while a rule, or a version that is not retired, de
 		Example: "  shapeshift erase field customers.birthday --version 3",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			field.Field = args[0]
+			field.Field, field.Again = args[0], new(false)
 			done, err := client.EraseField(cmd.Context(), field)
+			if field.Again = nil; admin.Is(err, model.BadRequest) { // a node of release 0.3 does not know that member
+				done, err = client.EraseField(cmd.Context(), field)
+			}
 			if err != nil {
 				return err
 			}
@@ -159,7 +162,7 @@ func eraseAgain(ctx context.Context, client *admin.Client, all []model.Erasure) 
 	file := func(again model.FileAgain) error { return client.FileAgain(ctx, again) }
 	erase := func(e model.Erasure, how model.Erase) (err error) {
 		if e.Field != "" {
-			_, err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field, Again: true})
+			_, err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field, Again: new(true)})
 		} else {
 			_, err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
 		}

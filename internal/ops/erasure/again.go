@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -131,6 +132,29 @@ func (e *Eraser) RepeatFile(ctx context.Context, again model.FileAgain) error {
 		}
 	}
 	return e.Files.Repeat(ctx, again)
+}
+
+var readHoldsFiles = query.Read[struct{}, bool]{Name: "holds files", Run: func(r *space.Reader, _ struct{}) (bool, error) {
+	for name := range r.SpacesWith(files.Rows) {
+		v := r.Space(name)
+		for hash := range files.Spared(v) {
+			if files.IsHeld(v, hash) {
+				return true, nil
+			}
+		}
+	}
+	return false, r.Err()
+}}
+
+// HoldsFiles reports whether any space holds a file for a [Repeater]. It is false until every node can answer.
+func (e *Eraser) HoldsFiles(ctx context.Context) (bool, error) {
+	if e.Cluster.Require(ConfirmGate) != nil {
+		return false, nil
+	}
+	holds, err := askEveryShard(ctx, e.Shards, func(ctx context.Context, shard uint32) (bool, error) {
+		return routing.Ask(ctx, e.Shards, shard, readHoldsFiles, struct{}{})
+	})
+	return slices.Contains(holds, true), err
 }
 
 // readUnclean returns the spaces that may show erased values. A quarantined one shows nothing.

@@ -36,7 +36,8 @@ type EraseField struct {
 	Version uint32 `json:"version"` // one that had the field
 	Field   string `json:"field"`   // with its collection, as in "inspections.phone"
 	// Again says that the request repeats an [Erasure], and so spares the files that are held for that.
-	Again bool `json:"again,omitempty"`
+	// It must be given while any file is held.
+	Again *bool `json:"again,omitempty"`
 }
 
 // An Erasure is a record or a field that has been erased, named so that it can be erased again after a restore.
