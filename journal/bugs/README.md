@@ -1512,6 +1512,7 @@ A file says so if its bug is still open.
 
 - [A node's pause is charged to whoever was reading or writing](pause-is-charged-to-a-reader.md)
 - [The judge of histories blamed a device for showing a pending figure rightly](judge-lacked-a-figures-revision.md)
+- [The judge of sums blamed the server for two right figures](judge-of-sums-lacked-two-rules.md)
 
 ## Limits
 

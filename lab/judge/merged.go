@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -14,10 +15,20 @@ import (
 func (r *record) judgeSum(writes []change) bool {
 	s := writes[0].slot
 	total, isKnown := figure(encode(s.Initial())), true
+	var held []float64
+	var others []float64 // the totals if some figures have stood as typed
 	for i, w := range writes {
 		is, was := r.figureIn(s, w.slot, w.value), r.figureIn(s, w.slot, cmp.Or(w.base, value.Null))
 		if w.base == "" {
-			total, isKnown = 0, true
+			total, isKnown, others = 0, true, nil
+		}
+		held = append(append(held, total), others...)
+		mayStand := slices.ContainsFunc(append(others, total), func(present float64) bool { return r.mayStandAsTyped(w, is, was, present, held) })
+		for k := range others {
+			others[k] += is - was
+		}
+		if mayStand {
+			others, w.by.isDoubtful = append(others, is), true
 		}
 		w.by.isDoubtful = w.by.isDoubtful || w.mayBeRecount(writes[:i], total, total+is-was)
 		total, isKnown = total+is-was, isKnown && w.value != value.Null
@@ -26,10 +37,21 @@ func (r *record) judgeSum(writes []change) bool {
 		return false
 	}
 	r.tally.Sums++
-	if got := figure(r.read(s)); !isNear(got, total) {
+	if got := figure(r.read(s)); !slices.ContainsFunc(append(others, total), func(want float64) bool { return isNear(got, want) }) {
 		r.fail("P1", "the %d changes of %s add up to %v, and it reads %v", len(writes), s.Def.Name, total, got)
 	}
 	return true
+}
+
+// mayStandAsTyped reports whether a figure may have been typed over one that only a wrong lens showed, and is the true figure or would
+// take the sum below zero. The figures are in one unit, and held has those that the sum has had.
+func (r *record) mayStandAsTyped(c change, typed, base, present float64, held []float64) bool {
+	amendsSum := func(e schema.Entry) bool {
+		return e.Amends() && slices.ContainsFunc(c.slot.Field(), func(form *lens.Slot) bool { return form.ID.Version() == e.Version.Number })
+	}
+	isMisled := c.base != "" && (!c.isIncrement() || c.by.Program) && slices.ContainsFunc(r.t.Catalog().Entries(), amendsSum) &&
+		!slices.ContainsFunc(held, func(figure float64) bool { return isNear(figure, base) })
+	return isMisled && (isNear(typed, present) || c.overdraws(present, present+typed-base))
 }
 
 // mayBeRecount reports whether a typed figure takes a sum below zero, together with an earlier change that its author had missed.

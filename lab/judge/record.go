@@ -99,6 +99,9 @@ func (j *Judge) createsBlindly(t *lens.Translator, o *op, before *lens.Record, a
 		t.HidesIn(o.version, o.Table) || slices.ContainsFunc(o.Writes, func(w lens.Write) bool { return w.Base != "" }) {
 		return false
 	}
+	if first := j.watched[o.Key].create; first.edit == o.edit { // its own edit has just made the record
+		return false
+	}
 	rejected := j.rejectedBefore(o, o.Key)
 	for link, id := range o.Links(t.LinksOf(o.version, o.Table)) { // an op does not name the edits that lay on its parent
 		rejected = append(rejected, j.refused[authorship{o.author, lens.Key{Table: link.Table, ID: id}}]...)

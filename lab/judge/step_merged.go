@@ -20,6 +20,11 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 	s.tally.Sums++
 	if c.value == value.Null {
 		s.needValue(c)
+	} else if result == c.value && s.mayStandAsTyped(c, figure(c.value), figure(base), figure(present), []float64{figure(present)}) {
+		if f.isRebased, s.by.isDoubtful = true, true; !isNear(figure(present), figure(result)) && !s.hasWon() {
+			s.fail("P12", "%v has replaced %s in %s with a figure that was typed over a wrong one, and there is no conflict", s.by, show(present), c.slot.Def.Name)
+		}
+		return
 	} else if want := figure(present) + figure(c.value) - figure(base); !isNear(figure(result), want) && (present != value.Null || result != c.value) {
 		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s", s.by, c.slot.Def.Name, show(base), show(c.value), show(present), show(result))
 	}
