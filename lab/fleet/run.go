@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -70,6 +71,8 @@ type Options struct {
 	History string
 	// CheckLater leaves that file unjudged, so that workers which share a machine need not all judge at once.
 	CheckLater bool
+	// Timelines, unless it is empty, is the file that gets a line for each returning device, with all that it met.
+	Timelines string
 	// Progress gets a line every few seconds.
 	Progress io.Writer
 	// Began, if it is set, is called as the timed phase begins. It must not block.
@@ -93,13 +96,14 @@ type run struct {
 	// downloads counts those that the checks have made, to spread them over the nodes.
 	downloads atomic.Int64
 
-	origin  time.Time // the start of the timed phase
-	meter   *meter
-	album   *album
-	locker  *locker
-	servers *monitor
-	report  *report.Report // guarded by meter.mu while devices run
-	judged  judge.Tally    // likewise
+	origin    time.Time // the start of the timed phase
+	meter     *meter
+	album     *album
+	timelines *timelines
+	locker    *locker
+	servers   *monitor
+	report    *report.Report // guarded by meter.mu while devices run
+	judged    judge.Tally    // likewise
 }
 
 func newRun(ctx context.Context, s *scenario.Scenario, options Options) (*run, error) {
@@ -119,6 +123,14 @@ func newRun(ctx context.Context, s *scenario.Scenario, options Options) (*run, e
 			report.Target{Goal: report.Goal{Name: t.Name, P99: millis(t.P99), Transfer: t.Transfer, Slowest: millis(t.Slowest)}})
 	}
 	r.meter = &meter{report: r.report, progress: r.Progress}
+	if r.Timelines != "" {
+		file, err := os.Create(r.Timelines)
+		if err != nil {
+			return nil, err
+		}
+		r.timelines = &timelines{file: file}
+		context.AfterFunc(ctx, func() { file.Close() })
+	}
 	if r.AuthorityFile != "" {
 		pool, err := auth.LoadAuthorities(r.AuthorityFile)
 		if err != nil {

@@ -122,6 +122,7 @@ func newFleetRunCommand() *cobra.Command {
 	cmd.Flags().StringVar(&startAt, "start-at", "", "begin the warm-up at this `time`: RFC 3339, or Unix seconds")
 	cmd.Flags().StringVar(&f.Meeting, "meet", "", "begin once all the workers with this `name` are ready; each run needs a new one")
 	cmd.Flags().StringVar(&f.History, "history", "", "keep the recorded history in this `file` (.jsonl or .jsonl.zst)")
+	cmd.Flags().StringVar(&f.Timelines, "timelines", "", "write what each returning device met to this `file` (.jsonl)")
 	cmd.Flags().BoolVar(&f.CheckLater, "check-later", false, "only record the history, and leave it to fleet check")
 	cmd.Flags().StringVar(&profile, "cpu-profile", "", "write a profile of the generator to this `file`")
 	return cmd

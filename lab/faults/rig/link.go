@@ -82,10 +82,14 @@ func relay(to, from net.Conn, hungUp <-chan struct{}, hangUp func(), state func(
 	}()
 	for c := range chunks {
 		for cut, delay := state(); cut || time.Since(c.sent) < delay; cut, delay = state() {
+			wait := pollInterval / 4
+			if !cut {
+				wait = min(wait, delay-time.Since(c.sent))
+			}
 			select {
 			case <-hungUp:
 				return
-			case <-time.After(pollInterval / 4):
+			case <-time.After(wait):
 			}
 		}
 		if c.data == nil {

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"log"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+)
+
+// lead is how far into its phase a fault begins.
+const lead = 2 * time.Second
+
+// A phase is a stretch of the storm with one fault. The devices that return during it are scored together.
+type phase struct {
+	name string
+	// It lasts for rest, after the time for which something is down if isTimed is set.
+	isTimed bool
+	rest    time.Duration
+	// inflict is given the time at which the phase ends.
+	inflict func(s *site, end time.Duration)
+}
+
+func (p phase) length() time.Duration {
+	if p.isTimed {
+		return *down + p.rest
+	}
+	return p.rest
+}
+
+var phases = []phase{
+	{"none", false, 6 * time.Second, func(*site, time.Duration) {}},
+	{"kill", true, 18 * time.Second, (*site).killZone},
+	{"freeze", true, 18 * time.Second, (*site).freezeZone},
+	{"roll", false, 40 * time.Second, (*site).restartInTurn},
+	{"starve", true, 10 * time.Second, (*site).starveNode},
+	{"add", false, 40 * time.Second, (*site).addNodes},
+	{"remove", false, 40 * time.Second, (*site).removeNode},
+}
+
+func phasesNamed(names []string) (named []phase) {
+	for _, name := range names {
+		i := slices.IndexFunc(phases, func(p phase) bool { return p.name == name })
+		if i < 0 {
+			log.Fatalf("no fault is named %q", name)
+		}
+		named = append(named, phases[i])
+	}
+	return named
+}
+
+func (s *site) zone(number int) *local.Cluster {
+	return s.Only(func(n *local.Node) bool { return n.Index%zones == number })
+}
+
+func (s *site) killZone(time.Duration) {
+	s.say("the first zone is killed")
+	check(s.zone(0).Kill())
+	s.until(s.now() + *down)
+	s.say("it starts again")
+	for _, n := range s.zone(0).Nodes {
+		check(n.Start())
+		go s.awaitReady(n)
+	}
+}
+
+func (s *site) freezeZone(time.Duration) {
+	s.say("the second zone is frozen")
+	for _, n := range s.zone(1).Nodes {
+		check(n.Pause())
+	}
+	s.until(s.now() + *down)
+	for _, n := range s.zone(1).Nodes {
+		check(n.Resume())
+	}
+	s.say("it wakes")
+}
+
+// restartInTurn does as docs/cluster.md says: each node is ready before the next is stopped.
+func (s *site) restartInTurn(end time.Duration) {
+	for i, n := range s.Nodes {
+		if s.now() > end-lead {
+			s.say("the phase has ended with only %d nodes restarted", i)
+			return
+		}
+		s.say("%s is stopped", n.Name)
+		check(n.Stop())
+		s.say("%s has ended", n.Name)
+		check(n.Start())
+		s.awaitReady(n)
+	}
+}
+
+func (s *site) starveNode(time.Duration) {
+	s.say("node-2 runs for 20 ms in each 200")
+	ctx, cancel := context.WithTimeout(s.ctx, *down)
+	defer cancel()
+	check(s.Nodes[2].Starve(ctx, 180*time.Millisecond, 20*time.Millisecond))
+	s.say("it is well again")
+}
+
+// addNodes starts one in each zone. They share the cores of the first three.
+func (s *site) addNodes(time.Duration) {
+	for range zones {
+		n := must.Get(s.Add())
+		s.equip(n)
+		check(n.Start())
+		go s.awaitReady(n)
+	}
+}
+
+func (s *site) removeNode(time.Duration) {
+	last := s.Nodes[*nodes-1]
+	s.say("%s is removed", last.Name)
+	s.command("cluster", "remove", last.Peer, "--url", s.Nodes[0].URL, "--token", s.token, "--ca", s.authority())
+}

@@ -1,0 +1,89 @@
+// Command zones plays the storm on three zones of one machine, with TLS, through one fault after another. Every edit is checked.
+// It runs on Linux, from the repository's root, and lab/bench/README.md describes it. Arguments after the flags go to `fleet run`.
+//
+//	go run ./lab/bench/zones [-faults none,kill,freeze,roll] [-image DIR] [-keep DIR]
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+var (
+	binary    = flag.String("binary", "bin/shapeshift", "the server to measure")
+	generator = flag.String("generator", "", "another `binary` for the devices")
+	serveWith = flag.String("flags", "", "further `flags` for each node")
+	chosen    = flag.String("faults", "none,kill,freeze,roll", "the phases, from those and `starve`, add and remove")
+	down      = flag.Duration("down", 15*time.Second, "how long a zone is away, or a node starved")
+	apart     = flag.Duration("apart", 0, "the round trip between zones; the nodes are then this program, and not -binary")
+	thief     = flag.Int("thief", 0, "the `niceness` of a busy loop on each node's core; 5 takes about a quarter, as a slower host would")
+	load      = flag.Float64("load", 1, "the load for each core, as a multiple of the storm's on 144 cores")
+	spaces    = flag.Int("spaces", 750, "how many spaces there are, each with ten devices")
+	records   = flag.Int("records", 5000, "how many records each has")
+	nodes     = flag.Int("nodes", 6, "how many nodes there are, each with one core")
+	firstCore = flag.Int("first-core", 0, "the nodes have the cores from this one, and the generator the next two")
+	port      = flag.Int("port", 21400, "the first node's port")
+	image     = flag.String("image", "", "a `directory` in which to keep the loaded records for later runs, on the same disk as TMPDIR")
+	keep      = flag.String("keep", "", "a `directory` for the report, the logs, the timelines and each second's counters")
+	profiles  = flag.String("profile", "", "take CPU profiles into -keep, as in `8s+4s,40s+4s` for 4 s from each of two times")
+)
+
+func main() {
+	log.SetFlags(0)
+	if os.Getenv(delayVariable) != "" {
+		serveApart()
+	}
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if !measure(ctx) {
+		os.Exit(1)
+	}
+}
+
+// measure reports whether the run had no violation.
+func measure(ctx context.Context) bool {
+	phases := phasesNamed(strings.Split(*chosen, ","))
+	s := newSite(ctx, must.Get(os.MkdirTemp("", "zones")), phases)
+	defer s.close()
+	if *image != "" && !s.isFromImage {
+		s.makeImage()
+	}
+	s.start()
+	ended := s.startStorm()
+	stopThieves := s.startThieves()
+	defer stopThieves()
+	seconds := s.watch()
+	s.takeProfiles()
+
+	at := time.Duration(0)
+	for _, p := range phases {
+		s.until(at + lead)
+		p.inflict(s, at+p.length())
+		at += p.length()
+	}
+	s.until(at + 10*time.Second)
+	stopThieves()
+	check(os.WriteFile(filepath.Join(s.dir, "seconds.txt"), []byte(seconds()), 0o644))
+	if err := <-ended; err != nil {
+		fmt.Println("the generator:", err)
+	}
+	return s.summarize()
+}
+
+// check panics, so that the nodes are ended and their disks removed.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
