@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/cli"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
@@ -23,11 +22,11 @@ func (s *site) programApart(n *local.Node) []string {
 	for _, other := range s.zone(n.Index % zones).Nodes {
 		near = append(near, other.Peer)
 	}
-	return []string{"env", delayVariable + "=" + (*apart / 2).String(), nearVariable + "=" + strings.Join(near, ","), must.Get(os.Executable())}
+	return []string{"env", delayVariable + "=" + (*apart / 2).String(), nearVariable + "=" + strings.Join(near, ","), must(os.Executable())}
 }
 
 func serveApart() {
-	far, near := rig.Link{Delay: must.Get(time.ParseDuration(os.Getenv(delayVariable)))}, strings.Split(os.Getenv(nearVariable), ",")
+	far, near := rig.Link{Delay: must(time.ParseDuration(os.Getenv(delayVariable)))}, strings.Split(os.Getenv(nearVariable), ",")
 	os.Exit(cli.Main(func(config *node.Config) {
 		config.Cluster.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			if slices.Contains(near, addr) {

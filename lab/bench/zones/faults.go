@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 )
 
@@ -104,7 +103,7 @@ func (s *site) starveNode(time.Duration) {
 // addNodes starts one in each zone. They share the cores of the first three.
 func (s *site) addNodes(time.Duration) {
 	for range zones {
-		n := must.Get(s.Add())
+		n := must(s.Add())
 		s.equip(n)
 		check(n.Start())
 		go s.awaitReady(n)

@@ -15,8 +15,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 var (
@@ -54,7 +52,7 @@ func main() {
 // measure reports whether the run had no violation.
 func measure(ctx context.Context) bool {
 	phases := phasesNamed(strings.Split(*chosen, ","))
-	s := newSite(ctx, must.Get(os.MkdirTemp("", "zones")), phases)
+	s := newSite(ctx, must(os.MkdirTemp("", "zones")), phases)
 	defer s.close()
 	if *image != "" && !s.isFromImage {
 		s.makeImage()
@@ -86,4 +84,9 @@ func check(err error) {
 	if err != nil {
 		panic(err)
 	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
 }

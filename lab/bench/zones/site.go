@@ -14,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
@@ -38,9 +37,9 @@ func newSite(ctx context.Context, dir string, phases []phase) *site {
 	if s.isFromImage {
 		check(copyLinkingTables(*image, dir))
 	}
-	s.events = io.MultiWriter(os.Stdout, must.Get(os.Create(s.path("events.log"))))
+	s.events = io.MultiWriter(os.Stdout, must(os.Create(s.path("events.log"))))
 	cert, key := s.path("certs/127.0.0.1.crt"), s.path("certs/127.0.0.1.key")
-	s.Cluster = must.Get(local.New(local.Config{
+	s.Cluster = must(local.New(local.Config{
 		Binary: "taskset", Dir: dir, Nodes: *nodes, Port: *port, AuthKey: s.path("key.pub"), Args: []string{"--tls-cert", cert, "--tls-key", key},
 	}))
 	host, _, _ := net.SplitHostPort(s.Nodes[0].Peer)
@@ -73,7 +72,7 @@ func (s *site) path(name string) string { return filepath.Join(s.dir, name) }
 func (s *site) authority() string       { return s.path("certs/ca.crt") }
 
 func (s *site) command(args ...string) string {
-	return strings.TrimSpace(string(must.Get(exec.Command(*binary, args...).Output())))
+	return strings.TrimSpace(string(must(exec.Command(*binary, args...).Output())))
 }
 
 func (s *site) start() {
@@ -132,7 +131,7 @@ func (s *site) close() {
 	if *keep != "" {
 		check(os.MkdirAll(*keep, 0o755))
 		for _, pattern := range []string{"*.log", "*.txt", "*.pprof", "report.json", "timelines.jsonl"} {
-			for _, file := range must.Get(filepath.Glob(s.path(pattern))) {
+			for _, file := range must(filepath.Glob(s.path(pattern))) {
 				check(exec.Command("cp", file, *keep).Run())
 			}
 		}

@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
@@ -60,7 +59,7 @@ func (s *site) generate(verb string, more ...string) *exec.Cmd {
 	core := *firstCore + *nodes
 	cmd := pinned(s.ctx, fmt.Sprint(core, "-", core+1), append(args, more...)...)
 	cmd.Env = append(os.Environ(), "SHAPESHIFT_CA="+s.authority(), "GOMEMLIMIT=8GiB", "GOGC=400")
-	cmd.Stdout = must.Get(os.Create(s.path("fleet.log")))
+	cmd.Stdout = must(os.Create(s.path("fleet.log")))
 	cmd.Stderr = cmd.Stdout
 	return cmd
 }
@@ -73,9 +72,9 @@ func (s *site) startStorm() (ended <-chan error) {
 	result := make(chan error, 1)
 	go func() { result <- cmd.Run() }()
 	for {
-		output := must.Get(os.ReadFile(s.path("fleet.log")))
+		output := must(os.ReadFile(s.path("fleet.log")))
 		if found := startLine.FindSubmatch(output); found != nil {
-			s.origin = time.Unix(must.Get(strconv.ParseInt(string(found[1]), 10, 64)), int64(time.Second/2)) // it is given only to a second
+			s.origin = time.Unix(must(strconv.ParseInt(string(found[1]), 10, 64)), int64(time.Second/2)) // it is given only to a second
 			return result
 		} else if len(result) > 0 || !pause.For(s.ctx, 200*time.Millisecond) {
 			panic("the generator has not started:\n" + string(output))

@@ -8,13 +8,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 )
 
 // summarize prints where the slowest devices waited, and then the figures. It reports whether the run had no violation.
 func (s *site) summarize() bool {
-	r := must.Get(report.Read(s.path("report.json")))
+	r := must(report.Read(s.path("report.json")))
 	s.explainTails()
 	isSound := r.Violations == 0
 	for _, example := range r.Examples[:min(len(r.Examples), 5)] {
@@ -37,7 +36,7 @@ func (s *site) summarize() bool {
 // explainTails prints the mean waits of the slowest 2% of each phase, and writes down their stories.
 func (s *site) explainTails() {
 	byPhase := map[string][]report.Timeline{}
-	for line := range strings.Lines(string(must.Get(os.ReadFile(s.path("timelines.jsonl"))))) {
+	for line := range strings.Lines(string(must(os.ReadFile(s.path("timelines.jsonl"))))) {
 		var t report.Timeline
 		check(json.Unmarshal([]byte(line), &t))
 		if t.Millis != report.Never {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -76,7 +75,7 @@ func (s *site) describe(ctx context.Context, n *local.Node, used *float64) strin
 func (s *site) takeProfiles() {
 	for window := range strings.FieldsFuncSeq(*profiles, func(r rune) bool { return r == ',' }) {
 		from, length, _ := strings.Cut(window, "+")
-		at, seconds := must.Get(time.ParseDuration(from)), int(must.Get(time.ParseDuration(length)).Seconds())
+		at, seconds := must(time.ParseDuration(from)), int(must(time.ParseDuration(length)).Seconds())
 		for _, n := range s.Nodes {
 			go func() {
 				s.until(at)
