@@ -70,8 +70,13 @@ export class Ledger {
     return addition;
   }
 
+  /** Forgets an edit that its device has refused to make. Its amounts are not used again, so none may be in a sum. */
+  withdraw(edit: Addition[]): void {
+    for (const { tag } of edit) this.additions.delete(tag);
+  }
+
   on(address: string): readonly Addition[] {
-    return this.byAddress.get(address) ?? [];
+    return (this.byAddress.get(address) ?? []).filter(({ tag }) => this.additions.has(tag));
   }
 
   /** Returns an address, and that of its parent if it has one. */

@@ -7,6 +7,7 @@ import type {
   Records,
   Rejection,
   Row,
+  Style,
 } from "../../harness/devices/device.ts";
 import type { Random } from "../../harness/random.ts";
 import { judgeScreen, type Screen } from "./judge.ts";
@@ -99,8 +100,7 @@ export class Technician {
     await this.office.takeAway({ from: space, job, readAt }, async () => {
       const edit: Addition[] = [];
       const op = this.update(edit, "jobs", job);
-      if (!op) return;
-      await this.device.save(space, [op], "spread");
+      if (!op || !(await this.save(space, [op], edit, "spread"))) return;
       const { rejected } = await this.sync();
       const isKept = rejected.some(({ ops }) => tagsOf(ops).includes(edit[0].tag));
       if (!isKept && !this.ledger.isErased(edit[0].address))
@@ -116,9 +116,21 @@ export class Technician {
     const length = this.random.chance(0.3) ? 2 : 1;
     const ops = Array.from({ length }, () => this.choose(edit, space, records) ?? []).flat();
     if (ops.length === 0) return;
-    await this.device.save(space, ops, this.random.pick(["draft", "spread", "form"]));
+    if (!(await this.save(space, ops, edit, this.random.pick(["draft", "spread", "form"])))) return;
     const told = edit.map((op) => `${op.tag} ${op.creates ? "creates" : "updates"} ${op.address}`);
     this.ledger.note("edits", `${this.options.user} in ${space}: ${told.join(", and ")}`);
+  }
+
+  /** A device refuses a save that may repeat a held one, of which an erasure has left no note. It must then have no effect. */
+  private async save(space: string, ops: Op[], edit: Addition[], style: Style): Promise<boolean> {
+    try {
+      await this.device.save(space, ops, style);
+      return true;
+    } catch (error) {
+      if (!String(error).includes("is held, and this may repeat it")) throw error;
+      this.ledger.withdraw(edit);
+      return false;
+    }
   }
 
   private choose(edit: Addition[], home: string, records: Records): Op | undefined {
