@@ -1513,6 +1513,7 @@ A file says so if its bug is still open.
 - [A node's pause is charged to whoever was reading or writing](pause-is-charged-to-a-reader.md)
 - [The judge of histories blamed a device for showing a pending figure rightly](judge-lacked-a-figures-revision.md)
 - [The judge of sums blamed the server for two right figures](judge-of-sums-lacked-two-rules.md)
+- [After a restore, an edit stayed held although its record had returned](held-edit-misses-a-child-born-elsewhere.md)
 
 ## Limits
 

@@ -113,3 +113,26 @@ story(
     assert.deepEqual([ana.s.jobs.get("j").most, (await w.get(1, "jobs", "j")).most], [1, 1]);
   },
 );
+
+story("an edit to a lost child is applied once that returns to a job that has moved", async () => {
+  const w = await World.start([
+    "{create: jobs, fields: {title: string, parts: {type: list, of: {qty: int}}}}",
+  ]);
+  await w.post(1, { op: "create", ...job, set: { title: "Pump" } });
+  const [di, bo] = [await w.device(1), await w.device(1)];
+  w.backup();
+  await di.s.jobs.update("j", (draft) => void draft.parts.push({ id: "p", qty: 1 }));
+  await w.settle();
+  await bo.s.jobs.update("j", (draft) => void (draft.parts[0].qty = 2));
+  await w.settle();
+
+  di.off();
+  bo.off();
+  await w.restore();
+  await w.http("records/jobs/j/move?version=1", { to: "g:other" });
+  await bo.sync();
+  assert.match(bo.db.rejected[0].reason, /^it is held until/);
+  await di.sync();
+  const read = () => w.http("records/jobs/j?version=1", undefined, { space: "g:other" });
+  await w.until(async () => (await read()).parts[0]?.qty === 2);
+});

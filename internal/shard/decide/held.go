@@ -21,7 +21,7 @@ import (
 // that needs a record which a held edit would create. Once the catalog has changed, or that record is no longer awaited, the edit is due.
 // It is then decided again under its own stamp, as of the position at which it was held. If that rejects it, nothing is logged.
 //
-// An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned.
+// An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned, or its seat has left.
 // One that returns and lacks an item, or is refused by a rule, is due only when another edit has returned.
 //
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
@@ -201,15 +201,39 @@ func unhold(tx *lead.Tx, kept *Kept) (unblocks bool) {
 }
 
 // wake makes the edits that await a record due, and reports whether there are any.
-func wake(tx *lead.Tx, record lens.Key) bool {
+func wake(tx *lead.Tx, record lens.Key) bool { return makeDue(tx, record, 0) }
+
+func makeDue(tx *lead.Tx, record lens.Key, tried uint64) bool {
 	var waiters []uint64
 	for row := range tx.Rows(HeldRows, rowsAbout(waiterRow, record), "") {
 		waiters = append(waiters, lastNumber(row))
 	}
 	for _, position := range waiters {
-		setWait(tx, position, 0, lens.Key{})
+		setWait(tx, position, tried, lens.Key{})
 	}
 	return len(waiters) > 0
+}
+
+// A child's seat leaves for its parent's space just before its create is decided there, and that space knows of no edit that is held here.
+// So such an edit stays due for departureTries tries, which come about a second apart. Its row counts them down to noMoreTries, which is
+// beyond every revision.
+const departureTries, noMoreTries = 60, 1 << 40
+
+// Farewell follows the departure of some seats from a transaction's space. It makes the edits due that await their records.
+func Farewell(tx *lead.Tx, seats []lens.Key) (o Ordering) {
+	for _, key := range seats {
+		o.hasUnblocked = makeDue(tx, key, noMoreTries+departureTries) || o.hasUnblocked
+	}
+	return o
+}
+
+// triedNow returns what a held edit's row is to say once it has been tried in vain.
+func triedNow(tx *lead.Tx, position uint64) uint64 {
+	stored, _ := tx.Get(HeldRows, heldRow+space.Number(position))
+	if tried := new(wire.NewReader(stored)).Uint(); tried > noMoreTries {
+		return tried - 1
+	}
+	return tx.Facts().Revision()
 }
 
 // holding remembers whether a space holds any edit.
@@ -358,7 +382,7 @@ func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
 func (w *work) updateKept(kept *Kept, e *edit) {
 	v := e.verdict
 	if lens.IsHold(v.Code, v.Reason) {
-		setWait(w.tx, kept.Position, w.tx.Facts().Revision(), e.missing)
+		setWait(w.tx, kept.Position, triedNow(w.tx, kept.Position), e.missing)
 	} else if kept.IsHeld() {
 		w.hasUnblocked = unhold(w.tx, kept) || w.hasUnblocked
 		w.standing.kept, kept.Claims = w.standing.kept-min(uint64(len(kept.Claims)), w.standing.kept), ""

@@ -12,6 +12,16 @@ import (
 // If the create is rejected, the seat is unborn, and another record may have the id. The seat then travels with that record, which
 // proves to each space that the id is free.
 
+// Unborn returns the keys of the seats that travel with no record.
+func (p *Parcel) Unborn() (keys []lens.Key) {
+	for _, t := range p.Travellers {
+		if !t.Record.Exists() {
+			keys = append(keys, t.Key)
+		}
+	}
+	return keys
+}
+
 // keepsID reports whether a space keeps the id of a seat that is leaving it. An unborn seat that has only passed through has no right to
 // its id here: the space's programs would mean that address by it, and so create their own records in another space.
 func keepsID(v *space.View, a lens.Address) bool {

@@ -270,12 +270,15 @@ func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (d
 		}
 		return done, 0, err
 	}
+	var ordering decide.Ordering
 	err = m.leader.DoRegardless(ctx, shard, parcel.From, func(tx *lead.Tx) error {
 		if done = (Departure{}); tx.Epoch() == parcel.Epoch { // otherwise the destination may since have lost its reply
 			done = Departure{move.Finish(tx, answer.Reply), answer.Arrived}
+			ordering = decide.Farewell(tx, parcel.Unborn())
 		}
 		return nil
 	})
+	m.decider.FollowUp(shard, ordering)
 	return done, answer.Obstacle, err
 }
 
