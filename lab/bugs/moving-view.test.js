@@ -117,28 +117,25 @@ knownBug("a job stays on show while its spaces download that way", /neither spac
 });
 
 // The erasure takes the job's create out of the log, and leaves that of a photo which had another job by then.
-knownBug(
-  "a photo does not show below a job that was erased later",
-  /without its job/,
-  async (t) => {
-    const photos = "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
-    const w = await World.start([[JOBS, photos]]);
-    await w.post(1, { op: "create", collection: "jobs", id: "kept" });
-    const ana = (await w.device(1)).off();
-    for (const [op, collection, id, set] of [
-      ["create", "jobs", "erased", {}],
-      ["create", "photos", "p", { job: "erased" }],
-      ["update", "jobs", "kept", { title: randomBytes(6000).toString("base64") }],
-      ["update", "photos", "p", { job: "kept" }],
-    ])
-      await w.post(1, { op, collection, id, set });
-    await w.http("records/jobs/erased/erase?version=1", {});
-    ana.options.url = await breakingAfter(t, 800, w.url);
-    await ana.launch();
-    let orphans = 0;
-    const { jobs, photos: all } = ana.s;
-    all.watch({}, () => (orphans += all.list().filter(({ job }) => !jobs.get(job)).length));
-    await ana.sync();
-    assert.equal(orphans, 0, "it showed without its job");
-  },
-);
+story("a photo does not show below a job that was erased later", async (t) => {
+  const photos = "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
+  const w = await World.start([[JOBS, photos]]);
+  await w.post(1, { op: "create", collection: "jobs", id: "kept" });
+  const ana = (await w.device(1)).off();
+  for (const [op, collection, id, set] of [
+    ["create", "jobs", "erased", {}],
+    ["create", "photos", "p", { job: "erased" }],
+    ["update", "jobs", "kept", { title: randomBytes(6000).toString("base64") }],
+    ["update", "photos", "p", { job: "kept" }],
+  ])
+    await w.post(1, { op, collection, id, set });
+  await w.http("records/jobs/erased/erase?version=1", {});
+  ana.options.url = await breakingAfter(t, 800, w.url);
+  await ana.launch();
+  let orphans = 0;
+  const { jobs, photos: all } = ana.s;
+  all.watch({}, () => (orphans += all.list().filter(({ job }) => !jobs.get(job)).length));
+  await ana.sync();
+  assert.equal(orphans, 0, "it showed without its job");
+  assert.equal(all.get("p").job, "kept");
+});

@@ -206,6 +206,7 @@ func (s *site) revisePages(fields schema.Erasing, doom files.Doom) (head uint64,
 func (s *site) blankEdits(after uint64, stage sweep) error {
 	var gone *targets
 	var kept, logged []uint64
+	var torn uint64
 	blank := func(change *wire.Change, notes space.Notes) bool {
 		return gone.blankChange(change) || stage.dropsNotes && len(notes) > 0
 	}
@@ -218,7 +219,11 @@ func (s *site) blankEdits(after uint64, stage sweep) error {
 				kept = append(kept, edit.Position)
 			}
 		}
+		binding := v.Translator().Catalog().BindingLinks()
 		for change, notes := range v.Log(after) {
+			if len(gone.keys) > 0 && len(binding) > 0 && gone.hasSurvivor(v, binding, change) {
+				torn = change.Last()
+			}
 			if blank(change, notes) {
 				logged = append(logged, change.Position)
 			}
@@ -231,6 +236,9 @@ func (s *site) blankEdits(after uint64, stage sweep) error {
 	condemn := func(tx *lead.Tx) {
 		for subject, lost := range gone.files {
 			files.Doom{Sender: subject, IsNew: stage.IsNew}.Put(tx, lost)
+		}
+		if torn != 0 && s.Cluster.Require(tornGate) == nil {
+			erase.NoteTorn(tx, torn)
 		}
 		erase.NoteRewrite(tx)
 		tx.Seal()

@@ -44,7 +44,13 @@ type State struct {
 	// Rewrites rises whenever erased values have been replaced, so that each replica compacts its tables, and a continuous backup
 	// gives up its earlier restore points.
 	Rewrites uint64
+	// Torn is the last position at which the log puts a surviving record below an erased one, or 0. A device that is before it
+	// may lack that parent, so it is sent pages instead. Programs are still sent the log.
+	Torn uint64
 }
+
+// tornField is the tag of that later field. A node of release 0.3 passes over it.
+const tornField = 1
 
 // ReadState returns the state of a space.
 func ReadState(v *space.View) (s State) {
@@ -58,10 +64,29 @@ func DecodeState(stored string) (s State) {
 	return s
 }
 
-func (s *State) read(r *wire.Reader) { *s = State{r.Uint(), r.Uint(), r.Uint()} }
+func (s *State) read(r *wire.Reader) {
+	*s = State{Last: r.Uint(), Fields: r.Uint(), Rewrites: r.Uint()}
+	for r.More() {
+		if tag, field := r.Uint(), wire.NewReader(r.Text()); tag == tornField {
+			s.Torn = field.Uint()
+		}
+	}
+}
 
 func (s State) put(tx *lead.Tx) {
-	tx.Put(StateRows, "", wire.Freeze(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, s.Last), s.Fields), s.Rewrites)))
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, s.Last), s.Fields), s.Rewrites)
+	if s.Torn != 0 {
+		b = wire.AppendString(wire.AppendUint(b, tornField), wire.Freeze(wire.AppendUint(nil, s.Torn)))
+	}
+	tx.Put(StateRows, "", wire.Freeze(b))
+}
+
+// NoteTorn raises [State.Torn] to a position. It must come before the log is blanked.
+func NoteTorn(tx *lead.Tx, position uint64) {
+	if s := ReadState(tx.View); s.Torn < position {
+		s.Torn = position
+		s.put(tx)
+	}
 }
 
 // NoteRewrite records that a transaction, or any before it, has replaced erased values.
