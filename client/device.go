@@ -57,6 +57,7 @@ func (d *device) Follow(follow *wire.Follow) {
 	defer d.mu.Unlock()
 	s := (*Client)(d).space(follow.Space)
 	follow.Cursor, follow.Time, follow.Resume, s.denied = s.replica.Cursor, s.replica.Time, s.replica.Download.Resume, ""
+	follow.Replaces = follow.Cursor == 0 && s.former != nil
 }
 
 func (d *device) Cursors() (cursors []wire.Frame) {
@@ -119,20 +120,22 @@ func (d *device) Welcome(welcome *wire.Welcome) error {
 // onFeed handles a frame of a space's feed, unless the app has just left the space.
 func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 	c := (*Client)(d)
-	return c.update(func() error {
-		s := c.spaces[name]
-		if s == nil || !s.followed {
-			return nil
-		} else if err := c.makingRoom(c.commitEntries); err != nil {
-			return err
-		}
-		s.admit()
-		if err := handle(c, s); err != nil {
-			return fmt.Errorf("%s: %w", s.name, err)
-		}
-		c.saveSpace(s)
+	return c.update(func() error { return c.takeFrame(name, handle) })
+}
+
+func (c *Client) takeFrame(name string, handle func(*Client, *Space) error) error {
+	s := c.spaces[name]
+	if s == nil || !s.followed {
 		return nil
-	})
+	} else if err := c.makingRoom(c.commitEntries); err != nil {
+		return err
+	}
+	s.admit()
+	if err := handle(c, s); err != nil {
+		return fmt.Errorf("%s: %w", s.name, err)
+	}
+	c.saveSpace(s)
+	return nil
 }
 
 func (d *device) Change(change *wire.Change) error {
@@ -181,8 +184,23 @@ func (c *Client) recognise(s *Space, applied []replica.Applied) (hasForgotten bo
 	return hasForgotten
 }
 
-func (d *device) Snapshot(step *wire.Snapshot) error {
-	return d.onFeed(step.Space, func(c *Client, s *Space) error {
+func (d *device) Snapshot(step *wire.Snapshot) error { return d.onFeed(step.Space, taking(step)) }
+
+func (d *device) EndDownloads(steps []*wire.Snapshot) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		for _, step := range steps {
+			if err := c.takeFrame(step.Space, taking(step)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// taking returns the handler of a step of a download.
+func taking(step *wire.Snapshot) func(*Client, *Space) error {
+	return func(c *Client, s *Space) error {
 		if step.First {
 			c.dropStaged(s)
 		}
@@ -226,7 +244,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()
 		return nil
-	})
+	}
 }
 
 // Outcome fails if a rejection cannot be saved. If the app were told of that and then killed, the edit would come back into its view.

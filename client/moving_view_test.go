@@ -371,3 +371,35 @@ func noiseOf(words int) (text string) {
 	}
 	return text
 }
+
+func TestRecordsThatHaveSwappedSpacesStayOnShowWhileBothDownloadOverVeryBriefConnections(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.move("y", northCrew, southCrew)
+	r.sync(r.ana)
+	r.ana.Close()
+	r.move("x", northCrew, southCrew)
+	r.move("y", southCrew, northCrew)
+	must.Get(r.office.Space(southCrew).Create(inspections, "z", fields{"title": noiseOf(150)}))
+	r.sync(r.office)
+	r.tablet.Network.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return briefConn{conn, io.LimitReader(conn, 800)}, nil
+	}
+	r.ana, _ = r.open(r.tablet)
+	must.Do(t, r.ana.DownloadAgain())
+	r.ana.Connect()
+	has := func(space, id string) bool {
+		job, _ := r.ana.Space(space).Get(inspections, id)
+		return job != nil
+	}
+	for changed := r.ana.Changed(); !has(southCrew, "x") || !has(northCrew, "y"); changed = r.ana.Changed() {
+		if !has(northCrew, "x") && !has(southCrew, "x") || !has(southCrew, "y") && !has(northCrew, "y") {
+			t.Fatal("a record shows in neither space")
+		}
+		<-changed
+	}
+}

@@ -72,6 +72,14 @@ func (c *connection) read(b []byte, reader io.Reader) ([]byte, error) {
 // A frame that was joined from parts is handled as a message of its own.
 func (c *connection) handleMessage(message string, joined bool) error {
 	for message != "" {
+		if steps, rest := c.cutLastSteps(message); len(steps) > 1 {
+			err := c.endDownloads(steps)
+			if c.useful = err == nil; err != nil {
+				return err
+			}
+			message = rest
+			continue
+		}
 		var f wire.Frame = &c.change
 		rest, err := wire.DecodeChange(message, &c.change)
 		if err != nil {

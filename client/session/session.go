@@ -88,6 +88,12 @@ type Deferrer interface {
 	Stalled()
 }
 
+// A Joiner is a [Device] that installs together the downloads that end together, since a record may have moved between their spaces.
+type Joiner interface {
+	// EndDownloads takes the last steps of several downloads, in place of Snapshot.
+	EndDownloads([]*wire.Snapshot) error
+}
+
 // An Asker is a [Device] that sends edits again only to ask for their present verdicts.
 type Asker interface {
 	// Postpone is given the first run of a push that the server has put off. It reports whether that begins with such a question.

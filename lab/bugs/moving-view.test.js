@@ -108,12 +108,13 @@ story("jobs that go round a ring of spaces do not stall such connections", async
   assert.ok(jobs[0].get(third) && jobs[1].get(SPACE) && jobs[2].get(TO));
 });
 
-// Whichever download ends first takes a job away.
-knownBug("a job stays on show while its spaces download that way", /neither space/, async (t) => {
+// Either download, by itself, takes a job away.
+story("a job stays on show while its spaces download that way", async (t) => {
   const { w, ana } = await turned([SPACE, TO], 1);
   w.backup();
   await w.restore(); // after which a device downloads every space
-  await syncBriefly(t, w, ana);
+  const jobs = await syncBriefly(t, w, ana);
+  assert.ok(jobs[0].get(TO) && jobs[1].get(SPACE));
 });
 
 // The erasure takes the job's create out of the log, and leaves that of a photo which had another job by then.

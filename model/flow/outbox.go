@@ -149,7 +149,7 @@ func (o *Outbox) drain(message []byte, l *lane) []byte {
 		if len(l.queue) == 0 {
 			break
 		}
-		frame, rest, _ := wire.CutFrame(l.queue[0])
+		frame, rest := cutUnit(l.queue[0])
 		if l.queue[0] = rest; rest == "" {
 			l.pop()
 		}
@@ -174,6 +174,20 @@ func (o *Outbox) drain(message []byte, l *lane) []byte {
 		l.done += l.leaving
 	}
 	return message
+}
+
+// cutUnit cuts off the first frame, or else all the last steps of downloads with which the frames begin. Those go in one message or
+// one transfer, so a device gets all or none, and a record that has moved between their spaces never shows in neither.
+func cutUnit(frames string) (unit, rest string) {
+	unit, rest, _ = wire.CutFrame(frames)
+	for last := unit; wire.EndsDownload(last); {
+		next, after, err := wire.CutFrame(rest)
+		if err != nil || !wire.EndsDownload(next) {
+			break
+		}
+		last, rest = next, after
+	}
+	return frames[:len(frames)-len(rest)], rest
 }
 
 func (l *lane) pop() {

@@ -182,6 +182,15 @@ func IsChange(frame string) bool { return frame != "" && frame[0] == kindChange 
 // IsSnapshot reports whether an encoded frame is a [Snapshot].
 func IsSnapshot(frame string) bool { return frame != "" && frame[0] == kindSnapshot }
 
+// EndsDownload reports whether an encoded frame is the last step of a download.
+func EndsDownload(frame string) bool {
+	if !IsSnapshot(frame) {
+		return false
+	}
+	f, _, err := NextFrame(frame)
+	return err == nil && f.(*Snapshot).Resume == ""
+}
+
 // NextDeviceFrame is NextFrame for a server. It does not decode the frames that only a server sends,
 // whose lists have no limits.
 func NextDeviceFrame(message string) (f Frame, rest string, err error) {

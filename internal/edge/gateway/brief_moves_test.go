@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -37,7 +38,11 @@ func startWithUnreadableArrival(t *testing.T) (s server, to string) {
 
 // catchesUpBriefly reports whether crew's feed gets level on a brief connection, which is too short to give up on the other feed by itself.
 func catchesUpBriefly(t *testing.T, s server, other *wire.Follow) bool {
-	d := s.dial(t, hello("ana:*", 1), &wire.Brief{}, &wire.Follow{Space: crew, Cursor: 1}, other)
+	return getsLevelBriefly(t, s, &wire.Follow{Space: crew, Cursor: 1}, other)
+}
+
+func getsLevelBriefly(t *testing.T, s server, own, other *wire.Follow) bool {
+	d := s.dial(t, hello("ana:*", 1), &wire.Brief{}, own, other)
 	defer d.socket.CloseNow()
 	defer time.AfterFunc(3*time.Second, func() { _ = d.socket.CloseNow() }).Stop()
 	for {
@@ -83,4 +88,20 @@ func TestABriefConnectionDoesNotWaitForAFeedThatIsPastTheDeparture(t *testing.T)
 		}
 	}
 	t.Error("the departure waits for an arrival that the device has")
+}
+
+func TestADownloadOnABriefConnectionWaitsOnlyForAFeedThatIsBehindIt(t *testing.T) {
+	t.Parallel()
+	s, to := startWithUnreadableArrival(t)
+	for s.Cluster.Require(cluster.Gate{Protocol: 21}) != nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	download := &wire.Follow{Space: crew, Replaces: true}
+	if getsLevelBriefly(t, s, download, &wire.Follow{Space: to, Cursor: 3, Time: uint64(time.Now().Add(-time.Minute).UnixMilli())}) {
+		t.Fatal("the download did not wait for the arrival")
+	}
+	ahead := &wire.Follow{Space: to, Cursor: 3, Time: uint64(time.Now().Add(5 * time.Second).UnixMilli())}
+	if !getsLevelBriefly(t, s, download, ahead) && !getsLevelBriefly(t, s, download, ahead) { // too few for the shard to seem down
+		t.Error("the download waits for an arrival that the device has")
+	}
 }

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -17,7 +20,7 @@ import (
 // is level or is waiting too. All the last steps that have waited are then sent together.
 //
 // On brief connections a wait begins anew with each, so it must end by something that outlasts them (P13): see [follow.isWorthWaitingFor].
-// Nothing does so for a download, which therefore does not wait there.
+// For that, a download counts as a departure for every other space, at the time of its last change.
 
 // A feed waits for another for as long as that gets on, but not once a pull of that has taken maxStall, since its shard may be down.
 // It checks that every stallPoll.
@@ -26,6 +29,9 @@ const maxStall, stallPoll = 10 * time.Second, time.Second
 // clockSlack is how far the clocks of two shards' leaders are taken to differ. If they differ by more, a brief connection may not wait.
 // It is short, since a device on a slow link can take far longer to read that much of a busy space's log.
 const clockSlack = 2 * time.Second
+
+// briefDownloadsGate opens once every shard tells what ends the wait of a download on brief connections.
+var briefDownloadsGate = cluster.Gate{Name: "holding a download on brief connections", Protocol: 21}
 
 // A departure is an entry in which records leave for another space.
 type departure struct {
@@ -40,6 +46,7 @@ type crossing struct {
 	// waitsAt is the time of the departure at which the feed is waiting, or 0.
 	waitsAt   uint64
 	isFailing bool // its last pull has failed
+	isLosing  bool // see [query.Pulled]
 	// fetchBegan is zero unless a page is being fetched.
 	fetchBegan time.Time
 	// replaces is that of the [wire.Follow], and lastStep the frame with which its download is waiting to end, if it is.
@@ -68,7 +75,7 @@ func (f *follow) isWorthWaitingFor(d departure) bool {
 		return true
 	}
 	hasArrival := f.readUntil > d.time+uint64(clockSlack.Milliseconds())
-	return !hasArrival && g.admission.lanesOf(g.Shards.Of(f.next.Space)).silence.length() < maxStall
+	return !hasArrival && !f.isLosing && g.admission.lanesOf(g.Shards.Of(f.next.Space)).silence.length() < maxStall
 }
 
 // askForRound has the feed begin another round, and returns its number. The caller holds conn.mu.
@@ -91,7 +98,7 @@ func (f *follow) awaitFeeds(isBehind func() bool) {
 }
 
 // endDownload queues the last page of a download, whose last step waits for the other feeds. The caller holds conn.mu.
-func (f *follow) endDownload(frames string) {
+func (f *follow) endDownload(frames string, asOf uint64) {
 	c, last := f.conn, frames
 	for _, rest, err := wire.CutFrame(last); err == nil && rest != ""; _, rest, err = wire.CutFrame(last) {
 		last = rest
@@ -105,7 +112,7 @@ func (f *follow) endDownload(frames string) {
 	}
 	f.awaitFeeds(func() bool {
 		for _, other := range c.follows {
-			if other.finished < max(other.wanted, 1) && other.lastStep == "" && other.waitsAt == 0 && !other.isGivenUp() {
+			if other.finished < max(other.wanted, 1) && other.lastStep == "" && other.waitsAt == 0 && other.isWorthWaitingFor(departure{time: asOf}) {
 				return f.lastStep != ""
 			}
 		}
@@ -115,8 +122,8 @@ func (f *follow) endDownload(frames string) {
 		return
 	}
 	var steps strings.Builder
-	for _, other := range c.follows {
-		steps.WriteString(other.lastStep)
+	for _, name := range slices.Sorted(maps.Keys(c.follows)) { // the same bytes each time, so that the next connection can continue them
+		steps.WriteString(c.follows[name].lastStep)
 	}
 	end := c.enqueueBulk(steps.String())
 	for _, other := range c.follows {
@@ -215,10 +222,13 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 	for mayTakeRecords && c.mayFollowMore && !c.closing && !f.left {
 		c.roomy.Wait()
 	}
-	if !mayTakeRecords || endsDownload && c.out.IsBrief() || len(c.follows) == 1 || f.left {
+	if f.isLosing = page.IsLosing; f.isLosing {
+		c.roomy.Broadcast()
+	}
+	if !mayTakeRecords || endsDownload && c.out.IsBrief() && !f.next.WantsTime || len(c.follows) == 1 || f.left {
 		return page.Frames, false
 	} else if endsDownload {
-		f.endDownload(page.Frames)
+		f.endDownload(page.Frames, page.AsOf)
 		return "", true
 	}
 	frames := c.exposeDepartures(page.Frames, f.next.Cursor)

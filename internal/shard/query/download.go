@@ -114,6 +114,7 @@ func (server *Server) sendDownload(v *space.View, pull *Pull, whole bool, answer
 		s.after != wire.LastKey && s.logged > s.Folded {
 		s.begin(whole)
 	}
+	answer.IsLosing = pull.WantsTime && s.sent > maxDownloadCopies/2*max(s.PageBytes, pullBytes)+v.TailBytes()
 	for s.room > 0 && v.Err() == nil {
 		if s.after != wire.LastKey {
 			if s.keepAheadOfTrimming(); s.room > 0 {
