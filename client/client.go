@@ -296,6 +296,7 @@ func (c *Client) place(edits []*Edit, passed bool) error {
 			if !passed {
 				c.placeSoon()
 			} else if e.edit.Lingers() {
+				c.downloadCrowdedOut()
 				c.shown.Pass(&e.edit)
 			} else if e.isShown && e.isApplied() && e.edit.Verdict.At.Position == 0 {
 				c.absorb(e)

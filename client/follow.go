@@ -81,6 +81,17 @@ func (s *Space) Denied() string {
 	return s.denied
 }
 
+// downloadCrowdedOut has the spaces that no barrier covers come whole, when they next have feeds. Their logs could bring a copy from
+// before an edit that no longer lingers.
+func (c *Client) downloadCrowdedOut() {
+	for _, s := range c.spaces {
+		if s.isCrowdedOut && (s.replica.Cursor > 0 || s.replica.Time > 0 || s.replica.Download.Steps > 0) {
+			s.downloadAgain(c.fingerprints())
+			c.saveSpace(s)
+		}
+	}
+}
+
 // overLimit returns an error if a space that this launch follows has no feed, because it follows too many. The caller holds c.mu.
 func (c *Client) overLimit() error {
 	if len(c.spaces) <= wire.MaxFollows {

@@ -233,3 +233,18 @@ func (j *journey) play(random *rand.Rand) (step int, wrong string) {
 	}
 	return step, j.wrong()
 }
+
+func TestASpaceWithNoFeedComesWholeOnceAnEditHasStoppedLingering(t *testing.T) {
+	j := newJourney(t)
+	j.c.Space(there).isCrowdedOut = true
+	j.queue = append(j.queue, must.Get(j.c.Space(here).Update("jobs", "j", fields{"title": "Valve"})))
+	j.move(there)
+	j.move("west:unfollowed")
+	j.decide()
+	j.answer()
+	j.catchUp(here)
+	must.Do(t, j.c.place(j.c.unplaced(), true))
+	if cursor := j.c.Space(there).Cursor(); cursor != 0 {
+		t.Errorf("its log would be read from %d, and bring the job from before the edit", cursor)
+	}
+}

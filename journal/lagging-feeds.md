@@ -14,7 +14,7 @@ Only the last was built. We first meant to leave a lingering edit on show, but a
 
 We wrote a law for each client: the job shows at most once, with all of the device's edits, and no photo shows without it. The old SDK broke it in 1 of 600 stories, and the old Go client in 27 of 1,000. The new ones broke it in none. The SDK's law rarely reaches the bug, so it has direct tests too.
 
-**What remains,** with a marked test. A barrier covers only spaces that have feeds. If the job passed through a space that the device keeps but follows only later, the verdict still hides the photo alone while that space catches up. A full storage does not let edits linger either. We weighed two more fixes, and built neither. An edit could linger until every kept space has been level, but a space that is never followed again would keep it in the queue for good. Such a space could be downloaded afresh, but that costs a whole download for each late edit that follows a job.
+**What remained,** until [a later fix](known-bugs/devices.md#how-they-were-closed). A barrier covers only spaces that have feeds. If the job passed through a space that the device keeps but follows only later, the verdict still hides the photo alone while that space catches up. A full storage does not let edits linger either. We weighed two more fixes, and built neither. An edit could linger until every kept space has been level, but a space that is never followed again would keep it in the queue for good. Such a space could be downloaded afresh, but that costs a whole download for each late edit that follows a job.
 
 ## Keeping a departed copy was withdrawn
 
@@ -38,7 +38,7 @@ The alternative is to hold the old space's whole feed at the departure until the
 
 To show the kept job in the new space is the first choice again, for that space. The gateway makes the second choice for 10 s and then the third, and makes the third at once for a quarantine. The device does not say which job it lacks.
 
-We read this argument again, and it holds. A read of the old space is either from before the departure or from after it, and then has the job or lacks it, so there is no fourth choice. Only the new space could say which values to show. That case is now among [the limits](../docs/limits.md#what-a-device-cannot-know-or-keep). The gap in a download is not inherent, and stays a known issue.
+We read this argument again, and it holds. A read of the old space is either from before the departure or from after it, and then has the job or lacks it, so there is no fourth choice. Only the new space could say which values to show. That case is now among [the limits](../docs/limits.md#what-a-device-cannot-know-or-keep). The gap in a download was not inherent.
 
 **The device is not `synced` meanwhile.** One that connects during the outage never was, since the new space's feed does not catch up. One that was already level there stayed `synced`, and was sent the departure after 10 s. The gateway now closes its connection instead, and the next one is of the first kind. A new frame would have saved the reconnection, but the released SDKs could not read it.
 
@@ -49,4 +49,4 @@ We read this argument again, and it holds. A read of the old space is either fro
 
 Over connections that broke after 800 bytes, the job had shown in neither space on both clients. It now stays on show there, and on the SDKs of 0.2 and 0.3. A device with one space, or whose spaces have had no move, is sent the same frames as before. Each pull takes one more lock, which was not measured. A brief connection now gets a segment with a departure unpacked, as others do.
 
-**What remains.** A download on brief connections does not wait, since it does not say when its records left, and nothing would end the wait for a busy space. Two downloads that end together can still be parted by a lost connection, and the Go client installs them one after the other. A shard that answers, but more slowly than a device's connections last, holds that device's old space until it is quicker.
+**What remains.** [Downloads were dealt with later](known-bugs/devices.md#how-they-were-closed). A shard that answers, but more slowly than a device's connections last, holds that device's old space until it is quicker.

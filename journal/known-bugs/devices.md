@@ -5,9 +5,9 @@
 | S15, S16 | The automatic retry doubles a record or an item | Second way | The earlier edit stays listed if its user has since added to the same place | [SDK](../../lab/bugs/regained-access.test.js), [Go](../../client/access_test.go) |
 | S17 | A blank row keeps an earlier one from its retry | Second way | It stays listed and can be retried | The same |
 | S26, S27 | A sign-out misses a waiting tab, or removes nothing | Fixed | It reaches waiting tabs, and ends the turn of the device's last user | [Test](../../js/client/test/users.test.ts) |
-| S35 | A moving job shows in neither space | Fixed for the log on brief connections. **Open** for a download on those, and while the new space is down | [The old feed waits](../lagging-feeds.md#holding-the-old-feed) | [Fixed and marked](../../lab/bugs/moving-view.test.js), [Go](../../client/moving_view_test.go), [the gateway](../../internal/edge/gateway/brief_moves_test.go) |
-| S37 | A job that moved twice lacks a child | Fixed for followed spaces. **Open** for one that is followed later | [The edit lingers](../lagging-feeds.md) | [SDK](../../js/client/test/arrivals.test.ts), [its law](../../js/client/test/moving-view.test.ts), [Go](../../client/lagging_feeds_test.go) |
-| S38 | A child showed without its job | It returned, and that cause is fixed. **Open** for a child that was given to another job | [An erasure blanks the newest entries first](#the-child-without-its-job) | [Test](../../internal/ops/erasure/clean_test.go), [marked](../../lab/bugs/moving-view.test.js) |
+| S35 | A moving job shows in neither space | Fixed for the log and [for downloads](#how-they-were-closed) on brief connections. It is a limit while the new space is down | [The old feed waits](../lagging-feeds.md#holding-the-old-feed) | [Fixed and marked](../../lab/bugs/moving-view.test.js), [Go](../../client/moving_view_test.go), [the gateway](../../internal/edge/gateway/brief_moves_test.go) |
+| S37 | A job that moved twice lacks a child | Fixed, [also for a space that is followed later](#how-they-were-closed) | [The edit lingers](../lagging-feeds.md) | [SDK](../../js/client/test/arrivals.test.ts), [its law](../../js/client/test/moving-view.test.ts), [Go](../../client/lagging_feeds_test.go) |
+| S38 | A child showed without its job | It returned, and that cause is fixed. [So is](#how-they-were-closed) that of a child that was given to another job | [An erasure blanks the newest entries first](#the-child-without-its-job) | [Test](../../internal/ops/erasure/clean_test.go), [marked](../../lab/bugs/moving-view.test.js) |
 | S39 | A browser over its quota lacks its own edits | Third way | `details.storage` names the spaces | [Test](../../js/client/test/storage/damage.test.ts) |
 | N5 | The 257th space never syncs | Fixed | `follow` and `synced()` fail, and the status names the limit | [SDK](../../lab/bugs/too-many-spaces.test.js), [Go](../../client/follow_test.go) |
 | N7 | `uploaded()` fails for a colleague's photo | Fixed | A file that the write's base names is not the user's upload. The Go client lists no uploads | [Test](../../js/client/test/files.test.ts) |
@@ -60,7 +60,7 @@ It covered the three fixes of the second.
 
 ## Why the other wrong reads are not limits
 
-We asked of each whether the device could know better. It could, so they stay known issues. None of these designs was built.
+We asked of each whether the device could know better. It could. These were our first designs, and the next section says what was built.
 
 | The read | What would close it | What that needs |
 |---|---|---|
@@ -68,3 +68,16 @@ We asked of each whether the device could know better. It could, so they stay kn
 | A job without a changed child | An edit lingers until every kept space has been level, and past some number of such edits the unfollowed copy is dropped | A change to both clients' queues. A full storage would have to drop that copy at once |
 | A retry on top of its own effect | The device is told the lineage, with the position at which each epoch ended | A new part of the protocol, in the server and both clients |
 | A job in neither space during a download | Downloads that exchange a record are installed together | A download must say which records have left, and for where |
+
+## How they were closed
+
+**A child below an erased job.** The design held. Before it blanks the log, the erasure notes the last position at which that puts a surviving record below an erased one. A device that is before it is sent pages. Only a pull from before the last fold reads the note, and most erasures make none. An erasure that was made before the whole cluster ran 0.4 has none either.
+
+**A job in neither space during a download.** A download need not say which records have left. It counts as a departure for every other space, at the time of its last change, so the rules that end a wait on brief connections apply to it. One rule is new: nothing waits for a download that has sent twice its space, since that may never end. It has no test. The last steps go in one message or one transfer, which the released clients already read, so a lost connection cannot part them.
+
+- We had thought that the Go client only installed them one after the other. It also never said that a download replaces a copy, so after a restore its downloads waited on no connection.
+- By reasoning, a job can still show in neither space if it moves between the ends of two downloads, until the log that follows them. That is so on any connection, and has no test.
+
+**A job without a changed child.** An edit now lingers until one barrier has covered every kept space. Past 64 such edits, or in a full storage, the spaces with no feed are marked to come whole, which keeps them on show, where we had planned to drop them. A full storage lets edits linger too, unless a frame then does not fit. The Go client has such spaces only beyond its limit of 256, and marks them at once.
+
+- The marked test was wrong. It left the space, which drops the copy, and its script then sent a log where a server would send a download. It now relaunches the app with the copy kept, demands the edit's value as well, and fails on the old code.

@@ -265,14 +265,42 @@ test("a feed that lags does not show a job without the device's changed child", 
   expect([shown()[1], db.space(OTHER).readings.list()]).toMatchObject([10, [{ note: "high" }]]);
 });
 
-// This is a known issue. A barrier covers only the spaces that have feeds.
-test.fails("nor does that of a space which is followed only after a barrier", async () => {
+/** The app has been launched again, and keeps its copy of the other space without following it. */
+async function keepingOther() {
   const world = await moving();
+  const { server, schema, storage } = world;
+  await world.line.say({
+    ...logged(schema, 1, [job(schema, CREATE, "b", "hours", 0)]),
+    space: OTHER,
+  });
+  await world.db.close();
+  const { db, jobs, line } = await connected(server, schema, storage);
+  const shown = () => [jobs, db.space(OTHER).jobs].map((each) => each.get("a")?.hours);
+  return { ...world, db, line, shown };
+}
+
+test("nor does that of a space which is followed only after a barrier", async () => {
+  const world = await keepingOther();
   const { db, line, shown } = world;
-  await db.leave(OTHER);
   const arrival = await changeChildOfPassingJob(world);
   await line.level(3);
   await db.follow(OTHER);
   await line.say(arrival);
-  expect(db.space(OTHER).readings.count()).toBe(shown()[1] ? 1 : 0);
+  expect([shown()[1], db.space(OTHER).readings.list()]).toMatchObject([10, [{ note: "high" }]]);
+});
+
+test("a space that is not followed is downloaded again once too many edits linger for it", async () => {
+  const { db, line, storage, freeze, leave } = await keepingOther();
+  for (let hours = 0; hours < 70; hours++) await db.space(SPACE).jobs.update("a", { hours });
+  await line.say(freeze, leave);
+  const stored = async (name) =>
+    (await (await storage.open()).load()).rows.filter(([bucket]) => bucket === name);
+  for (let answered = 0, i = 0; answered < 70; i++) {
+    const { runs } = line.sent("push")[i];
+    await line.say(verdicts(runs.map(() => ({ through: 900, space: "west:unfollowed" }))));
+    answered += runs.reduce((sum, { edits }) => sum + edits.length, 0);
+  }
+  await line.level(3);
+  expect(await stored("queue")).toEqual([]);
+  expect((await stored("spaces")).find(([, key]) => key === OTHER)[2].refetch).toBe(true);
 });
