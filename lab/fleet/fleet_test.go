@@ -185,7 +185,8 @@ func TestAnUnknownSchemaTwice(t *testing.T) {
 	options := startCluster(t, 1)
 	s := must.Get(scenario.Load(clinic, 1))
 	whole := pass(t, s, options)
-	if whole.EditsMissed != 8*2*20 || whole.Relaunches != 8 || whole.EditsRejected == 0 || whole.CatchUpBytesDown == 0 {
+	const everyCrew, spared = 8 * 2 * 20, 100 // nobody of some crews is away
+	if whole.EditsMissed != everyCrew-spared || whole.Relaunches != 8 || whole.EditsRejected == 0 || whole.CatchUpBytesDown == 0 {
 		t.Errorf("the waves did not have their mishaps:\n%v", whole)
 	}
 	s.Fleet.Away = "crews"
