@@ -101,7 +101,10 @@ func TestADownloadOnABriefConnectionWaitsOnlyForAFeedThatIsBehindIt(t *testing.T
 		t.Fatal("the download did not wait for the arrival")
 	}
 	ahead := &wire.Follow{Space: to, Cursor: 3, Time: uint64(time.Now().Add(5 * time.Second).UnixMilli())}
-	if !getsLevelBriefly(t, s, download, ahead) && !getsLevelBriefly(t, s, download, ahead) { // too few for the shard to seem down
-		t.Error("the download waits for an arrival that the device has")
+	for range 2 { // too few for the shard to seem down
+		if getsLevelBriefly(t, s, download, ahead) {
+			return
+		}
 	}
+	t.Error("the download waits for an arrival that the device has")
 }
