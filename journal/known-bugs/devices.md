@@ -81,3 +81,10 @@ We asked of each whether the device could know better. It could. These were our 
 **A job without a changed child.** An edit now lingers until one barrier has covered every kept space. Past 64 such edits, or in a full storage, the spaces with no feed are marked to come whole, which keeps them on show, where we had planned to drop them. A full storage lets edits linger too, unless a frame then does not fit. The Go client has such spaces only beyond its limit of 256, and marks them at once.
 
 - The marked test was wrong. It left the space, which drops the copy, and its script then sent a log where a server would send a download. It now relaunches the app with the copy kept, demands the edit's value as well, and fails on the old code.
+
+**A retry on top of its own effect.** The lineage was not needed. The cells' stamps had the answer until they were overwritten, so a record now copies it into its list of writers at its first write in a new epoch. That costs about 15 bytes for each such record and epoch. Earlier releases keep the entry, and take it for no op. A write that a node of 0.3 folds makes none.
+
+| Option | Why it lost |
+|---|---|
+| Send the position at which each epoch ended | Only the log knows it, and that is trimmed. It also needs a new field on every device |
+| Trust the writer's number in the list, for an op that had been applied | A later edit can put that number there in a history that lacks the op |

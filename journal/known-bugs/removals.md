@@ -100,7 +100,7 @@ On seed 91002 it had once called a value lost after an amendment had undone a `k
 | Send the cluster's lineage to devices | Exact, but a change of the protocol. Not built |
 | **Hide it if a cell of the record is from that epoch, at or after the op's position** | Chosen. It never hides an op that the copy lacks |
 
-The bug remains if every such cell has been written again since the second restore. It lasts until the retry has its verdict. A client asks for a download only after those verdicts, so it also needs a server that makes the queue wait, or a retry that is made just then. [The tests](../../model/resolve/second_restore_test.go) have that case as a known bug.
+The bug remains if every such cell has been written again since the second restore. It lasts until the retry has its verdict. A client asks for a download only after those verdicts, so it also needs a server that makes the queue wait, or a retry that is made just then. [It was closed later](devices.md#how-they-were-closed).
 
 **6105, 6235 and 6256: a held addition undid a later removal, in silence.** Release 0.3 does so too. Ana adds a member in an edit that is held, and then removes it. The history is trimmed past her removal, and the edit is released. On arrival it gave way, as it should. But the replay in turn, which no longer had the removal, counted as whole, and its value was taken. A replay is now not whole if a later claim's op has left the history. [The test](../../model/resolve/held_trimmed_test.go) has a set, which failed, and a text, which did not.
 

@@ -125,6 +125,7 @@ func Install(r *Record, s *Step) {
 var asWritten Effect
 
 func installResolved(r *Record, s *Step, e *Effect) {
+	r.noteEarlierEpochs(s.Stamp.Epoch)
 	if op := s.Op; op != nil {
 		if op.Create && r.Born == 0 {
 			r.Home, r.Born = op.Home, s.Stamp.Position*MaxOps+uint64(s.Index)

@@ -2,6 +2,7 @@ package lens
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 )
 
@@ -10,10 +11,16 @@ import (
 //
 // A writer's edits are decided in order, so the last one stands for them all. A repeated op may come at any time, and is listed by itself.
 // Each entry is three varints, and the latest comes first: a writer, a number, and 0 or else a repeated op's index plus 1.
+//
+// An entry that ends with [endOfEpoch] has an epoch and a position instead. It keeps what the stamps of the record's cells said of that
+// epoch, since a second restore can bring back an op that its device is sending again. See [Record.HoldsThrough].
 type Writers string
 
 // MaxWriters is how many entries a record keeps.
 const MaxWriters = 1024
+
+// endOfEpoch is more than any op's index plus 1, so a reader that does not know such an entry takes it for no op.
+const endOfEpoch = MaxOps + 1
 
 type writerEntry struct{ writer, seq, repeated uint64 }
 
@@ -92,6 +99,35 @@ func (w Writers) with(key OpKey, isRepeat bool) Writers {
 	b.WriteString(string(before))
 	b.WriteString(string(after))
 	return Writers(b.String())
+}
+
+// noteEarlierEpochs comes before a step of an epoch. If that is the record's first there, it lists how far the cells go in each other.
+func (r *Record) noteEarlierEpochs(epoch uint64) {
+	if epoch == 0 {
+		return
+	}
+	for i := len(r.Cells) - 1; i >= 0; i-- {
+		if r.Cells[i].Epoch == epoch {
+			return
+		}
+	}
+	for i := range r.Cells {
+		c := &r.Cells[i]
+		isLater := func(other Cell) bool { return other.Epoch == c.Epoch && other.Position > c.Position }
+		if c.Epoch != 0 && !r.Writers.reaches(c.Epoch, c.Position) && !slices.ContainsFunc(r.Cells[i+1:], isLater) {
+			r.Writers = r.Writers.with(OpKey{Writer: c.Epoch, Seq: c.Position, Index: endOfEpoch - 1}, true)
+		}
+	}
+}
+
+func (w Writers) reaches(epoch, position uint64) bool {
+	return w.has(func(e writerEntry) bool { return e.repeated == endOfEpoch && e.writer == epoch && e.seq >= position })
+}
+
+// HoldsThrough reports whether the record has been written in an epoch at or after a position, and so holds all that came before.
+func (r *Record) HoldsThrough(at Cursor) bool {
+	return slices.ContainsFunc(r.Cells, func(c Cell) bool { return c.Epoch == at.Epoch && c.Position >= at.Position }) ||
+		r.Writers.reaches(at.Epoch, at.Position)
 }
 
 // HasRepeated reports whether the record holds an op as a retry, from an admin, or from after a restore.

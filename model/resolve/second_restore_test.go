@@ -1,7 +1,6 @@
 package resolve_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -63,13 +62,23 @@ func TestARetriedAdditionShowsOnceAlthoughItsSumHasBeenWrittenSince(t *testing.T
 	addUsed(h.cy, 100)
 	h.cy.Sync()
 	h.ana.Pull()
-	var symptom error
 	if used := usedOnShow(h.ana); used != 115.0 {
-		symptom = fmt.Errorf("the sum shows as %v until the retry has its verdict", used)
+		t.Errorf("the sum shows as %v until the retry has its verdict", used)
 	}
 	h.ana.Sync()
 	if used := usedOnShow(h.ana); used != 115.0 {
 		t.Fatalf("the sum ends as %v", used)
 	}
-	must.KnownBug(t, symptom)
+}
+
+func TestARetriedAdditionStillShowsOnASumThatLacksItAndHasBeenWrittenSince(t *testing.T) {
+	h, newer := newRetriedAddition(t, false)
+	h.server.Restore(newer)
+	h.cy.Sync()
+	addUsed(h.cy, 100)
+	h.cy.Sync()
+	h.ana.Pull()
+	if used := usedOnShow(h.ana); used != 115.0 {
+		t.Errorf("the sum shows as %v", used)
+	}
 }

@@ -220,3 +220,19 @@ test.each([
   await third.say(...download(created, ...(has ? [{ ...third.echo(run, 2), revision: 1 }] : [])));
   expect(jobs.get("a").hours).toBe(15);
 });
+
+test.each([
+  ["lacks", 0],
+  ["has", 1],
+])("so it does if that backup %s it, and the sum has been written since", async (_, has) => {
+  const { db, jobs, schema, created, run, reconnect, restore, download } = await withAddition();
+  const second = await reconnect();
+  await second.say(verdicts([{ through: 1, rejections: [HELD] }]));
+  await second.say(...download(created));
+  await db.rejected[0].retry();
+  const third = await restore(3, second);
+  const own = has ? [{ ...third.echo(run, 2), revision: 1 }] : [];
+  const later = logged(schema, 2 + has, [job(schema, UPDATE, "a", "hours", 110 + 5 * has)]);
+  await third.say(...download(created, ...own, { ...later, epoch: 3 }));
+  expect(jobs.get("a").hours).toBe(115);
+});

@@ -19,7 +19,7 @@ import { changesIn } from "../wire/decode.js";
 import type { ServerFrame, Snapshot } from "../wire/frames.js";
 import { compareKeys } from "../wire/pages.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
-import { listOp } from "../wire/writers.js";
+import { listOp, noteEarlierEpochs } from "../wire/writers.js";
 
 /** Who a connection speaks for. */
 export interface Speaker {
@@ -203,6 +203,7 @@ export class Intake {
       );
       // An erasure may name a record that has left, and whose id another has had here.
       if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
+      noteEarlierEpochs(record, step.stamp.epoch);
       const opened = install(record, step);
       if (step.op && step.stamp.author === author) listOp(record, step.stamp.op, step.op);
       if (kind === PUT) this.admit?.(record);

@@ -2,7 +2,8 @@
 // knows whether to show an op that has no verdict.
 
 import { entry } from "../base/data.js";
-import type { LoggedOp, Numbered, OpKey, StoredRecord } from "../lens/index.js";
+import { MAX_OPS } from "../lens/index.js";
+import type { Cursor, LoggedOp, Numbered, OpKey, StoredRecord } from "../lens/index.js";
 import { Reader, Writer } from "./codec.js";
 
 /** How many entries a record keeps. */
@@ -40,6 +41,29 @@ export const hasPassed = (record: StoredRecord, { writer, seq }: Numbered): bool
 /** Reports whether a record may hold edits that it no longer lists. */
 export const hasFullList = ({ writers }: StoredRecord): boolean =>
   !!writers && writers.length >= MAX_ENTRIES && decode(writers).length >= MAX_ENTRIES;
+
+/** An entry with this for `repeated` has an epoch, and the last position at which the record was written there. */
+const END_OF_EPOCH = MAX_OPS + 1;
+
+const reaches = (record: StoredRecord, { epoch, position }: Cursor) =>
+  entriesOf(record).some(
+    (e) => e.repeated === END_OF_EPOCH && e.writer === epoch && e.seq >= position,
+  );
+
+/** Reports whether a record has been written in an epoch at or after a position, and so holds all that came before. */
+export const holdsThrough = (record: StoredRecord, at: Cursor): boolean =>
+  record.cells.some(({ stamp }) => stamp.epoch === at.epoch && stamp.position >= at.position) ||
+  reaches(record, at);
+
+/** Comes before a step of an epoch. If that is the record's first there, it lists how far the cells go in each other. */
+export function noteEarlierEpochs(record: StoredRecord, epoch: number): void {
+  if (record.cells.some(({ stamp }) => stamp.epoch === epoch)) return;
+  for (const { stamp } of [...record.cells].sort((a, b) => b.stamp.position - a.stamp.position))
+    if (!reaches(record, stamp))
+      listOp(record, { writer: stamp.epoch, seq: stamp.position, index: MAX_OPS }, REPEAT);
+}
+
+const REPEAT = { key: { writer: 0, seq: 0, index: 0 } };
 
 const listWriter = new Writer();
 
