@@ -66,7 +66,7 @@ func (s *Server) edits(c *call) error {
 		})
 		decided := len(verdicts)
 		if err == nil {
-			verdicts, err = s.propose(c, proposal, verdicts)
+			verdicts, err = s.propose(c, proposal, verdicts, in.Places)
 		}
 		if err != nil {
 			return err
@@ -184,7 +184,7 @@ func nextEdits(edits []unreadEdit) (_ []unreadEdit, weight int) {
 }
 
 // propose appends the verdicts on all of a proposal's edits, or returns an error.
-func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.Verdict) ([]model.Verdict, error) {
+func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.Verdict, withPlaces bool) ([]model.Verdict, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
 	done, err := c.tab.Account.Turn(ctx, budget.Writes(s.Shards.Of(proposal.Runs[0].Space)), proposal.Price())
@@ -214,7 +214,11 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 			return nil, err
 		}
 		for v := range outcome.Each {
-			verdicts = append(verdicts, verdictOf(v))
+			verdict := verdictOf(v)
+			if withPlaces && v.At.Position != 0 {
+				verdict.At, verdict.Space = &model.Cursor{Position: v.At.Position, Epoch: v.At.Epoch}, v.Space
+			}
+			verdicts = append(verdicts, verdict)
 		}
 	}
 	if mismatch, ok := errors.AsType[*routing.MismatchError](err); ok {

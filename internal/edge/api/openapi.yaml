@@ -1494,6 +1494,7 @@ components:
         fingerprint: { type: string, description: "That of the version, as the caller knows it. If the cluster's differs, the answer is 410." }
         writer: { type: string, minLength: 1, maxLength: 128 }
         onlyNew: { type: boolean, description: "Reject an edit that creates an id which is taken, and hold none that the rules cannot judge." }
+        places: { type: boolean, description: Say in each verdict where its edit was decided. }
         edits:
           type: array
           maxItems: 100000
@@ -1507,6 +1508,11 @@ components:
               seen: { $ref: "#/components/schemas/Cursor" }
               ops: { type: array, maxItems: 4096, items: { $ref: "#/components/schemas/Op" } }
               keep: { $ref: "#/components/schemas/Keep" }
+              former:
+                description: "For an edit that is sent again after a restore: the `at` of each verdict that it has had, oldest first."
+                type: array
+                maxItems: 64
+                items: { $ref: "#/components/schemas/Cursor" }
     Keep:
       type: object
       description: Settles a conflict for everybody.
@@ -1536,6 +1542,8 @@ components:
         code: { $ref: "#/components/schemas/Code" }
         reason: { type: string }
         rule: { type: string, description: "The rule that stopped the edit, if one did." }
+        at: { $ref: "#/components/schemas/Cursor" }
+        space: { type: string, description: "With `places`: the space to which the edit followed its records." }
     Rejection:
       type: object
       required: [time, version, author, seq, count, code, reason]

@@ -13,8 +13,10 @@ type Edits struct {
 	Fingerprint string `json:"fingerprint,omitempty"` // of that version, as the caller knows it
 	Writer      string `json:"writer"`
 	// OnlyNew keeps a create from ever changing a record: an edit is rejected if it creates an id that is taken, and is never held.
-	OnlyNew bool   `json:"onlyNew,omitempty"`
-	Edits   []Edit `json:"edits"`
+	OnlyNew bool `json:"onlyNew,omitempty"`
+	// Places asks for each verdict's [Verdict.At] and [Verdict.Space].
+	Places bool   `json:"places,omitempty"`
+	Edits  []Edit `json:"edits"`
 }
 
 // An Edit is an atomic list of ops, or else the settlement of a conflict.
@@ -24,6 +26,8 @@ type Edit struct {
 	Seen    Cursor         `json:"seen,omitzero"`     // what its author had read, to tell conflicts
 	Ops     []lens.NamedOp `json:"ops,omitzero"`
 	Keep    *Keep          `json:"keep,omitempty"`
+	// Former has the places, oldest first, at which the edit was applied before a restore lost it.
+	Former []Cursor `json:"former,omitempty"`
 }
 
 // Keep settles a conflict for everybody.

@@ -23,6 +23,9 @@ type Verdict struct {
 	Code   Code   `json:"code,omitempty"`
 	Reason string `json:"reason,omitempty"`
 	Rule   string `json:"rule,omitempty"` // the one that stopped the edit, if a rule did
+	// At is where the edit was decided, and Space is set if it followed its records to another space. See [Edits.Places].
+	At    *Cursor `json:"at,omitempty"`
+	Space string  `json:"space,omitempty"`
 	// Rejected names the records whose ops were rejected, if the code is partly_applied. The edit's other ops are applied.
 	Rejected []RejectedPart `json:"rejected,omitempty"`
 }
