@@ -38,7 +38,12 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/restic/chunker v0.4.0
+require (
+	github.com/jackc/pglogrepl v0.0.0-20251213150135-2e8d0df862c1
+	github.com/restic/chunker v0.4.0
+)
+
+require github.com/jackc/pgio v1.0.0 // indirect
 
 require (
 	cel.dev/expr v0.25.1 // indirect

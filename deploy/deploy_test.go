@@ -9,9 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/source"
 )
 
 // named returns the first group of each match in a file, which must have some.
@@ -32,10 +34,13 @@ func TestEveryMetricThatIsNamedExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, family := range must.Get(source.NewMetrics().Gather()) {
+		served += family.GetName() + " 0\n"
+	}
 	for _, path := range []string{"monitoring/alerts.yml", "monitoring/dashboard.json"} {
 		for _, metric := range named(t, path, `\b((?:shapeshift|process|go)_\w+)`) {
 			if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).MatchString(served) {
-				t.Errorf("%s names %s, which a new node does not serve", path, metric)
+				t.Errorf("%s names %s, which neither a new node nor a source serves", path, metric)
 			}
 		}
 	}

@@ -84,6 +84,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Rules](rules.md) | How can a rule read a record, in a shard that reads none? *Partly replaced by [receipts and held edits](verdicts.md).* |
 | [Imports](imports.md) | How can a file as people save it give the right records, with no guess? |
 | [Proxies and poolers](surroundings.md) | What must change for nginx's defaults, PgBouncer and Kubernetes? |
+| [The source](source.md) | How can a PostgreSQL database stay the system of record, through races, kills and restores? |
 | [The sink](sink.md) | How can SQL tables equal a version's view of 18,000 spaces, through amendments, splits and restores? |
 | [Overload](overload.md) | What gives way, when more arrives than a node can take? *Partly replaced by [pressure](pressure.md).* |
 | [Live edits](live-edits.md) | How was the CPU for a live edit halved, and why does a shard hold its writes in memory? *Partly replaced by [the leader's transactions](leader-transactions.md).* |

@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"internal/shard/shardtest"},
 	{"internal/shard/feed", "internal/shard/reads", "internal/shard/routing", "internal/ops/expiry", "internal/ops/pulse", "internal/ops/repair", "internal/ops/scrub"},
 	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/revert", "internal/ops/sink", "internal/ops/webhook"},
-	{"internal/edge/files"},
+	{"internal/edge/files", "internal/ops/source"},
 	{"internal/ops/backup", "internal/ops/erasure"},
 	{"internal/ops/lasting"},
 	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/ops/upgrade"},

@@ -164,3 +164,38 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "One connection in ten takes over a minute to get its device synced."
+
+      # These need the address of `shapeshift source postgres --metrics` among the targets. An instance that stands by reports 0.
+      - alert: ShapeshiftSourceBehind
+        expr: time() - max by (job) (shapeshift_source_sent_as_of_seconds) > 120
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The database's changes are not reaching devices. The source's log says why."
+
+      - alert: ShapeshiftSourceWriteBackBehind
+        expr: time() - max by (job) (shapeshift_source_written_as_of_seconds) > 120
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Work from the field is not reaching the database. The source's log says why."
+
+      - alert: ShapeshiftSourceSlotHoldsMuchWAL
+        expr: max by (job) (shapeshift_source_slot_bytes) > 5 * 2 ^ 30
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "The source's replication slot holds {{ $value | humanize1024 }}B of WAL, which can fill the database's disk."
+
+      - alert: ShapeshiftSourceRowsNeedAttention
+        expr: max by (job) (shapeshift_source_problems) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} rows differ from their records. The table of problems in its schema says why."
+
+      - alert: ShapeshiftSourceJournalLarge
+        expr: max by (job) (shapeshift_source_journal_bytes) > 20 * 2 ^ 30
+        labels: { severity: ticket }
+        annotations:
+          summary: "The source's journal takes {{ $value | humanize1024 }}B. Give the source --backups, so that it can forget what they have."

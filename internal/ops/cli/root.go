@@ -68,6 +68,7 @@ func newRootCommand(start StartNode) *cobra.Command {
 		newExportCommand(),
 		newImportCommand(),
 		newSinkCommand(),
+		newSourceCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newUpgradeCommand(),

@@ -2,8 +2,6 @@ package importer
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/hex"
 	"strings"
 	"time"
 
@@ -62,8 +60,7 @@ func readQuery(ctx context.Context, url, query string, yield func(Row) bool) err
 		row.Values, row.Err = decodeObject(data)
 		for _, c := range columns {
 			if text, ok := row.Values[c.Name].(string); ok && c.Kind == schema.Bytes {
-				data, _ := hex.DecodeString(strings.TrimPrefix(text, `\x`))
-				row.Values[c.Name] = base64.StdEncoding.EncodeToString(data)
+				row.Values[c.Name] = fromBytea(text)
 			} else if ok && c.Kind == schema.Timestamp {
 				row.Values[c.Name] = inUTC(text)
 			}

@@ -1,0 +1,80 @@
+package source
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// After a restore, an edit may lack a record that a device has yet to bring back. It is then rejected, and so are the later edits to
+// its rows. Each row's part of those is deferred: it is sent alone, in its turn, and says where it was first applied. To send the
+// row's net change would not do, since that would count as new, and overwrite the work that devices did on top of it.
+
+// A deferred is one row's part of an edit that a restore has lost.
+type deferred struct {
+	// Batch is the one in which it was first sent.
+	Batch  int64          `json:"batch"`
+	Values values         `json:"values"`
+	Places []model.Cursor `json:"places"`
+}
+
+// valuesSet returns what an edit gives each of its rows.
+func (m mapping) valuesSet(e *edit) (map[key]values, error) {
+	var ops []lens.NamedOp
+	if err := json.Unmarshal(e.Ops, &ops); err != nil {
+		return nil, err
+	}
+	all := map[key]values{}
+	for _, op := range ops {
+		t := m.filling(op.Collection)
+		if t == nil {
+			continue
+		}
+		k := key{t.name, op.ID}
+		if all[k] == nil {
+			all[k] = values{}
+		}
+		set := all[k]
+		switch maps.Copy(set, op.Set); op.Op {
+		case lens.Create.String():
+			set[lifeOf], set[spaceOf] = live, e.Space
+		case lens.Restore.String():
+			set[lifeOf] = live
+		case lens.Delete.String():
+			set[lifeOf] = gone
+		}
+		if op.Parent != "" {
+			set[parentOf] = op.Parent
+		} else if t.parent != nil && set[t.parentKey[0].path] != nil {
+			set[parentOf] = set[t.parentKey[0].path]
+		}
+	}
+	return all, nil
+}
+
+// deferPart puts a part in its turn, unless it is there.
+func (s *shadow) deferPart(part deferred) {
+	if at, isThere := slices.BinarySearchFunc(s.Deferred, part.Batch, func(d deferred, batch int64) int { return int(d.Batch - batch) }); !isThere {
+		s.Deferred = slices.Insert(s.Deferred, at, part)
+	}
+}
+
+func (s *shadow) dropPart(batch int64) {
+	s.Deferred = slices.DeleteFunc(s.Deferred, func(d deferred) bool { return d.Batch == batch })
+}
+
+// aimAtPart has a shadow show its row as the first deferred part left it, until the function that it returns is called.
+// Whatever the row has become since is then held.
+func (s *shadow) aimAtPart(known values, batch int64) (resume func()) {
+	present, unreadable := s.Values, s.Unreadable
+	s.Values, s.Unreadable = maps.Clone(known), nil
+	maps.Copy(s.Values, s.Deferred[0].Values)
+	return func() {
+		s.hold(replaced(s.Values, present), batch)
+		s.Values, s.Unreadable = present, unreadable
+	}
+}

@@ -1,0 +1,3 @@
+version: 2
+steps:
+  - {rename: jobs.status, to: state}

@@ -1,0 +1,42 @@
+# The PostgreSQL source
+
+**The problem.** A utility's work orders live in its ERP. An import on a timer took 7 to 16 s for one changed row, and ignored deletes. A bridge that a user could write sent 100 to 130 changes a second, and knew nothing of restores.
+Options that were not built are reasoned, and have no numbers.
+
+## Where old values come from
+
+| Option | Why it lost or won |
+|---|---|
+| `REPLICA IDENTITY FULL` | It needs no storage. But a lost slot, a refused row and a large unchanged value each need a mechanism of their own, and a second copy would have no bases |
+| The record itself | It has the field's work in it, so the difference from it would undo that work |
+| **A shadow of each row, in the database** | It costs a second copy of the columns, and a write for each change. The first copy, a copy after a lost slot, the stream and a retry all become one difference between a row and its shadow |
+
+The shadow also ended the need to filter echoes. Write-back gives the shadow the record's values in its own transaction, so the stream shows only what a trigger or a type has made of them. A filter by replication origin would have lost those changes.
+
+## When write-back may write
+
+A record may lack a change that is still in the stream, and to write it would undo that change.
+
+| Option | Why it lost or won |
+|---|---|
+| Write each edit's values | The database has no way to merge, so a race would need a second resolver |
+| Write the record, and let later edits mend it | Both sides end equal, but the ERP's users see their changes flicker, and its triggers fire |
+| Lock the rows until the stream has caught up | The ERP would wait for the cluster |
+| **Note each row's `xmin`, pass a message through the stream, read the record, and write if `xmin` is the same** | It holds no lock while it waits. A row that changes more often than a round takes is reported |
+
+## After a restore
+
+The source keeps its batches, and sends the lost ones again under their own numbers. That alone overwrote returning work: an old `assigned` replaced a technician's later `closed`, with a conflict. So a program can now say where an edit was first applied, as a device does.
+
+**A wrong guess.** We let the server hold such an edit if its record had yet to return, as it holds a device's. Three of the first 13 random histories failed, and two of those ended with the sides unequal. A program names a record by its id alone, so the held ops meant a record of the wrong home, and waited for ever. Other rows of the same transaction waited with them.
+The server now rejects the edit, and the source defers each row's part, with its former place. To retry the row's net change would not do, since a device's edit never accepts a create that is newer than the restore.
+
+The third failure was [the server's](bugs/held-edit-misses-a-child-born-elsewhere.md). One more, in the next 18, was a guard against deleting rows that a restore had lost, which also stopped a real delete.
+
+Write-back must not take the database back to the backup. It writes only the fields that an edit names, and lists the rows that are ahead. A sum can still go back for a while, when one of its devices has returned and another has not. To write differences would avoid that, but the feed gives merged figures.
+
+## Speed
+
+On a machine that was overloaded two to three times, the first version carried 8,000 rows a second. A row took 50 µs at the nodes, 55 µs in the source, and 25 µs in PostgreSQL, all in turn.
+The source now decodes, converts and encodes on all cores, and a batch has 8,192 rows in place of 4,096. Those two were not measured apart. It does not plan one batch while the last is sent, since a refusal in one changes the next.
+A change comes back from a tablet in about 250 ms, which is how often the feed of edits looks.
