@@ -38,5 +38,5 @@ Write-back must not take the database back to the backup. It writes only the fie
 ## Speed
 
 On a machine that was overloaded two to three times, the first version carried 8,000 rows a second. A row took 50 µs at the nodes, 55 µs in the source, and 25 µs in PostgreSQL, all in turn.
-The source now decodes, converts and encodes on all cores, and a batch has 8,192 rows in place of 4,096. Those two were not measured apart. It does not plan one batch while the last is sent, since a refusal in one changes the next.
+The source now decodes, converts and encodes on all cores, and a batch has 8,192 rows in place of 4,096. Those two were not measured apart. On a quiet machine it then carried 10,000 to 18,500 rows a second, which misses the target of 15,000 in most runs. It does not plan one batch while the last is sent, since a refusal in one changes the next.
 A change comes back from a tablet in about 250 ms, which is how often the feed of edits looks.
