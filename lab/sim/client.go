@@ -48,7 +48,7 @@ type client struct {
 
 func (w *world) spawn(story func(*client)) *client {
 	c := &client{world: w, account: budget.New(0).Open(""), hosts: map[uint32]*process{}}
-	leader, catalog := lead.New(lead.Config{Cluster: c, Replicas: c}), sure(routing.NewCatalog())
+	leader, catalog := lead.New(lead.Config{Cluster: c, Replicas: c, MayBatch: func() bool { return true }}), sure(routing.NewCatalog())
 	catalog.Offer(translator())
 	decider := decide.New(decide.Config{Leader: leader, Now: func() time.Time { return time.Unix(1, 0).Add(w.now) }})
 	c.mover = routing.NewMover(routing.New(c, catalog, leader), decider, 0)

@@ -33,7 +33,8 @@ func TestSalvagePrintsEachEditInItsWritersWords(t *testing.T) {
 		Edits: wire.MakeEdits("", body("create", "pump-7"), body("update", "pump-8")).Pack(),
 	}}}}
 	must.Get(shard.Leader.Call(t.Context(), shardtest.ID, decide.Method, request.Encode()))
-	inParts := must.Get(command.Decode(proposed)).(*command.Transaction).Commands(64, func() uint64 { return 1 })
+	join, parts := command.GroupOf([]*command.Transaction{must.Get(command.Decode(proposed)).(*command.Transaction)}, 64, func() uint64 { return 1 })
+	inParts := append(parts, join...)
 
 	const sender = `{"space":"north:crew-12","version":1,"subject":"ana","author":"tablet","launch":7,`
 	const want = sender + `"seq":5,"ops":[{"op":"create","collection":"inspections","id":"pump-7","set":{"title":"Pump"}}]}` + "\n" +
@@ -41,6 +42,7 @@ func TestSalvagePrintsEachEditInItsWritersWords(t *testing.T) {
 	for name, commands := range map[string][][]byte{
 		"whole":    {must.Get(command.CatalogEntry(catalog.Entries()[0])), proposed},
 		"in parts": inParts,
+		"batched":  {(&command.Batch{{new(command.Transaction).Encode()}, {proposed}}).Encode()},
 		"damaged":  {inParts[len(inParts)-1], proposed},
 	} {
 		var content []byte

@@ -1,7 +1,7 @@
 // Package command is what travels in a shard's Raft log, and what comes back from it.
 //
 // Replicas run no logic. Nearly every command is a [Transaction], which the leader has computed and which a replica installs
-// if nothing has changed since. The others keep the shard's own books: its catalog, its epochs, splits and imports.
+// if nothing has changed since, or a [Batch] of them. The others keep the shard's own books: its catalog, its epochs, splits and imports.
 // Every command is idempotent, because a proposal that timed out may still be applied.
 package command
 
@@ -23,6 +23,7 @@ const (
 	kindEpochs
 	kindHandOver
 	kindImport
+	kindBatch
 )
 
 // A Command is one of this package's types, by pointer.
@@ -53,6 +54,8 @@ func Decode(encoded []byte) (Command, error) {
 		c = new(HandOver)
 	case kindImport:
 		c = new(Import)
+	case kindBatch:
+		c = new(Batch)
 	default:
 		return nil, errors.New("unknown command: a newer release wrote it")
 	}
@@ -62,7 +65,9 @@ func Decode(encoded []byte) (Command, error) {
 }
 
 // MayWait reports whether a command is to wait while its shard outpaces a copy of it.
-func MayWait(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == kindTransaction }
+func MayWait(encoded []byte) bool {
+	return len(encoded) > 0 && (encoded[0] == kindTransaction || encoded[0] == kindBatch)
+}
 
 // A Catalog command appends an entry to the shard's catalog. The shard ignores any but the next.
 type Catalog struct {
@@ -145,16 +150,36 @@ const (
 type Result struct {
 	Refusal  Refusal
 	Revision uint64 // of the shard's catalog
+	// Groups is empty unless some group of a [Batch] was refused. It then has a byte for each, with its refusal.
+	Groups string
+}
+
+// groupsTag is that of the later field [Result.Groups].
+const groupsTag = 1
+
+// Of returns the refusal of a group of the batch that was proposed.
+func (res Result) Of(group int) Refusal {
+	if group < len(res.Groups) {
+		return Refusal(res.Groups[group])
+	}
+	return res.Refusal
 }
 
 // Encode returns the bytes of the result.
 func (res Result) Encode() []byte {
-	return wire.AppendUint(wire.AppendUint(make([]byte, 0, 8), res.Refusal), res.Revision)
+	b := wire.AppendUint(wire.AppendUint(make([]byte, 0, 8), res.Refusal), res.Revision)
+	if res.Groups != "" {
+		b = wire.AppendString(wire.AppendUint(b, groupsTag), res.Groups)
+	}
+	return b
 }
 
 // DecodeResult decodes the result of a proposal.
 func DecodeResult(encoded []byte) (Result, error) {
 	r := wire.NewReader(wire.Freeze(encoded))
-	res := Result{Refusal(r.Uint32()), r.Uint()}
+	res := Result{Refusal: Refusal(r.Uint32()), Revision: r.Uint()}
+	if later := r; later.More() && later.Uint() == groupsTag {
+		res.Groups = later.Text()
+	}
 	return res, r.End()
 }

@@ -14,7 +14,7 @@ import (
 func TestEveryCommandCanGainAField(t *testing.T) {
 	for _, c := range []Command{
 		transactionOf(100), &Part{"crew", 1, 2, 3, "data"}, &Join{"crew", 2, 4}, &Catalog{"{}"}, &Epochs{7},
-		&HandOver{Closed, 9}, &Import{Backup: "id", Step: ImportEnd},
+		&Batch{{[]byte("a"), []byte("b")}, {[]byte("c")}}, &HandOver{Closed, 9}, &Import{Backup: "id", Step: ImportEnd},
 	} {
 		longer := wire.AppendString(wire.AppendUint(c.Encode(), 1), "a later field")
 		if got, err := Decode(longer); err != nil || !reflect.DeepEqual(got, c) {

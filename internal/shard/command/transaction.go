@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -55,7 +56,7 @@ func (t *Transaction) IsEmpty() bool {
 	return len(t.Sealed)+len(t.Rows)+len(t.Entries)+len(t.Layout) == 0
 }
 
-// Encode implements [Command]. A transaction that may be large should go through [Transaction.Commands].
+// Encode implements [Command]. A transaction that may be large should go through [GroupOf].
 func (t *Transaction) Encode() []byte {
 	const numbers = 32 // about what each part takes beside its strings
 	size := numbers + len(t.Space) + len(t.Layout) + numbers*len(t.Sealed)
@@ -130,21 +131,6 @@ type Join struct {
 	Count   uint32
 }
 
-// Commands encodes a transaction as commands of about so many bytes at most, to be proposed one after the other. The result of
-// the last is the transaction's. If there are several, attempt is called for a random number.
-func (t *Transaction) Commands(maxBytes int, attempt func() uint64) (commands [][]byte) {
-	whole := t.Encode()
-	if len(whole) <= maxBytes {
-		return [][]byte{whole}
-	}
-	join := Join{Space: t.Space, Attempt: attempt()}
-	for rest := wire.Freeze(whole); rest != ""; join.Count++ {
-		data := rest[:min(maxBytes, len(rest))]
-		commands, rest = append(commands, (&Part{t.Space, t.Revision, join.Attempt, join.Count, data}).Encode()), rest[len(data):]
-	}
-	return append(commands, join.Encode())
-}
-
 // Encode implements [Command].
 func (p *Part) Encode() []byte {
 	b := wire.AppendUint(wire.AppendString([]byte{kindPart}, p.Space), p.Revision)
@@ -171,22 +157,32 @@ func (j *Join) read(r *wire.Reader) { *j = Join{r.Text(), r.Uint(), r.Uint32()} 
 // cannot read, and then also returns an error.
 func Transactions(commands [][]byte) (found []*Transaction, unread error) {
 	parts := map[Join]string{} // with a part's index as the count
-	for _, encoded := range commands {
+	var take func(encoded []byte)
+	take = func(encoded []byte) {
 		c, err := Decode(encoded)
-		if j, ok := c.(*Join); ok && err == nil {
-			var whole []byte
-			for i := range min(j.Count, maxParts) {
-				whole = append(whole, parts[Join{j.Space, j.Attempt, i}]...)
-			}
-			c, err = Decode(whole)
-		}
 		if err != nil {
 			unread = fmt.Errorf("some entries of the log cannot be read: %w", err)
-		} else if p, ok := c.(*Part); ok {
-			parts[Join{p.Space, p.Attempt, p.Index}] = p.Data
-		} else if t, ok := c.(*Transaction); ok {
-			found = append(found, t)
+			return
 		}
+		switch c := c.(type) {
+		case *Transaction:
+			found = append(found, c)
+		case *Part:
+			parts[Join{c.Space, c.Attempt, c.Index}] = c.Data
+		case *Join:
+			var whole []byte
+			for i := range min(c.Count, maxParts) {
+				whole = append(whole, parts[Join{c.Space, c.Attempt, i}]...)
+			}
+			take(whole)
+		case *Batch:
+			for _, member := range slices.Concat(*c...) {
+				take(member)
+			}
+		}
+	}
+	for _, encoded := range commands {
+		take(encoded)
 	}
 	return found, unread
 }

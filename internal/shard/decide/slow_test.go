@@ -15,7 +15,7 @@ func (r *rig) toAndFro(count int) (runs []decide.Run) {
 	tablets := []*tablet{r.tablet("ana"), r.tablet("ana")}
 	for i := range count {
 		run := r.run(tablets[i%2].edit(create(fmt.Sprint(i), ``)))
-		run.Space = []string{crew, "north:billing"}[i%2]
+		run.Space = []string{crew, billing}[i%2]
 		runs = append(runs, run)
 	}
 	return runs
@@ -23,6 +23,7 @@ func (r *rig) toAndFro(count int) (runs []decide.Run) {
 
 func TestACallAnswersWithWhatItHasOnceItsTimeIsOver(t *testing.T) {
 	r, now := newRig(t, quota.Default), time.Now()
+	r.IsGateShut = true
 	decide.New(decide.Config{Leader: r.Leader, Now: func() time.Time { return now }})
 	ana, runs := r.tablet("ana"), r.toAndFro(6)
 	r.expect(verdicts(ana.sendRuns(runs[:3]...)), "1 1 2")
@@ -35,6 +36,7 @@ func TestACallAnswersWithWhatItHasOnceItsTimeIsOver(t *testing.T) {
 
 func TestACallThatFailsAnswersWithWhatItHasDecided(t *testing.T) {
 	r, now := newRig(t, quota.Default), time.Now()
+	r.IsGateShut = true
 	decide.New(decide.Config{Leader: r.Leader, Now: func() time.Time { return now }})
 	ana, runs, proposals := r.tablet("ana"), r.toAndFro(6), 0
 	r.expect(verdicts(ana.sendRuns(runs[0])), "1")

@@ -55,7 +55,7 @@ func TestTheMemosOfSpacesThatAreAtWorkAreCountedAndBounded(t *testing.T) {
 func TestATransactionTakesUpTheWorkThatCameBeforeItsTurn(t *testing.T) {
 	s := shardtest.New(t, nil, shardtest.Config{})
 	s.Do(crew, func(*lead.Tx) {}) // which gives the shard its epoch
-	if s.Leader.Transact(shardtest.ID, crew, func(*lead.Tx) error { return nil }) > 0 {
+	if !s.Leader.Transact(shardtest.ID, crew, func(*lead.Tx) error { return nil }) {
 		t.Error("that work waits for another turn")
 	}
 }

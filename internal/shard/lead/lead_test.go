@@ -156,8 +156,7 @@ func fillMemory(s *shardtest.Shard, spaces int) {
 func foreign(s *shardtest.Shard, count string) [][]byte {
 	tx := must.Get(s.Leading().Store.Replica(shardtest.ID).Begin(crew))
 	tx.Put(counterRows, "", count)
-	commands, _, _ := tx.Finish()
-	return commands
+	return [][]byte{must.Get(tx.Finish()).Encode()}
 }
 
 func TestWorkRunsAgainIfAFormerLeadersProposalGetsInFirst(t *testing.T) {

@@ -119,7 +119,7 @@ func TestSpacesThatAreHandedOverStopChangingAndThenGo(t *testing.T) {
 	stays.Do(space.Own, func(tx *lead.Tx) { tx.Put(testRows, "time", "1") })
 	tx := must.Get(w.Leading().Store.Replica(shardtest.ID).Begin(goes.name))
 	tx.Put(testRows, "late", "")
-	late, _, _ := tx.Finish()
+	late := [][]byte{must.Get(tx.Finish()).Encode()}
 	for _, stage := range []command.Stage{command.Frozen, command.Closed, command.Purged, command.Frozen} {
 		w.Execute((&command.HandOver{Stage: stage, From: space.Hash(goes.name)}).Encode())
 		w.Crash(0)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"unsafe"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -19,6 +18,7 @@ type machine struct {
 	replica *space.Replica // nil until it is open
 	shard   *store.Shard
 	digest  uint64 // of its catalog
+	entry   pendingEntry
 }
 
 func (m *machine) Open() (applied uint64, err error) {
@@ -70,17 +70,18 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 	for i := range entries {
 		e := &entries[i]
 		refusal, err := m.execute(e.Index, e.Command)
+		groups := m.entry.end()
 		switch {
 		case errors.Is(err, store.ErrInvalid):
 			m.store.config.Logger.Error("a command was refused", "shard", m.id, "entry", e.Index, "error", err)
-			refusal = command.Invalid
+			refusal, groups = command.Invalid, ""
 		case errors.Is(err, store.ErrUnreadable): // this replica cannot go on, and another may
 			return store.Corrupt(err)
 		case err != nil:
 			return fmt.Errorf("shard %d, entry %d: %w", m.id, e.Index, err)
 		}
 		m.shard.Pass(e.Index)
-		e.Result = command.Result{Refusal: refusal, Revision: m.replica.Facts().Revision()}.Encode()
+		e.Result = command.Result{Refusal: refusal, Revision: m.replica.Facts().Revision(), Groups: groups}.Encode()
 	}
 	return nil
 }
@@ -91,16 +92,16 @@ func (m *machine) execute(index uint64, encoded []byte) (command.Refusal, error)
 		return 0, err
 	}
 	switch c := c.(type) {
-	case *command.Transaction:
-		return m.install(index, c)
+	case *command.Transaction, *command.Join:
+		return m.installOne(index, c)
+	case *command.Batch:
+		return command.NotRefused, m.installBatch(index, *c)
 	case *command.Part:
 		if refusal := m.refusalFor(c.Space); refusal != command.NotRefused {
 			return refusal, nil
 		}
 		kept, err := m.shard.KeepPart(index, c)
 		return staleUnless(kept), err
-	case *command.Join:
-		return m.join(index, c)
 	case *command.Catalog:
 		return command.NotRefused, m.evolve(index, c)
 	case *command.Epochs:
@@ -127,39 +128,4 @@ func (m *machine) refusalFor(name string) command.Refusal {
 		return command.Moved
 	}
 	return command.NotRefused
-}
-
-func (m *machine) install(index uint64, t *command.Transaction) (command.Refusal, error) {
-	if refusal := m.refusalFor(t.Space); refusal != command.NotRefused {
-		return refusal, nil
-	} else if f := m.replica.Facts(); t.Catalog != f.Revision() || t.Epochs != uint64(len(f.Epochs)) {
-		return command.Stale, nil
-	} else if len(t.Entries) > 0 {
-		m.replica.NoteAppend(t.Space, index)
-	}
-	h, installed, err := m.shard.Install(index, t)
-	if !installed {
-		return command.Stale, err
-	}
-	loose := 0
-	for i := range t.Entries {
-		e := &t.Entries[i]
-		if m.store.config.Observer.Appended(m.id, t.Space, unsafe.Slice(unsafe.StringData(e.Frame), len(e.Frame))); e.Loose {
-			loose++
-		}
-	}
-	m.store.Note(m.id, t.Space, h, len(t.Entries), loose)
-	return command.NotRefused, nil
-}
-
-func (m *machine) join(index uint64, j *command.Join) (command.Refusal, error) {
-	whole, err := m.shard.Join(j)
-	if err != nil || whole == nil {
-		return command.Stale, err
-	}
-	c, err := command.Decode(whole)
-	if t, ok := c.(*command.Transaction); ok && err == nil && t.Space == j.Space {
-		return m.install(index, t)
-	}
-	return 0, fmt.Errorf("%w: its parts are no transaction of their space", store.ErrInvalid)
 }

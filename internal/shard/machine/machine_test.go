@@ -173,8 +173,7 @@ func TestAStaleProposalInstallsNothing(t *testing.T) {
 			tx := must.Get(w.Leading().Store.Replica(shardtest.ID).Begin(crew))
 			tx.Append(new(wire.OwnChange()))
 			tx.Put(testRows, "stale", "yes")
-			commands, _, err := tx.Finish()
-			must.Do(t, err)
+			commands := [][]byte{must.Get(tx.Finish()).Encode()}
 			intervene(w, commands[0])
 			before := w.Digest(crew)
 			if result := w.Execute(commands...); result.Refusal != command.Stale || w.Digest(crew) != before {

@@ -1,8 +1,8 @@
 // Package machine is the replicated state machine of a shard, and the store that holds all of a node's.
 //
 // Applying is small on purpose. A transaction is checked against three numbers and its bytes are written, unopened: no lens, merge
-// or rule runs here, so a bug in one of those can neither split the replicas nor stop them. machine.go applies transactions,
-// facts.go keeps the catalog and the lineage of epochs, and import.go is a shard's part in splits and restores.
+// or rule runs here, so a bug in one of those can neither split the replicas nor stop them. machine.go applies commands,
+// install.go installs transactions, facts.go keeps the catalog and the lineage of epochs, and import.go is a shard's part in splits and restores.
 package machine
 
 import (

@@ -40,6 +40,8 @@ type node struct {
 	leader  *lead.Leader
 	decider *decide.Decider
 	writers uint64
+	// isGateShut has it work as it must while some node runs release 0.3.
+	isGateShut bool
 }
 
 func startNode(t *testing.T) *node {
@@ -47,7 +49,7 @@ func startNode(t *testing.T) *node {
 	dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	store := must.Get(machine.Open(machine.Config{Dir: filepath.Join(dir, "state"), Reads: routing.Reads, Logger: logger, CacheBytes: 8 << 20, Uncontained: true}))
 	n := &node{T: t, member: must.Get(cluster.Start(cluster.Config{Dir: dir, Format: cluster.DatedFormat, Shards: 4, Logger: logger}, store))}
-	n.leader = lead.New(lead.Config{Cluster: n.member, Replicas: store})
+	n.leader = lead.New(lead.Config{Cluster: n.member, Replicas: store, MayBatch: func() bool { return !n.isGateShut }})
 	t.Cleanup(func() {
 		n.leader.Close()
 		must.Get(0, n.member.Close())

@@ -90,6 +90,7 @@ func TestAnEditThatDeletesARecordAndCreatesItAgainHasSeenIt(t *testing.T) {
 
 func TestASlowSubmissionTakesATurnForEachCall(t *testing.T) {
 	n := startNode(t)
+	n.isGateShut = true
 	decide.New(decide.Config{Leader: n.leader, Now: func() time.Time { // so that each commit seems slow
 		time.Sleep(60 * time.Millisecond)
 		return time.Now()

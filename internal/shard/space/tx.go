@@ -3,6 +3,7 @@ package space
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -11,11 +12,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// maxCommandBytes is the size of the parts in which a large transaction is proposed.
-const maxCommandBytes = 4 << 20
-
 // A Tx is a view that also writes, and reads its own writes. It may be of any size. Nothing that it writes is real until
-// its commands have been applied. It is for one goroutine, and must be closed.
+// it has been installed. It is for one goroutine, and must be closed.
 //
 // Any other space that it reads is as it was up to ten seconds ago, and nothing checks that it has stayed so.
 type Tx struct {
@@ -121,22 +119,17 @@ func (tx *Tx) Repair(key lens.Key) *resolve.Repair {
 	return &repair
 }
 
-// Finish closes the transaction, and returns what to propose, in order. changes says whether that does more than check the basis.
-func (tx *Tx) Finish() (commands [][]byte, changes bool, _ error) {
+// Finish closes the transaction, and returns what to propose.
+func (tx *Tx) Finish() (*command.Transaction, error) {
 	if tx.rows.Loose >= uint64(cmp.Or(tx.replica.SegmentBytes, DefaultSegmentBytes)) || tx.sealing && tx.rows.Loose > 0 {
 		tx.seal()
 	}
-	t := command.Transaction{Space: tx.name, Basis: tx.Basis(), Urgent: tx.urgent, Sealed: tx.sealed, Entries: tx.appended}
-	for row := range tx.written.All {
-		t.Rows = append(t.Rows, row)
-	}
+	t := &command.Transaction{Space: tx.name, Basis: tx.Basis(), Urgent: tx.urgent, Sealed: tx.sealed, Entries: tx.appended}
+	t.Rows = slices.AppendSeq(make([]command.Row, 0, tx.written.Len()), tx.written.All)
 	if tx.layout != tx.committed {
 		t.Layout = tx.layout.encode()
 	}
-	if err := tx.Close(); err != nil {
-		return nil, false, err
-	}
-	return t.Commands(maxCommandBytes, randomNumber), !t.IsEmpty(), nil
+	return t, tx.Close()
 }
 
 // Close lets go of the transaction's snapshot, and returns its first failure. It may be called again.

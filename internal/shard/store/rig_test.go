@@ -43,9 +43,11 @@ func (r *rig) restore(stream io.Reader) error { return r.Restore(stream, func() 
 func (r *rig) install(t command.Transaction) {
 	r.t.Helper()
 	t.Revision = must.Get(r.Header(t.Space)).Revision
-	if _, installed, err := r.Install(r.Applied()+1, &t); !installed {
-		r.t.Fatalf("the transaction was not installed: %v", err)
+	checked, isCurrent, err := r.Check(&t)
+	if !isCurrent {
+		r.t.Fatalf("the transaction cannot be installed: %v", err)
 	}
+	r.Install(r.Applied()+1, []Checked{checked})
 }
 
 func (r *rig) put(space, key, value string) {

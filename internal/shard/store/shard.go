@@ -126,25 +126,47 @@ func (s *Shard) knownHeader(space string) (h Header, ok bool) {
 	return h, false
 }
 
-// Install makes the writes of a transaction, if its space still has the revision that it names. It returns the space's header
-// as it then is. It keeps the transaction's strings for some seconds.
-func (s *Shard) Install(index uint64, t *command.Transaction) (h Header, installed bool, err error) {
-	if h, err = s.Header(t.Space); err != nil || h.Revision != t.Revision || t.IsEmpty() {
-		return h, err == nil && h.Revision == t.Revision, err
-	} else if err := check(t, h); err != nil {
-		return h, false, err
+// A Checked is a transaction that can be installed.
+type Checked struct {
+	*command.Transaction
+	// Header is that of its space, which [Shard.Install] brings up to date.
+	Header Header
+	sealed []string // the keys of the loose entries that it seals
+}
+
+// Check prepares to install a transaction, and reports whether its space still has the revision that it names.
+func (s *Shard) Check(t *command.Transaction) (c Checked, isCurrent bool, err error) {
+	c.Transaction = t
+	if c.Header, err = s.Header(t.Space); err != nil || c.Header.Revision != t.Revision {
+		return c, false, err
+	} else if t.IsEmpty() {
+		return c, true, nil
+	} else if err := check(t, c.Header); err != nil {
+		return c, false, err
 	}
-	sealed, err := s.looseKeys(t)
-	if err != nil {
-		return h, false, err
-	}
+	c.sealed, err = s.looseKeys(t)
+	return c, err == nil, err
+}
+
+// Install makes the writes of all the transactions of an entry, which have just been checked and are on different spaces. No reader
+// sees some without the others, and neither does the disk. It keeps their strings for some seconds.
+func (s *Shard) Install(index uint64, all []Checked) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b := s.touch(t.Space, h)
+	for i := range all {
+		if !all[i].IsEmpty() {
+			s.install(&all[i])
+		}
+	}
+	s.finish(index)
+}
+
+func (s *Shard) install(t *Checked) {
+	b := s.touch(t.Space, t.Header)
 	for ; b.parts > 0; b.parts-- {
 		s.write(b, command.Row{Key: partRow(b.parts - 1), Deleted: true})
 	}
-	for _, k := range sealed {
+	for _, k := range t.sealed {
 		s.dropLoose(b, k)
 		b.Loose = 0
 	}
@@ -163,9 +185,7 @@ func (s *Shard) Install(index uint64, t *command.Transaction) (h Header, install
 	if b.Revision++; t.Layout != "" {
 		b.Layout = strings.Clone(t.Layout)
 	}
-	h = b.Header
-	s.finish(index)
-	return h, true, nil
+	t.Header = b.Header
 }
 
 // ErrInvalid is the error of a command that no leader should have proposed. Every replica finds the same, and nothing has changed.

@@ -103,7 +103,7 @@ func TestATransactionThatWouldSpoilTheStoreIsRefused(t *testing.T) {
 		"another's keys":      {Space: crew + "\x00", Rows: []command.Row{{Key: "A"}}},
 	} {
 		bad.Revision = must.Get(r.Header(bad.Space)).Revision
-		if _, _, err := r.Install(2, &bad); !errors.Is(err, ErrInvalid) || !maps.Equal(r.allRows(), before) {
+		if _, _, err := r.Check(&bad); !errors.Is(err, ErrInvalid) || !maps.Equal(r.allRows(), before) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

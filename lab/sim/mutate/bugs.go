@@ -34,8 +34,8 @@ var bugs = []bug{
 	{name: "late-edits-overtaken", moves: true, changes: overlay.LateEditsOvertaken},
 
 	// Each of these takes away one thing by which a transaction, an edit or a move counts once.
-	{name: "stale-transaction-installed", moves: true, changes: overlay.InShard("machine/machine.go", "\th, installed, err := m.shard.Install(index, t)",
-		"\tif now, err := m.shard.Header(t.Space); err == nil {\n\t\tt.Revision = now.Revision\n\t}\n\th, installed, err := m.shard.Install(index, t)")},
+	{name: "stale-transaction-installed", moves: true, changes: overlay.InShard("machine/install.go", "\tchecked, isCurrent, err := m.shard.Check(t)",
+		"\tif now, err := m.shard.Header(t.Space); err == nil {\n\t\tt.Revision = now.Revision\n\t}\n\tchecked, isCurrent, err := m.shard.Check(t)")},
 	{name: "receipts-left-behind", moves: true, changes: overlay.InShard("move/move.go", "seat.PutReceipt(tx, a, receipt)", "_ = receipt")},
 	{name: "own-space-not-asked-again", moves: true, changes: overlay.InShard("routing/follow.go",
 		"\tk.found = found\n\treturn decide.Reply{}, nil", "\tk.found = found\n\treturn k.follow(ctx, search)")},

@@ -1,0 +1,144 @@
+package lead
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Each entry of the Raft log costs messages and wake-ups on every replica, whatever its size. So while a shard has some small entries
+// in flight, further small rounds gather in one, which leaves as soon as one of those is done. On a quiet shard none waits.
+const (
+	// partBytes is the size of the parts in which a large transaction is proposed.
+	partBytes = 4 << 20
+	// A round of at most smallBytes shares an entry of at most sharedBytes, which Raft still counts as small.
+	smallBytes, sharedBytes = 4 << 10, 16 << 10
+	// An entry gathers rounds while sharedInFlight others are in flight, but for no longer than maxGathering.
+	sharedInFlight = 2
+	maxGathering   = 10 * time.Millisecond
+)
+
+// An outbox is a shard's shared entries. It is guarded by Leader.mu.
+type outbox struct {
+	inFlight  int
+	gathering *entry // or nil
+}
+
+// An entry is some rounds that are proposed together, each as a group of one batch.
+type entry struct {
+	epoch  uint64
+	rounds []*round
+	batch  command.Batch
+	bytes  int
+	due    chan struct{} // is closed when it has stopped gathering
+}
+
+// commit proposes the transactions of a round, and ends it. It may leave both to another round's goroutine.
+func (l *Leader) commit(r *round, all []*command.Transaction) {
+	group, parts := command.GroupOf(all, partBytes, func() uint64 { return rand.Uint64N(value.MaxSafeInt) })
+	e, rows := &entry{epoch: r.epoch, rounds: []*round{r}, batch: command.Batch{group}, bytes: group.Bytes()}, 0
+	if len(parts) == 0 && e.bytes <= smallBytes && !all[0].Urgent && l.MayBatch() {
+		l.share(r.replica.ID, e)
+		return
+	}
+	for _, t := range all {
+		rows += len(t.Rows)
+	}
+	if rows >= wideRows {
+		defer l.awaitWideTurn(r.replica.ID)()
+	}
+	for _, part := range parts {
+		if err := l.proposeAlone(r.replica.ID, r.epoch, part); err != nil {
+			l.end(r, err)
+			return
+		}
+	}
+	l.end(r, l.proposeAlone(r.replica.ID, r.epoch, e.batch.Encode()))
+}
+
+// share adds the one round of an entry to the entry that is gathering. If it cannot, it sends that entry, with whichever join it.
+func (l *Leader) share(shard uint32, e *entry) {
+	l.mu.Lock()
+	box := l.outboxes[shard]
+	if box == nil {
+		box = new(outbox)
+		l.outboxes[shard] = box
+	}
+	if g := box.gathering; g != nil && g.epoch == e.epoch && g.bytes+e.bytes <= sharedBytes {
+		g.rounds, g.batch, g.bytes = append(g.rounds, e.rounds...), append(g.batch, e.batch...), g.bytes+e.bytes
+		l.mu.Unlock()
+		return
+	}
+	if box.depart(); box.inFlight < sharedInFlight {
+		box.inFlight++
+	} else {
+		l.gather(box, e)
+	}
+	l.mu.Unlock()
+
+	result, err := l.propose(shard, e.epoch, e.batch.Encode())
+	l.mu.Lock()
+	if box.inFlight--; box.inFlight < sharedInFlight {
+		box.depart()
+	}
+	l.mu.Unlock()
+	for i, r := range e.rounds {
+		l.end(r, cmp.Or(err, errorOf(result.Of(i))))
+	}
+}
+
+// gather lets other rounds join an entry, and returns once it counts as in flight. It lets go of l.mu meanwhile.
+func (l *Leader) gather(box *outbox, e *entry) {
+	box.gathering, e.due = e, make(chan struct{})
+	l.mu.Unlock()
+	pause.Until(l.ctx, maxGathering, e.due)
+	if l.mu.Lock(); box.gathering == e {
+		box.depart()
+	}
+}
+
+// depart sends the entry that is gathering, if there is one.
+func (box *outbox) depart() {
+	if e := box.gathering; e != nil {
+		box.gathering, box.inFlight = nil, box.inFlight+1
+		close(e.due)
+	}
+}
+
+// proposeAlone proposes a command that is not shared, and returns any refusal as an error.
+func (l *Leader) proposeAlone(shard uint32, epoch uint64, proposal []byte) error {
+	result, err := l.propose(shard, epoch, proposal)
+	return cmp.Or(err, errorOf(result.Of(0)))
+}
+
+func (l *Leader) propose(shard uint32, epoch uint64, proposal []byte) (command.Result, error) {
+	encoded, err := l.config.Cluster.ProposeHere(l.ctx, shard, epoch, proposal)
+	if err != nil && l.ctx.Err() != nil {
+		return command.Result{}, cluster.ErrNotLeader
+	} else if err != nil {
+		return command.Result{}, err
+	}
+	return command.DecodeResult(encoded)
+}
+
+func errorOf(refusal command.Refusal) error {
+	switch refusal {
+	case command.NotRefused:
+		return nil
+	case command.Stale:
+		return store.ErrStale
+	case command.Restoring:
+		return space.ErrRestoring
+	case command.Moved:
+		return space.ErrMoved
+	}
+	return fmt.Errorf("%w: the replicas have refused a transaction", space.ErrFault)
+}

@@ -1,0 +1,266 @@
+package lead
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+)
+
+const (
+	// A round takes no further work once it has written roundBytes or has run for roundTime. So the first work in it does not
+	// wait long for the last, and other spaces' proposals do not wait long behind it.
+	roundBytes = 512 << 10
+	roundTime  = 20 * time.Millisecond
+	// awaitedAfter is how long a space must work without a break for [Tx.IsAwaited].
+	awaitedAfter = 25 * time.Millisecond
+	// maxStale is how many times work is computed again because the space has changed, before its caller is told to come back.
+	maxStale = 8
+	// maxIdleWorkers is how many goroutines are kept for rounds. A new one would first have to grow a deep stack.
+	maxIdleWorkers = 64
+)
+
+// computing paces rounds, since thousands of spaces may have work at once.
+var computing = pause.Turnstile{Slice: 8 * time.Millisecond, PerCore: 4}
+
+// A round runs the jobs that have waited for some spaces, with one transaction on each space, and commits those together.
+// It holds the spaces until it knows what has become of that.
+type round struct {
+	replica *space.Replica
+	epoch   uint64 // of its transactions
+	first   *job
+	held    []*queue
+	// ran are the jobs whose work is in the transactions, and refused those that have their errors already.
+	ran, refused []*job
+	// isSpoiled says that the transactions hold work which is not to be committed.
+	isSpoiled bool
+}
+
+// start begins a round with a job that may join one. The caller holds l.mu.
+func (l *Leader) start(first *job) {
+	r := &round{first: first}
+	r.take(first)
+	if last := len(l.workers) - 1; last >= 0 {
+		l.workers[last] <- r
+		l.workers = l.workers[:last]
+	} else {
+		l.running.Go(func() { l.work(r) })
+	}
+}
+
+// work plays a round, and then any that it is given while it is idle.
+func (l *Leader) work(r *round) {
+	prefetch.Stack()
+	for next := make(chan *round, 1); r != nil; r = <-next {
+		l.play(r)
+		l.mu.Lock()
+		if l.ctx.Err() == nil && len(l.workers) < maxIdleWorkers {
+			l.workers = append(l.workers, next)
+		} else {
+			close(next)
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *Leader) play(r *round) {
+	l.compute(r)
+	if r.isSpoiled || len(r.ran) == 0 {
+		l.end(r, nil)
+	} else if all, err := r.finish(); err != nil {
+		l.end(r, err)
+	} else {
+		l.commit(r, all)
+	}
+}
+
+// compute runs the first job, and then those that came while the round waited for its turn. So the busier the node, the more each does.
+func (l *Leader) compute(r *round) {
+	_ = computing.Pass(l.ctx, pause.Arrival()) // if the leader has closed, begin fails
+	r.replica = l.Replica(r.held[0].shard)
+	through, began := l.arrivals.Load(), time.Now()
+	for j := r.first; j != nil; j = l.nextFor(r, through) {
+		if l.run(r, j); r.isSpoiled || j.endsRound || r.size() >= roundBytes || time.Since(began) >= roundTime {
+			break
+		}
+	}
+	worked := time.Since(began)
+	for _, q := range r.held {
+		q.worked += worked
+	}
+}
+
+// nextFor has a round take the oldest job that it may, of those through some arrival. It returns nil if there is none.
+func (l *Leader) nextFor(r *round, through uint64) (next *job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, q := range r.held {
+		if j := q.firstFor(r); j != nil && j.arrival <= through {
+			next, through = j, j.arrival
+		}
+	}
+	if next != nil {
+		r.take(next)
+	}
+	return next
+}
+
+func (r *round) size() (bytes int) {
+	for _, q := range r.held {
+		if q.tx != nil {
+			bytes += q.tx.Size()
+		}
+	}
+	return bytes
+}
+
+// run adds a job to those that the round has run, or to those that it has refused.
+func (l *Leader) run(r *round, j *job) {
+	txs, err := l.admit(r, j)
+	if err != nil {
+		j.err, r.refused = err, append(r.refused, j)
+		return
+	}
+	switch ran, err := j.run(r.replica, txs); {
+	case errors.Is(err, store.ErrStale):
+		j.stale, r.ran, r.isSpoiled = j.stale+1, append(r.ran, j), true
+	case err != nil:
+		// Those before it run again by themselves, so none runs more than twice however many others fail.
+		j.err, r.refused, r.isSpoiled = err, append(r.refused, j), true
+		if len(r.ran) > 0 {
+			r.ran[len(r.ran)-1].endsRound = true
+		}
+	case ran:
+		r.ran = append(r.ran, j)
+	}
+}
+
+// admit returns the round's transactions on the spaces of a job, unless one of those cannot take it.
+func (l *Leader) admit(r *round, j *job) ([]*Tx, error) {
+	txs, gate := make([]*Tx, len(j.queues)), l.gate.Load()
+	for i, q := range j.queues {
+		if q.tx == nil {
+			if err := l.begin(r.replica, q); err != nil {
+				q.memos = memos{}
+				return nil, err
+			}
+		}
+		if txs[i] = q.tx; !j.atGate && gate != nil && !(*gate)(q.shard, q.tx.Epoch()) {
+			return nil, cluster.ErrBusy
+		} else if !j.regardless && q.tx.Quarantined() {
+			return nil, space.ErrQuarantined
+		}
+	}
+	return txs, nil
+}
+
+func (j *job) run(replica *space.Replica, txs []*Tx) (ran bool, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.abandoned {
+		return false, nil
+	}
+	defer func() {
+		for _, tx := range txs {
+			err = cmp.Or(tx.Err(), err) // a failed read explains whatever followed it
+		}
+	}()
+	defer replica.Contain(&err)
+	return true, j.work(txs)
+}
+
+// begin begins a queue's transaction, and drops its memos unless they are right for that.
+func (l *Leader) begin(replica *space.Replica, q *queue) error {
+	rank := pause.Arrival()
+	begun, err := l.beginInEpoch(replica, q.spaceID)
+	if err != nil {
+		return err
+	}
+	if time.Duration(pause.Arrival()-rank) > time.Millisecond { // it has waited for the store, and hundreds may have been let go together
+		_ = computing.Pass(l.ctx, rank)
+	}
+	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading {
+		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
+	}
+	q.tx = &Tx{Tx: begun, memos: &q.memos, isAwaited: q.worked >= awaitedAfter}
+	return nil
+}
+
+// beginInEpoch begins a transaction, once the shard has the cluster's lineage.
+func (l *Leader) beginInEpoch(replica *space.Replica, id spaceID) (*space.Tx, error) {
+	epochs := l.config.Cluster.Epochs()
+	if !l.Leads(id.shard) || len(epochs) == 0 || l.ctx.Err() != nil {
+		return nil, cluster.ErrNotLeader
+	}
+	epoch := epochs[len(epochs)-1]
+	if f := replica.Facts(); f != nil && !f.Importing && !slices.Contains(f.Epochs, epoch) {
+		if _, err := l.propose(id.shard, epoch, new(command.Epochs(epochs)).Encode()); err != nil {
+			return nil, err
+		}
+	}
+	tx, err := replica.Begin(id.name)
+	if err == nil && tx.Epoch() != epoch { // the shard has heard of a recovery that this node has yet to
+		return nil, cmp.Or(tx.Close(), cluster.ErrBusy)
+	}
+	return tx, err
+}
+
+// finish closes the round's transactions, and returns them. The memos are then those of the state that they will leave.
+func (r *round) finish() (all []*command.Transaction, err error) {
+	defer r.replica.Contain(&err)
+	for _, q := range r.held {
+		if q.tx == nil {
+			continue
+		}
+		q.memos.measure()
+		r.epoch = q.tx.Epoch() // if they differ, the replicas refuse the older
+		t, err := q.tx.Finish()
+		if err != nil {
+			return nil, err
+		}
+		if all = append(all, t); !t.IsEmpty() {
+			q.memos.basis.Revision++
+		}
+	}
+	return all, nil
+}
+
+// end gives a round's jobs their results, or has them run again, and lets go of its spaces. err is that of its commit.
+func (l *Leader) end(r *round, err error) {
+	// A split refuses them all for one space's sake. The next try shows whose that is.
+	isStale := errors.Is(err, store.ErrStale) || errors.Is(err, space.ErrMoved) && len(r.held) > 1
+	for _, q := range r.held {
+		if q.tx != nil {
+			_ = q.tx.Close() // a job or the commit has had its error
+		}
+		if err != nil || r.isSpoiled {
+			q.memos = memos{}
+		}
+	}
+	ended := r.refused
+	l.mu.Lock()
+	for _, j := range r.ran {
+		if isStale {
+			j.stale++
+		}
+		if !isStale && !r.isSpoiled {
+			j.err, ended = err, append(ended, j)
+		} else if j.stale > maxStale {
+			j.err, ended = cluster.ErrBusy, append(ended, j)
+		} else {
+			j.putBack()
+		}
+	}
+	l.release(r)
+	l.mu.Unlock()
+	for _, j := range ended {
+		j.done <- j.err
+	}
+}
