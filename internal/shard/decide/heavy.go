@@ -19,14 +19,6 @@ import (
 // slowWorkPoll is how often the request that has a subject's turn looks whether its slow small edits are done.
 const slowWorkPoll = 5 * time.Millisecond
 
-func areLarge(runs []Run) bool {
-	bytes := 0
-	for i := range runs {
-		bytes += runs[i].Bytes()
-	}
-	return bytes >= quota.LargeValueBytes
-}
-
 // Bytes returns the size of the run's edits, once they are unpacked.
 func (run *Run) Bytes() int {
 	bytes := run.Edits.Size()
@@ -36,41 +28,44 @@ func (run *Run) Bytes() int {
 	return bytes
 }
 
-// inTurn is [lead.Leader.Do] for a function that decides some runs of a request, and returns how much work that was.
+// A doer has the leader run some work, as [lead.Leader.DoAcross] does.
+type doer func(work func([]*lead.Tx) error) error
+
+// inTurn has a doer run a function that decides so many bytes of a request, and returns how much work that was.
 //
 // A small edit to a large value is costly too, and only its progress shows that. So small runs also take the subject's turn, if its
 // others are proving slow when they come to begin. They wait outside the transaction, where they hold up nobody else.
-func (d *Decider) inTurn(ctx context.Context, shard uint32, name string, q *Request, runs []Run, f func(*lead.Tx) (time.Duration, error)) error {
+func (d *Decider) inTurn(ctx context.Context, do doer, q *Request, bytes int, f func([]*lead.Tx) (time.Duration, error)) error {
 	if q.Unmetered {
-		return d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
-			_, err := f(tx)
+		return do(func(txs []*lead.Tx) error {
+			_, err := f(txs)
 			return err
 		})
 	}
 	account := d.accounts.Open(strings.Clone(q.Subject)) // the account outlasts the request
 	defer account.Close()
-	if areLarge(runs) {
-		return d.alone(ctx, shard, name, account, f)
+	if bytes >= quota.LargeValueBytes {
+		return d.alone(ctx, do, account, f)
 	}
-	timed := func(tx *lead.Tx) (time.Duration, error) {
+	timed := func(txs []*lead.Tx) (time.Duration, error) {
 		defer account.BeginLight()()
-		return f(tx)
+		return f(txs)
 	}
 	mustWait := false
-	err := d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) (err error) {
+	err := do(func(txs []*lead.Tx) (err error) {
 		if mustWait = account.IsLightWorkSlow(); !mustWait {
-			_, err = timed(tx)
+			_, err = timed(txs)
 		}
 		return err
 	})
 	if err != nil || !mustWait {
 		return err
 	}
-	return d.alone(ctx, shard, name, account, timed)
+	return d.alone(ctx, do, account, timed)
 }
 
 // alone runs f once the subject has no other heavy job, and charges for it.
-func (d *Decider) alone(ctx context.Context, shard uint32, name string, account *budget.Account, f func(*lead.Tx) (time.Duration, error)) error {
+func (d *Decider) alone(ctx context.Context, do doer, account *budget.Account, f func([]*lead.Tx) (time.Duration, error)) error {
 	done, err := account.TurnToCompute(ctx)
 	if err != nil {
 		return ctx.Err()
@@ -79,10 +74,10 @@ func (d *Decider) alone(ctx context.Context, shard uint32, name string, account 
 	}
 	var hasBegun atomic.Bool
 	end := sync.OnceFunc(done)
-	err = d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+	err = do(func(txs []*lead.Tx) error {
 		hasBegun.Store(true)
 		defer end()
-		work, err := f(tx)
+		work, err := f(txs)
 		account.Spend(work)
 		return err
 	})

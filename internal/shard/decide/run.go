@@ -3,7 +3,6 @@ package decide
 import (
 	"sync"
 
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -22,14 +21,12 @@ const maxResultBytes = 8 << 20
 type work struct {
 	*Decider
 	*compiled
+	*totals
 	tx      *lead.Tx
 	request *Request
 	now     uint64 // Unix milliseconds
 	reply   Reply
-	core    pause.Yielder
 
-	// today is how many bytes the subject had written today before this work, and written how many it adds.
-	today, written uint64
 	hasUnblocked   bool
 	hasLateCreates bool
 	ordering       Ordering
@@ -38,8 +35,6 @@ type work struct {
 	hasNotices bool // for other spaces
 	// applied counts its edits, and resolved those of them that took the full steps.
 	applied, resolved uint64
-	// resultBytes is the size of the results that it has logged.
-	resultBytes int
 
 	seats    *seat.Index
 	marks    *marks.Space // nil until an edit needs them
@@ -60,8 +55,6 @@ type work struct {
 	firstOwn uint64
 	// consulted is the change in which an inherited edit was last looked for.
 	consulted openChange
-	// afterRejection says that an earlier edit of the request was rejected.
-	afterRejection bool
 	// decided are the verdicts on the run so far.
 	decided []wire.Verdict
 	progress
@@ -80,16 +73,6 @@ type progress struct {
 	fresh []wire.Verdict
 	// mayForecast says that a forecast is to begin with the next edit that is applied, and isForecast that one has.
 	mayForecast, isForecast bool
-}
-
-// decideAll decides runs in order, and stops at the first edit that it cannot decide, so that none is decided before an earlier one.
-func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
-	w.begin()
-	defer w.endForecast() // if the work panics
-	for i := 0; i < len(runs) && w.goesOn(); i++ {
-		w.reply.Outcomes = append(w.reply.Outcomes, w.decideRun(&runs[i], unpacked[i]))
-	}
-	w.end()
 }
 
 func (w *work) goesOn() bool { return w.reply.Stop == NotStopped && w.tx.Err() == nil }

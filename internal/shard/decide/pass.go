@@ -1,0 +1,217 @@
+package decide
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A device that goes to and fro between spaces sends many short runs. One pass decides them in their order, with a transaction open on
+// each space, and those take effect together. It stops at the first edit that it cannot decide, so what is decided is always the front
+// of the device's queue (P5). The short runs that continue each other in a space are joined, so that they become one change in its log.
+
+const (
+	// maxJoinedBytes is the size of the largest run that is joined to others. A longer one is logged and echoed as it came.
+	maxJoinedBytes = 8 << 10
+	// maxPassSpaces is how many spaces one pass may hold.
+	maxPassSpaces = wire.MaxFollows
+)
+
+// A plan is some runs of a request, ready to be decided. It never changes, so a pass can be made again.
+type plan struct {
+	spaces []string
+	tracks []track
+	steps  []step // one for each run
+	bytes  int    // of those runs, unpacked
+}
+
+// A track is a run, or several that have been joined.
+type track struct {
+	*Run
+	bodies wire.Edits
+	space  int // in [plan.spaces]
+	// rows is empty unless it is joined. It then has the bodies of each of its runs.
+	rows []string
+}
+
+// A step is those edits of a track that came as one run.
+type step struct{ track, from, count int }
+
+// isPlain reports whether a run is a device's, in its own space.
+func (q *Request) isPlain(run *Run) bool {
+	return q.Visit == nil && run.Redo == nil && len(run.Drafts) == 0
+}
+
+// planOf plans the first of some runs, and as many more as can share its pass. It returns nil if the first cannot be unpacked.
+// That is done here, and not in the transactions, for which all the writers of their spaces wait.
+func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
+	p := &plan{}
+	if !q.isPlain(&runs[0]) {
+		maxSpaces = 1
+	}
+	var latest []int // the last track of each space
+	hasForbidden, hasGroups := false, false
+	for i := range runs {
+		run := &runs[i]
+		name := run.Space
+		if q.Visit != nil {
+			name = q.Visit.Space
+		}
+		space := slices.Index(p.spaces, name)
+		if space < 0 && len(p.spaces) == maxSpaces || !q.isPlain(run) && i > 0 && (space != 0 || len(p.spaces) > 1) {
+			break
+		}
+		// Nobody may keep another group's space waiting for work in one of its own (P17).
+		hasForbidden, hasGroups = hasForbidden || run.Forbidden, hasGroups || wire.Group(run.Space) != wire.Group(runs[0].Space)
+		bodies, err := run.Edits.Vet()
+		if err != nil || hasForbidden && hasGroups {
+			break
+		}
+		if p.bytes += run.Bytes(); space < 0 {
+			space, p.spaces, latest = len(p.spaces), append(p.spaces, name), append(latest, -1)
+		}
+		if t := latest[space]; t >= 0 && t != p.steps[i-1].track && q.isPlain(run) && p.tracks[t].isContinuedBy(run, bodies) {
+			p.steps = append(p.steps, step{t, p.tracks[t].Count(), run.Count()})
+			p.tracks[t].join(bodies)
+		} else {
+			latest[space], p.steps = len(p.tracks), append(p.steps, step{len(p.tracks), 0, run.Count()})
+			p.tracks = append(p.tracks, track{Run: run, bodies: bodies, space: space})
+		}
+	}
+	for i := range p.tracks {
+		if t := &p.tracks[i]; t.isJoined() {
+			t.bodies = wire.EditsOf(t.Count(), strings.Join(t.rows, ""))
+			t.Edits = t.bodies
+		}
+	}
+	if len(p.steps) == 0 {
+		return nil
+	}
+	return p
+}
+
+func (t *track) isJoined() bool { return len(t.rows) > 0 }
+
+func (t *track) isContinuedBy(run *Run, bodies wire.Edits) bool {
+	isShort := max(t.bodies.Size(), bodies.Size()) <= maxJoinedBytes // until the plan is complete, the track has only its first bodies
+	isNext := run.Writer == t.Writer && run.Seq == t.Seq+uint64(t.Count())
+	isAlike := run.Version == t.Version && run.Fingerprint == t.Fingerprint && run.Forbidden == t.Forbidden
+	return isShort && isNext && isAlike && run.Before == nil
+}
+
+// join counts the edits of the next run. The caller brings the track's bodies up to date.
+func (t *track) join(bodies wire.Edits) {
+	if !t.isJoined() {
+		t.Run, t.rows = new(*t.Run), []string{t.bodies.Joined()}
+	}
+	t.rows = append(t.rows, bodies.Joined())
+	t.Edits.Count += bodies.Count
+}
+
+// A pass is one computation of a plan.
+type pass struct {
+	*plan
+	totals
+	works []work // for each space; one that has not begun has no totals
+	// outcomes has that of each track, once it has ended. isOpen says which are joined, and have begun but not ended.
+	outcomes []wire.Outcome
+	isOpen   []bool
+	reply    Reply
+}
+
+// totals are what the works of a pass count together.
+type totals struct {
+	core pause.Yielder
+	// today is how many bytes the subject had written today before this pass, and written how many it adds.
+	today, written uint64
+	// resultBytes is the size of the results that it has logged.
+	resultBytes int
+	// afterRejection says that an earlier edit of the request was rejected.
+	afterRejection bool
+}
+
+// decideAll takes a plan's steps in order, until one stops it. isOver, asked between two steps, can end it early with no stop.
+func (p *pass) decideAll(works []work, isOver func() bool) {
+	p.works, p.outcomes, p.isOpen = works, make([]wire.Outcome, len(p.tracks)), make([]bool, len(p.tracks))
+	defer func() { // if a work panics
+		for i := range works {
+			works[i].endForecast()
+		}
+	}()
+	taken := 0
+	for goesOn := true; goesOn && taken < len(p.steps) && (taken == 0 || !isOver()); taken++ {
+		w := p.take(p.steps[taken])
+		goesOn = w.goesOn()
+		p.reply.Stop, p.reply.Search, p.reply.IsInherited = w.reply.Stop, w.reply.Search, w.reply.IsInherited
+	}
+	for i := range p.tracks {
+		p.end(i)
+	}
+	for i := range works {
+		if w := &works[i]; w.totals != nil {
+			w.end()
+			p.reply.Work += w.reply.Work
+		}
+	}
+	p.reply.Outcomes = make([]wire.Outcome, taken)
+	for i, s := range p.steps[:taken] {
+		p.reply.Outcomes[i] = p.outcomeOf(s)
+	}
+}
+
+// take decides the edits of a step, and returns the work that has done so.
+func (p *pass) take(s step) *work {
+	t := &p.tracks[s.track]
+	w := &p.works[t.space]
+	if w.totals == nil {
+		w.totals = &p.totals
+		w.begin()
+	}
+	if !t.isJoined() {
+		p.outcomes[s.track] = w.decideRun(t.Run, t.bodies)
+		return w
+	}
+	if s.from == 0 {
+		p.isOpen[s.track] = w.admits(t.Run) && w.beginRun(t.bodies)
+	}
+	if p.isOpen[s.track] {
+		w.decideNext(s.count)
+	}
+	if s.from+s.count == t.Count() {
+		p.end(s.track)
+	}
+	return w
+}
+
+// end ends a track if it is open.
+func (p *pass) end(track int) {
+	if p.isOpen[track] {
+		p.outcomes[track], p.isOpen[track] = p.works[p.tracks[track].space].endRun(), false
+	}
+}
+
+// outcomeOf returns the part of its track's outcome that is about a step. It is asked of the steps in their order.
+func (p *pass) outcomeOf(s step) wire.Outcome {
+	t, whole := &p.tracks[s.track], &p.outcomes[s.track]
+	if !t.isJoined() {
+		return *whole
+	}
+	part, from := wire.Outcome{Next: whole.Next}, t.Seq+uint64(s.from)
+	for end := from + uint64(s.count); from < end && seek(&whole.Verdicts, from) != nil; {
+		v := cut(whole.Verdicts[0], from, end)
+		part.Verdicts, from = append(part.Verdicts, v), from+v.Count
+	}
+	return part
+}
+
+// waited returns for how long a pass's transactions have stood back for other spaces.
+func waited(txs []*lead.Tx) (all time.Duration) {
+	for _, tx := range txs {
+		all += tx.Waited
+	}
+	return all
+}
