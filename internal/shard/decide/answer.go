@@ -53,7 +53,7 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 		}
 		reply, err := d.carryOut(ctx, shard, q, p, func(work func([]*lead.Tx) error) error {
 			return d.config.Leader.DoAcross(ctx, shard, p.spaces, work)
-		})
+		}, nil)
 		stop := stopFor(err)
 		if maxSpaces = len(p.spaces); stop == NotStopped {
 			return reply, err
@@ -63,12 +63,16 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 	}
 }
 
-// carryOut has a doer make a pass over a plan, and then takes note of what that has done.
-func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planned *plan, do doer) (Reply, error) {
+// carryOut has a doer make a pass over a plan, and then takes note of what that has done. mayBegin, unless it is nil, is
+// asked first in the same transactions.
+func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planned *plan, do doer, mayBegin func([]*lead.Tx) bool) (Reply, error) {
 	now := d.config.Now()
 	var p pass
 	err := d.inTurn(ctx, do, q, planned.bytes, func(txs []*lead.Tx) (time.Duration, error) {
 		p = pass{plan: planned, totals: totals{today: d.meter.Add(now, shard, q.Subject, 0)}}
+		if mayBegin != nil && !mayBegin(txs) {
+			return 0, nil
+		}
 		works := make([]work, len(txs))
 		for i, tx := range txs {
 			c, err := d.compiled(shard, tx)
@@ -80,10 +84,13 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 		watch, hadWaited := pause.StartStopwatch(), waited(txs)
 		p.decideAll(works, d.timerOf(planned))
 		p.reply.Work += watch.Work(p.core.Waited + waited(txs) - hadWaited)
+		if planned.isWhole && p.reply.Stop != NotStopped {
+			return p.reply.Work, errNotWhole
+		}
 		return p.reply.Work, nil
 	})
 	if err != nil {
-		return Reply{}, err
+		return p.reply, err
 	}
 	d.meter.Add(now, shard, q.Subject, p.written)
 	for i := range p.works {
@@ -94,8 +101,8 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 
 // timerOf returns what reports whether a pass that begins now has had its time.
 func (d *Decider) timerOf(p *plan) (isOver func() bool) {
-	if len(p.steps) == 1 {
-		return nil
+	if len(p.steps) == 1 || p.isWhole {
+		return func() bool { return false }
 	}
 	began := d.config.Now()
 	return func() bool { return d.config.Now().Sub(began) > passTime }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -27,6 +28,8 @@ type plan struct {
 	tracks []track
 	steps  []step // one for each run
 	bytes  int    // of those runs, unpacked
+	// isWhole says that nothing is to be kept unless all can be decided.
+	isWhole bool
 }
 
 // A track is a run, or several that have been joined.
@@ -61,8 +64,8 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		if q.Visit != nil {
 			name = q.Visit.Space
 		}
-		space := slices.Index(p.spaces, name)
-		if space < 0 && len(p.spaces) == maxSpaces || !q.isPlain(run) && i > 0 && (space != 0 || len(p.spaces) > 1) {
+		at := slices.Index(p.spaces, name)
+		if at < 0 && len(p.spaces) == maxSpaces || !q.isPlain(run) && i > 0 && (at != 0 || len(p.spaces) > 1) {
 			break
 		}
 		// Nobody may keep another group's space waiting for work in one of its own (P17).
@@ -71,21 +74,21 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		if err != nil || hasForbidden && hasGroups {
 			break
 		}
-		if p.bytes += run.Bytes(); space < 0 {
-			space, p.spaces, latest = len(p.spaces), append(p.spaces, name), append(latest, -1)
+		if p.bytes += run.Bytes(); at < 0 {
+			at, p.spaces, latest = len(p.spaces), append(p.spaces, name), append(latest, -1)
 		}
-		if t := latest[space]; t >= 0 && t != p.steps[i-1].track && q.isPlain(run) && p.tracks[t].isContinuedBy(run, bodies) {
+		if t := latest[at]; t >= 0 && t != p.steps[i-1].track && q.isPlain(run) && p.tracks[t].isContinuedBy(run, bodies) {
 			p.steps = append(p.steps, step{t, p.tracks[t].Count(), run.Count()})
 			p.tracks[t].join(bodies)
 		} else {
-			latest[space], p.steps = len(p.tracks), append(p.steps, step{len(p.tracks), 0, run.Count()})
-			p.tracks = append(p.tracks, track{Run: run, bodies: bodies, space: space})
+			latest[at], p.steps = len(p.tracks), append(p.steps, step{len(p.tracks), 0, run.Count()})
+			p.tracks = append(p.tracks, track{Run: run, bodies: bodies, space: at})
 		}
 	}
 	for i := range p.tracks {
 		if t := &p.tracks[i]; t.isJoined() {
 			t.bodies = wire.EditsOf(t.Count(), strings.Join(t.rows, ""))
-			t.Edits = t.bodies
+			t.Edits = space.PackLarge(t.bodies) // which would otherwise be done in the transaction
 		}
 	}
 	if len(p.steps) == 0 {

@@ -43,25 +43,27 @@ type entry struct {
 
 // commit proposes the transactions of a round, and ends it. It may leave both to another round's goroutine.
 func (l *Leader) commit(r *round, all []*command.Transaction) {
-	group, parts := command.GroupOf(all, partBytes, func() uint64 { return rand.Uint64N(value.MaxSafeInt) })
-	e, rows := &entry{epoch: r.epoch, rounds: []*round{r}, batch: command.Batch{group}, bytes: group.Bytes()}, 0
-	if len(parts) == 0 && e.bytes <= smallBytes && !all[0].Urgent && l.MayBatch() {
-		l.share(r.replica.ID, e)
-		return
+	p := proposalOf(all)
+	if bytes := p.group.Bytes(); len(p.parts) == 0 && bytes <= smallBytes && !all[0].Urgent && l.MayBatch() {
+		l.share(r.replica.ID, &entry{epoch: r.epoch, rounds: []*round{r}, batch: command.Batch{p.group}, bytes: bytes})
+	} else {
+		l.end(r, l.proposeAlone(r.replica.ID, r.epoch, p))
 	}
+}
+
+// A proposal is some transactions that take effect together, encoded.
+type proposal struct {
+	group command.Group
+	parts [][]byte
+	rows  int
+}
+
+func proposalOf(all []*command.Transaction) (p proposal) {
+	p.group, p.parts = command.GroupOf(all, partBytes, func() uint64 { return rand.Uint64N(value.MaxSafeInt) })
 	for _, t := range all {
-		rows += len(t.Rows)
+		p.rows += len(t.Rows)
 	}
-	if rows >= wideRows {
-		defer l.awaitWideTurn(r.replica.ID)()
-	}
-	for _, part := range parts {
-		if err := l.proposeAlone(r.replica.ID, r.epoch, part); err != nil {
-			l.end(r, err)
-			return
-		}
-	}
-	l.end(r, l.proposeAlone(r.replica.ID, r.epoch, e.batch.Encode()))
+	return p
 }
 
 // share adds the one round of an entry to the entry that is gathering. If it cannot, it sends that entry, with whichever join it.
@@ -113,20 +115,27 @@ func (box *outbox) depart() {
 	}
 }
 
-// proposeAlone proposes a command that is not shared, and returns any refusal as an error.
-func (l *Leader) proposeAlone(shard uint32, epoch uint64, proposal []byte) error {
-	result, err := l.propose(shard, epoch, proposal)
-	return cmp.Or(err, errorOf(result.Of(0)))
+// proposeAlone gives a proposal entries of its own, and returns any refusal as an error.
+func (l *Leader) proposeAlone(shard uint32, epoch uint64, p proposal) error {
+	if p.rows >= wideRows {
+		defer l.awaitWideTurn(shard)()
+	}
+	for _, next := range append(p.parts, (&command.Batch{p.group}).Encode()) {
+		if result, err := l.propose(shard, epoch, next); err != nil || result.Of(0) != command.NotRefused {
+			return cmp.Or(err, errorOf(result.Of(0)))
+		}
+	}
+	return nil
 }
 
-func (l *Leader) propose(shard uint32, epoch uint64, proposal []byte) (command.Result, error) {
-	encoded, err := l.config.Cluster.ProposeHere(l.ctx, shard, epoch, proposal)
+func (l *Leader) propose(shard uint32, epoch uint64, encoded []byte) (command.Result, error) {
+	result, err := l.config.Cluster.ProposeHere(l.ctx, shard, epoch, encoded)
 	if err != nil && l.ctx.Err() != nil {
 		return command.Result{}, cluster.ErrNotLeader
 	} else if err != nil {
 		return command.Result{}, err
 	}
-	return command.DecodeResult(encoded)
+	return command.DecodeResult(result)
 }
 
 func errorOf(refusal command.Refusal) error {

@@ -123,6 +123,9 @@ func (r *round) size() (bytes int) {
 
 // run adds a job to those that the round has run, or to those that it has refused.
 func (l *Leader) run(r *round, j *job) {
+	if j.isAbandoned() { // to begin its transactions may take long
+		return
+	}
 	txs, err := l.admit(r, j)
 	if err != nil {
 		j.err, r.refused = err, append(r.refused, j)
@@ -179,17 +182,18 @@ func (j *job) run(replica *space.Replica, txs []*Tx) (ran bool, err error) {
 // begin begins a queue's transaction, and drops its memos unless they are right for that.
 func (l *Leader) begin(replica *space.Replica, q *queue) error {
 	rank := pause.Arrival()
-	begun, err := l.beginInEpoch(replica, q.spaceID)
+	begun, err := l.beginReleased(replica, q.spaceID)
 	if err != nil {
 		return err
 	}
 	if time.Duration(pause.Arrival()-rank) > time.Millisecond { // it has waited for the store, and hundreds may have been let go together
 		_ = computing.Pass(l.ctx, rank)
 	}
-	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading {
+	wasRuledOut := q.stagedHead != 0 && q.stagedHead != begun.Head()
+	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading || wasRuledOut {
 		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
 	}
-	q.tx = &Tx{Tx: begun, memos: &q.memos, isAwaited: q.worked >= awaitedAfter}
+	q.stagedHead, q.tx = 0, &Tx{Tx: begun, memos: &q.memos, isAwaited: q.worked >= awaitedAfter}
 	return nil
 }
 
@@ -215,6 +219,7 @@ func (l *Leader) beginInEpoch(replica *space.Replica, id spaceID) (*space.Tx, er
 // finish closes the round's transactions, and returns them. The memos are then those of the state that they will leave.
 func (r *round) finish() (all []*command.Transaction, err error) {
 	defer r.replica.Contain(&err)
+	r.first.parts = nil
 	for _, q := range r.held {
 		if q.tx == nil {
 			continue
@@ -225,9 +230,13 @@ func (r *round) finish() (all []*command.Transaction, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if all = append(all, t); !t.IsEmpty() {
+		if !t.IsEmpty() {
 			q.memos.basis.Revision++
 		}
+		if !t.IsEmpty() && r.first.arbiter != "" {
+			t = r.first.stage(q, t)
+		}
+		all = append(all, t)
 	}
 	return all, nil
 }

@@ -60,6 +60,7 @@ func (m *machine) load() error {
 			m.store.Note(m.id, name, snapshot.Space(name).Header, 0, 0)
 		}
 	}
+	m.replica.FindStaged(snapshot)
 	if err := snapshot.Close(); space.Is(err, store.ErrUnreadable) || err == nil && unreadable != nil {
 		return store.Corrupt(cmp.Or(err, unreadable))
 	} else if err != nil {

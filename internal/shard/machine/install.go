@@ -116,7 +116,7 @@ func (m *machine) transactionOf(c command.Command) (*command.Transaction, error)
 
 func (m *machine) installPassed(index uint64) {
 	for _, t := range m.entry.passed {
-		if len(t.Entries) > 0 {
+		if m.replica.NoteInstalling(t.Transaction); len(t.Entries) > 0 {
 			m.replica.NoteAppend(t.Space, index)
 		}
 	}
@@ -129,6 +129,7 @@ func (m *machine) installPassed(index uint64) {
 				loose++
 			}
 		}
+		m.replica.NoteInstalled(t.Transaction)
 		m.store.Note(m.id, t.Space, t.Header, len(t.Entries), loose)
 	}
 }

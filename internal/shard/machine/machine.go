@@ -51,8 +51,13 @@ func (m *machine) unload() {
 
 func (m *machine) Sync() error { return m.store.disk.Sync() }
 func (m *machine) Query(query []byte) ([]byte, error) {
-	return m.store.queries.Answer(m.replica, query)
+	answer, err := m.store.queries.Answer(m.replica, query)
+	if errors.Is(err, space.ErrStaged) {
+		return nil, cluster.ErrBusy // which has it asked again
+	}
+	return answer, err
 }
+
 func (m *machine) Snapshot() (cluster.Snapshot, error) { return m.shard.Transfer() }
 
 func (m *machine) Restore(r io.Reader) error {

@@ -47,6 +47,8 @@ type Config struct {
 	Observer Observer
 	Logger   *slog.Logger
 
+	// See [space.Options].
+	StagePatience time.Duration
 	// Uncontained lets a panic through. It is for tests, which must not miss a bug.
 	Uncontained bool
 	// Tests make these small: the size of a page, of a segment, of one transaction of a fold, of a piece of a download,
@@ -112,7 +114,7 @@ func Open(config Config) (*Store, error) {
 		config: config, queries: query.NewServer(config.Reads, config.Budget, 1+rand.Uint64N(value.MaxSafeInt)),
 		options: &space.Options{
 			Logger: config.Logger, Cache: space.NewCache(int(config.CacheBytes)),
-			PageBytes: config.PageBytes, SegmentBytes: config.SegmentBytes, Uncontained: config.Uncontained,
+			PageBytes: config.PageBytes, SegmentBytes: config.SegmentBytes, Uncontained: config.Uncontained, StagePatience: config.StagePatience,
 		},
 	}
 	if config.LogBytes != 0 && config.SegmentBytes == 0 { // only what is sealed can be trimmed

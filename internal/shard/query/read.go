@@ -35,6 +35,8 @@ type Read[Q, A any] struct {
 	AtLeader bool
 	// Only, if set, names the one space whose keys Run looks at. Such a read costs a busy shard less.
 	Only func(Q) string
+	// AtOnce says that a read of the whole shard does not wait for its staged spaces. It is for those that a release may wait for.
+	AtOnce bool
 }
 
 // PaidFor, embedded in a question, names the subject whose budget is charged on the node where the read runs.
@@ -86,14 +88,15 @@ func (read Read[Q, A]) run(s *Server, replica *space.Replica, encoded string) ([
 	if err := json.Unmarshal([]byte(encoded), &question); err != nil {
 		return nil, err
 	}
-	var payer, only string
+	var payer string
 	if paid, ok := any(question).(interface{ payer() string }); ok {
 		payer = paid.payer()
 	}
+	scope := scope{isAtOnce: read.AtOnce}
 	if read.Only != nil {
-		only = read.Only(question)
+		scope.isOne, scope.name = true, read.Only(question)
 	}
-	return s.answer(replica, read.Only != nil, only, payer, func(r *space.Reader) ([]byte, error) {
+	return s.answer(replica, scope, payer, func(r *space.Reader) ([]byte, error) {
 		answer, err := read.Run(r, question)
 		if err != nil {
 			return nil, err
@@ -133,7 +136,7 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 		if pull.read(&in); in.End() != nil {
 			return nil, in.End()
 		}
-		return s.answer(replica, true, pull.Space, pull.Payer, func(r *space.Reader) ([]byte, error) {
+		return s.answer(replica, scope{isOne: true, name: pull.Space}, pull.Payer, func(r *space.Reader) ([]byte, error) {
 			v := r.Space(pull.Space)
 			if v.Quarantined() {
 				return nil, space.ErrQuarantined
@@ -155,12 +158,20 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 	}
 }
 
-// answer runs f, on one space or on the whole shard, at a subject's expense. It fails if the subject has no time left.
-func (s *Server) answer(
-	replica *space.Replica, isOne bool, name, payer string, f func(*space.Reader) ([]byte, error),
-) (answer []byte, err error) {
+// A scope is one space, or the whole shard.
+type scope struct {
+	isOne, isAtOnce bool
+	name            string
+}
+
+// answer runs f on a scope, at a subject's expense. It fails if the subject has no time left.
+func (s *Server) answer(replica *space.Replica, in scope, payer string, f func(*space.Reader) ([]byte, error)) (answer []byte, err error) {
 	var meter *budget.Meter
 	if payer != "" {
+		// The read would wait for this anyway, but the subject is not to pay for that.
+		if err := replica.Settle(func(staged string) bool { return !in.isOne || staged == in.name }); err != nil {
+			return nil, err
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), turnWait)
 		defer cancel()
 		account := s.budget.Open(payer)
@@ -177,9 +188,12 @@ func (s *Server) answer(
 		answer, err = f(r)
 		return err
 	}
-	if isOne {
-		err = replica.ReadSpace(name, run)
-	} else {
+	switch {
+	case in.isOne:
+		err = replica.ReadSpace(in.name, run)
+	case in.isAtOnce:
+		err = replica.ReadAtOnce(run)
+	default:
 		err = replica.Read(run)
 	}
 	return answer, err

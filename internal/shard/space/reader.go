@@ -22,13 +22,25 @@ type Reader struct {
 	meter    *budget.Meter // nil if nobody pays for the read
 }
 
-// Read runs f on the shard as it is now. The replica may be nil, which fails as a closed one does.
+// Read runs f on the shard as it is now, once the spaces that are staged have been released. The replica may be nil, which fails as
+// a closed one does.
 func (r *Replica) Read(f func(*Reader) error) error {
+	if err := r.Settle(func(string) bool { return true }); err != nil {
+		return err
+	}
+	return r.ReadAtOnce(f)
+}
+
+// ReadAtOnce is [Replica.Read] for an f to which it does not matter what the staged spaces will hold.
+func (r *Replica) ReadAtOnce(f func(*Reader) error) error {
 	return r.read(func(reader *Reader) { reader.snapshot = r.Shard.Snapshot() }, f)
 }
 
 // ReadSpace is a cheaper read, for an f that looks at only one space. All others may be out of date.
 func (r *Replica) ReadSpace(name string, f func(*Reader) error) error {
+	if err := r.Settle(func(staged string) bool { return staged == name }); err != nil {
+		return err
+	}
 	return r.read(func(reader *Reader) { reader.openSpace(name, r.Shard.Rows(name)) }, f)
 }
 

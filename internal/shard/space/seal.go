@@ -95,7 +95,7 @@ func (tx *Tx) RewriteLog(after, maxBytes uint64, alter func(*wire.Change, *Notes
 		again, altered := sealing{tx: tx}, false
 		for _, c := range tx.open(e) {
 			if alter(c.Change, &c.notes) {
-				altered, c.Edits = true, packLarge(c.Edits)
+				altered, c.Edits = true, PackLarge(c.Edits)
 			}
 			again.add(&command.Entry{Last: e.Last, End: e.End, Frame: wire.Freeze(wire.AppendFrame(nil, c.Change)), Note: encodeNotes(c.notes)})
 		}
@@ -110,8 +110,8 @@ func (tx *Tx) RewriteLog(after, maxBytes uint64, alter func(*wire.Change, *Notes
 	return through
 }
 
-// packLarge packs edits that would otherwise stay unpacked in an entry of their own.
-func packLarge(edits wire.Edits) wire.Edits {
+// PackLarge packs edits that would otherwise stay unpacked in an entry of their own.
+func PackLarge(edits wire.Edits) wire.Edits {
 	if size := edits.Size(); size >= aloneBytes && size == edits.PackedSize() {
 		return edits.Pack()
 	}

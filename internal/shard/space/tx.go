@@ -99,7 +99,7 @@ func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
 		change.Time = uint64(max(time.Now().UnixMilli(), 1))
 	}
 	logged := *change
-	logged.Edits = packLarge(logged.Edits)
+	logged.Edits = PackLarge(logged.Edits)
 	const head = 128
 	frame := wire.Freeze(wire.AppendFrame(make([]byte, 0, head+logged.Edits.PackedSize()+len(logged.Results.Data)), &logged))
 	size, err := wire.UnpackedSize(frame)

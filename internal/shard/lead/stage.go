@@ -1,0 +1,249 @@
+package lead
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Transactions on several shards take effect together by two-phase commit, in which the last shard's own commit is the decision:
+//
+//  1. Each shard but the last computes its transactions, and stages them: it stores each in a row of its space. From then on the space
+//     takes no other transaction, and reads of it wait.
+//  2. The last shard commits its transactions as usual. One of its spaces, the arbiter, gains a ruling for each staged space.
+//  3. Each staged space is released: it installs what it had staged.
+//
+// The sender keeps no state. If it has not released a space in time, the space's leader asks the arbiter. An arbiter with no ruling
+// makes one against the stage, which step 2 then finds and fails on. So every stage has one ruling, and all those of one sender are alike.
+//
+// A stage is known by its space's revision, which only rises. So an arbiter keeps just its latest ruling on each space, and needs no
+// clock: a ruling on a later stage shows that the earlier one has been released. Shards are staged in order of their hashes, which no split
+// changes, so no two senders wait for each other. Stages and rulings are rows, so splits and backups take them along.
+//
+// A stage of an earlier epoch is dropped, since its arbiter may have lost the ruling. Nobody has been told of its results.
+
+var rulingRows = space.NewKind('v', "rulings on staged transactions") // a staged space -> an epoch, a revision, whether it takes effect
+
+// rulingTime bounds one try to hear from an arbiter.
+const rulingTime = 2 * time.Second
+
+// A Part is a transaction that a space has staged.
+type Part struct {
+	Space string
+	// Revision is the one from which it was computed.
+	Epoch, Revision uint64
+}
+
+// Append appends the part.
+func (p *Part) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendString(b, p.Space), p.Epoch), p.Revision)
+}
+
+// Read reads what Append wrote.
+func (p *Part) Read(r *wire.Reader) { *p = Part{r.Text(), r.Uint(), r.Uint()} }
+
+// Stage is [Leader.DoAcross], but it only stages the transactions, and returns the parts that those which change anything have become.
+// The arbiter's hash must be above every hash of this shard. The work's results hold only if [Affirm] has taken the parts.
+func (l *Leader) Stage(ctx context.Context, shard uint32, names []string, arbiter string, work func([]*Tx) error) ([]Part, error) {
+	j := &job{work: work, arbiter: arbiter, endsRound: true}
+	if err := l.do(ctx, shard, names, j); err != nil {
+		return nil, err
+	}
+	return j.parts, nil
+}
+
+// stage returns what stands for a transaction of a job that is to be staged. The queue's memos are then those of the state that its
+// release would leave.
+func (j *job) stage(q *queue, t *command.Transaction) *command.Transaction {
+	if q.memos.basis.Revision++; len(t.Entries) == 0 {
+		q.memos = memos{} // the log would not show whether it has taken effect
+	}
+	q.stagedHead = q.tx.Head()
+	j.parts = append(j.parts, Part{t.Space, q.tx.Epoch(), t.Revision})
+	return (&space.Stage{Arbiter: j.arbiter, Epoch: q.tx.Epoch(), Transaction: t}).Enter()
+}
+
+// Affirm rules, in a transaction on their arbiter, that some parts take effect. It writes nothing, and reports false, if one of them
+// has been ruled out.
+func Affirm(tx *Tx, parts []Part) bool {
+	for _, p := range parts {
+		if takesEffect, isRuled := rulingOn(tx, p); p.Epoch != tx.Epoch() || isRuled && !takesEffect {
+			return false
+		}
+	}
+	for _, p := range parts {
+		rule(tx, p, true)
+	}
+	return true
+}
+
+// rulingOn says what the arbiter has ruled on a part of its epoch. Once it has ruled on a later one, the answer can change nothing.
+func rulingOn(tx *Tx, p Part) (takesEffect, isRuled bool) {
+	tx.Decode(rulingRows, p.Space, func(r *wire.Reader) {
+		epoch, revision, isFor := r.Uint(), r.Uint(), r.Bool()
+		isRuled = epoch == p.Epoch && revision >= p.Revision
+		takesEffect = isRuled && revision == p.Revision && isFor
+	})
+	return takesEffect, isRuled
+}
+
+func rule(tx *Tx, p Part, takesEffect bool) {
+	tx.Put(rulingRows, p.Space, wire.Freeze(wire.AppendBool(wire.AppendUint(wire.AppendUint(nil, p.Epoch), p.Revision), takesEffect)))
+}
+
+type question struct {
+	Arbiter string
+	Part
+}
+
+var askRuling = Method[question, bool]{Name: "ruling on a stage"}
+
+// answerRuling gives the arbiter's ruling on a part, which is against it unless there is one already.
+func (l *Leader) answerRuling(ctx context.Context, shard uint32, q question) (takesEffect bool, _ error) {
+	// After a split, an old map may lead the asker back to its own shard. Its round may then hold the arbiter's queue too.
+	if f := l.Replica(shard).Facts(); f != nil && f.Bounds.Reached(command.Frozen, q.Arbiter) {
+		return false, space.ErrMoved
+	}
+	isInEpoch := false
+	err := l.DoAtGate(ctx, shard, q.Arbiter, func(tx *Tx) error {
+		var isRuled bool
+		takesEffect, isRuled = rulingOn(tx, q.Part)
+		if isInEpoch = tx.Epoch() == q.Epoch; isInEpoch && !isRuled {
+			rule(tx, q.Part, false)
+		}
+		return nil
+	})
+	if err == nil && !isInEpoch {
+		err = errEpochEnded
+	}
+	return takesEffect, err
+}
+
+var errEpochEnded = errors.New("the epoch in which the edits were staged has ended")
+
+// A Router has work done at the shard that holds a space, and again at the next if the space turns out to have moved.
+type Router func(ctx context.Context, name string, work func(shard uint32) error) error
+
+// SetRouter tells the leader how to reach arbiters. Until then, it releases only the parts that it is told the ruling on.
+func (l *Leader) SetRouter(router Router) { l.router.Store(&router) }
+
+func (l *Leader) ask(ctx context.Context, arbiter string, p Part) (takesEffect bool, _ error) {
+	router := l.router.Load()
+	if router == nil {
+		return false, cluster.ErrBusy
+	}
+	ctx, cancel := context.WithTimeout(ctx, rulingTime)
+	defer cancel()
+	err := (*router)(ctx, arbiter, func(shard uint32) (err error) {
+		takesEffect, err = askRuling.Call(ctx, l, shard, question{arbiter, p})
+		return err
+	})
+	if err != nil { // whatever it is, it is not about the caller's own space
+		return false, fmt.Errorf("%w: %s waits for a ruling of %s: %s", cluster.ErrBusy, p.Space, arbiter, err.Error())
+	}
+	return takesEffect, nil
+}
+
+// A Release names some parts on one shard.
+type Release struct {
+	Parts []Part
+	// IsAffirmed says that their arbiter is known to have affirmed them. Otherwise it is asked.
+	IsAffirmed bool
+}
+
+// ReleaseMethod returns once none of some parts is staged any longer. It fails if their epoch has ended.
+var ReleaseMethod = Method[Release, struct{}]{Name: "release"}
+
+// answerRelease needs no place in the spaces' queues, whose rounds may be waiting for it.
+func (l *Leader) answerRelease(ctx context.Context, shard uint32, q Release) (struct{}, error) {
+	replica := l.Replica(shard)
+	var all []*command.Transaction
+	for _, p := range q.Parts {
+		stage, basis, epoch, err := l.stageOf(replica, spaceID{shard, p.Space})
+		switch {
+		case err != nil:
+			return struct{}{}, err
+		case epoch != p.Epoch:
+			return struct{}{}, errEpochEnded
+		case basis.Revision <= p.Revision: // it is a new leader, and has yet to apply the stage
+			return struct{}{}, cluster.ErrBusy
+		case stage == nil || stage.Revision != p.Revision:
+			continue
+		}
+		takesEffect := q.IsAffirmed
+		if !takesEffect {
+			if takesEffect, err = l.ask(ctx, stage.Arbiter, p); err != nil {
+				return struct{}{}, err
+			}
+		}
+		all = append(all, stage.Release(basis, takesEffect))
+	}
+	if len(all) == 0 {
+		return struct{}{}, nil
+	}
+	return struct{}{}, busyIfStale(l.proposeAlone(shard, q.Parts[0].Epoch, proposalOf(all)))
+}
+
+// Overdue returns the spaces of a shard that have been staged for too long, or none unless this node leads it.
+func (l *Leader) Overdue(shard uint32) []string {
+	if replica := l.Replica(shard); replica != nil && l.Leads(shard) {
+		return replica.Overdue()
+	}
+	return nil
+}
+
+// ReleaseOverdue releases whatever a space has staged, as its arbiter rules.
+func (l *Leader) ReleaseOverdue(ctx context.Context, shard uint32, name string) error {
+	stage, basis, epoch, err := l.stageOf(l.Replica(shard), spaceID{shard, name})
+	if stage == nil {
+		return err
+	}
+	takesEffect := false
+	if stage.Epoch == epoch {
+		if takesEffect, err = l.ask(ctx, stage.Arbiter, Part{name, epoch, stage.Revision}); err != nil {
+			return err
+		}
+	}
+	return busyIfStale(l.proposeAlone(shard, epoch, proposalOf([]*command.Transaction{stage.Release(basis, takesEffect)})))
+}
+
+// stageOf returns what a space has staged, or nil, and the state in which it has found that.
+func (l *Leader) stageOf(replica *space.Replica, id spaceID) (_ *space.Stage, _ command.Basis, epoch uint64, _ error) {
+	tx, err := l.beginInEpoch(replica, id)
+	if err != nil {
+		return nil, command.Basis{}, 0, err
+	}
+	stage := tx.Stage()
+	return stage, tx.Basis(), tx.Epoch(), busyIfStale(tx.Close())
+}
+
+func busyIfStale(err error) error {
+	if errors.Is(err, store.ErrStale) {
+		return cluster.ErrBusy
+	}
+	return err
+}
+
+// beginReleased begins a transaction on a space that is not staged. It waits for the release of one that is, or sees to that.
+func (l *Leader) beginReleased(replica *space.Replica, id spaceID) (*space.Tx, error) {
+	for range maxStale {
+		tx, err := l.beginInEpoch(replica, id)
+		if err != nil || !replica.IsStaged(id.name) {
+			return tx, err
+		}
+		if err = tx.Close(); err == nil && !replica.AwaitRelease(id.name) {
+			err = l.ReleaseOverdue(l.ctx, id.shard, id.name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, cluster.ErrBusy
+}

@@ -1,0 +1,105 @@
+package routing_test
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+)
+
+// inTurn returns so many runs of each of some tablets in turn, which each create a job.
+func inTurn(count int, tablets ...*tablet) (runs []routing.Run) {
+	for range count {
+		for _, d := range tablets {
+			runs = append(runs, d.run(d.edit(create(fmt.Sprint(d.seq), ``))))
+		}
+	}
+	return runs
+}
+
+// commits returns how many transactions have changed a space.
+func (n *node) commits(name string) (count uint64) {
+	n.do(name, func(tx *lead.Tx) { count = tx.Revision() })
+	return count
+}
+
+// inHashOrder is apart, with the tablet whose shard would be staged first.
+func (n *node) inHashOrder() (staged, arbiter *tablet) {
+	if staged, arbiter = n.apart(); space.Hash(staged.space) > space.Hash(arbiter.space) {
+		return arbiter, staged
+	}
+	return staged, arbiter
+}
+
+func TestAPushTakesThreeCommitsHoweverOftenItChangesBetweenTwoShards(t *testing.T) {
+	for name, c := range map[string]struct {
+		turns      int
+		isGateShut bool
+		commits    []uint64
+	}{
+		"often":              {200, false, []uint64{2, 1}},
+		"seldom":             {1, false, []uint64{1, 1}},
+		"with a node of 0.3": {20, true, []uint64{20, 20}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNode(t)
+			first, second := n.inHashOrder()
+			n.isGateShut = c.isGateShut
+			before := []uint64{n.commits(first.space), n.commits(second.space)}
+			n.expect(codes(first.submit(inTurn(c.turns, second, first)...)), strings.TrimSpace(strings.Repeat("ok ", 2*c.turns)))
+			n.expect([]uint64{n.commits(first.space) - before[0], n.commits(second.space) - before[1]}, c.commits)
+			n.expect([]uint64{n.head(first.space), n.head(second.space)}, []uint64{uint64(c.turns), uint64(c.turns)})
+		})
+	}
+}
+
+// The first shard has staged edits from beyond the obstacle by the time that the second meets it.
+func TestASpanThatStopsDecidesOnlyWhatIsBeforeTheObstacle(t *testing.T) {
+	n := startNode(t)
+	first, second := n.inHashOrder()
+	closed := n.tablet("ana", second.space+"-closed")
+	must.Get(0, n.Quarantine(n.Context(), closed.space, true))
+	first.Runs = append(append(inTurn(5, first, second), inTurn(1, closed)...), inTurn(5, first, second)...)
+	outcomes, err := n.Submit(n.Context(), first.Submission)
+	n.expect([]any{len(outcomes), err, n.head(first.space), n.head(second.space)}, []any{10, space.ErrQuarantined, uint64(5), uint64(5)})
+
+	must.Get(0, n.Quarantine(n.Context(), closed.space, false))
+	n.expect(codes(first.submit(first.Runs...)), strings.TrimSpace(strings.Repeat("ok ", 21)))
+	n.expect([]uint64{n.head(first.space), n.head(second.space)}, []uint64{10, 10})
+}
+
+func (d *tablet) share(s decide.Share, runs ...routing.Run) decide.ShareReply {
+	s.Request = decide.Request{Caller: decide.Caller{Subject: d.Subject, Author: d.Author}, AppVersion: 1, Runs: runs}
+	return must.Get(decide.DecodeShareReply(must.Get(d.leader.Call(d.Context(), d.Of(d.space), decide.ShareMethod, s.Encode()))))
+}
+
+func TestAReadWaitsForAStagedSpaceWhoseSenderHasGone(t *testing.T) {
+	for name, isAffirmed := range map[string]bool{"before the last share": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNode(t)
+			first, second := n.inHashOrder()
+			runs := inTurn(1, first, second)
+			staged := first.share(decide.Share{Arbiter: second.space}, runs[0]).Staged
+			last := func() int { return len(second.share(decide.Share{Staged: staged}, runs[1]).Outcomes) }
+			want := 0
+			if isAffirmed {
+				want = last()
+				n.expect(want, 1)
+			}
+			go n.RunReleases(t.Context(), slog.New(slog.DiscardHandler))
+			n.expect([]any{n.head(first.space), last(), n.head(second.space)}, []any{uint64(want), want, uint64(want)})
+
+			// The leader's marks must not remember a create that has not taken effect.
+			bo := n.tablet("bo", first.space)
+			bo.OnlyNew = true
+			bo.device = first.node.tablet("bo", "empty:crew").device
+			n.expect(bo.push(bo.edit(create("0", ``))), []string{"ok", "id_taken"}[want])
+		})
+	}
+}
