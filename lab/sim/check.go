@@ -82,7 +82,7 @@ type read struct {
 	least uint64
 	// These are set instead, for a client with a query of its own.
 	query  []byte
-	answer func([]byte)
+	answer func([]byte, error)
 }
 
 // write proposes a group's next command at a node, if that leads. A command is repeated until it is acknowledged,
@@ -147,8 +147,8 @@ func (w *world) noteOutcome(p *process, k *worker, t replica.Task, outcome clust
 				return false
 			}
 			if r.answer != nil {
-				if answer, err := k.Query(outcome.Generation, r.query); err == nil && r.replica == t.Replica {
-					r.answer(answer)
+				if answer, err := k.Query(outcome.Generation, r.query); r.replica == t.Replica && (err == nil || isDelay(err)) {
+					r.answer(answer, err)
 				}
 			} else if count, err := p.machines.count(k.Applier, outcome.Generation, group); err == nil && r.replica == t.Replica {
 				w.must(count >= r.least, "%s read %d commands of group %d, after %d had been acknowledged", p.address, count, group, r.least)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -30,6 +31,8 @@ type client struct {
 	routing.Node // is nil: moves and edits need only the methods below
 
 	mover   *routing.Mover
+	leading *lead.Leader
+	known   placement.Ranges // the world's, as they were when it last paused
 	account *budget.Account
 	handler cluster.LeaderHandler
 	hosts   map[uint32]*process // for each shard, the process in which it is acting as the leader
@@ -47,13 +50,15 @@ type client struct {
 }
 
 func (w *world) spawn(story func(*client)) *client {
-	c := &client{world: w, account: budget.New(0).Open(""), hosts: map[uint32]*process{}}
+	c := &client{world: w, account: budget.New(0).Open(""), hosts: map[uint32]*process{}, known: w.ranges}
 	leader, catalog := lead.New(lead.Config{Cluster: c, Replicas: c, MayBatch: func() bool { return true }}), sure(routing.NewCatalog())
 	catalog.Offer(translator())
 	decider := decide.New(decide.Config{Leader: leader, Now: func() time.Time { return time.Unix(1, 0).Add(w.now) }})
 	c.mover = routing.NewMover(routing.New(c, catalog, leader), decider, 0)
+	c.leading, c.mover.ReleasesAtOnce = leader, 1
 	c.mover.Pause = func(context.Context, time.Duration) bool {
 		c.wait(c.between(0, 50*time.Millisecond))
+		c.known = w.ranges
 		return true
 	}
 	c.resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
@@ -111,6 +116,11 @@ func isWorthRepeating(err error) bool {
 	return errors.Is(err, cluster.ErrNotLeader) || errors.Is(err, cluster.ErrBusy)
 }
 
+// isDelay reports whether a read has met a space that is staged, or that a split has taken away.
+func isDelay(err error) bool {
+	return errors.Is(err, cluster.ErrBusy) || errors.Is(err, space.ErrMoved)
+}
+
 func groupOf(shard uint32) uint64 { return uint64(shard) + 1 }
 
 func (w *world) leader(group uint64) *node {
@@ -148,9 +158,10 @@ func (c *client) atLeader(shard uint32, try func(*process) ([]byte, error)) ([]b
 func (c *client) request(p *process, shard uint32, message []byte, isCommand bool) (answer []byte, err error) {
 	group, current := groupOf(shard), true
 	step := func() { c.died = c.died || current && isCommand && c.onStep != nil && c.onStep() }
-	take := func(given []byte) {
+	isAnswered := false
+	take := func(given []byte, failure error) {
 		if current {
-			answer, err = slices.Clone(given), nil
+			answer, err, isAnswered = slices.Clone(given), failure, true
 			c.after(0, step)
 		}
 	}
@@ -163,11 +174,11 @@ func (c *client) request(p *process, shard uint32, message []byte, isCommand boo
 				p.worker(group).reads = append(p.worker(group).reads, read{replica: r, ticket: ticket, query: message, answer: take})
 			}
 		} else if at, err := r.Propose(message); err == nil {
-			p.worker(group).proposals = append(p.worker(group).proposals, proposal{at: at, answer: take})
+			p.worker(group).proposals = append(p.worker(group).proposals, proposal{at: at, answer: func(result []byte) { take(result, nil) }})
 			c.after(c.between(0, 2*time.Millisecond), step)
 		}
 	})
-	for deadline := c.now + requestLimit; err != nil && !c.died && c.now < deadline; {
+	for deadline := c.now + requestLimit; !isAnswered && !c.died && c.now < deadline; {
 		c.wait(2 * time.Millisecond)
 	}
 	c.wait(0)
@@ -179,13 +190,13 @@ func (c *client) request(p *process, shard uint32, message []byte, isCommand boo
 
 // The rest implements [routing.Node], [lead.Cluster] and [lead.Replicas].
 
-func (*client) Identity() cluster.Identity {
-	return cluster.Identity{Epoch: epoch, Shards: movingShards, FirstShards: movingShards}
+func (c *client) Identity() cluster.Identity {
+	return cluster.Identity{Epoch: c.lineage[len(c.lineage)-1], Shards: c.Shards, FirstShards: c.Shards}
 }
 
-func (*client) Epochs() []uint64                               { return []uint64{epoch} }
+func (c *client) Epochs() []uint64                             { return c.lineage }
 func (*client) Overridden() bool                               { return false }
-func (c *client) Ranges() placement.Ranges                     { return c.maps[0].Ranges() } // a new shard is given no spaces
+func (c *client) Ranges() placement.Ranges                     { return c.known }
 func (c *client) HandleAtLeader(handler cluster.LeaderHandler) { c.handler = handler }
 
 func (c *client) Leads(shard uint32) bool {
@@ -198,9 +209,12 @@ func (c *client) Replica(shard uint32) *space.Replica {
 }
 
 func (c *client) CallLeader(ctx context.Context, shard uint32, request []byte) ([]byte, error) {
+	if bytes.Contains(request, []byte(`"IsAffirmed":true`)) {
+		c.affirmed++
+	}
 	return c.atLeader(shard, func(p *process) ([]byte, error) {
 		c.hosts[shard] = p
-		return c.handler(ctx, shard, request)
+		return c.handler(context.WithoutCancel(ctx), shard, request) // a deadline would be in real time
 	})
 }
 

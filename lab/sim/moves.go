@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -199,21 +200,31 @@ func (c *client) overwrite(j *job, at string) {
 	c.must(slices.Contains(conflicts, "ana to office"), "after the office's last edit, %s has the conflicts %v", at, conflicts)
 }
 
-// withTasks makes a cluster whose two shards know of tasks, and runs a story in it.
+// withTasks makes a cluster whose shards know of tasks, and runs a story in it.
 func withTasks(config Config, story func(*world)) (result Result) {
-	config.Real, config.Shards, config.Replicas = true, movingShards, 3
+	config.Real, config.Shards, config.Replicas = true, cmp.Or(config.Shards, movingShards), 3
 	w := newWorld(config)
+	w.ranges, w.lineage = w.maps[0].Ranges(), []uint64{epoch}
 	defer w.close()
 	result.Err = w.guard(func() {
 		w.load(200 * time.Millisecond)
 		w.recoverFully()
 		w.awaitClients(w.spawn(func(c *client) {
-			for shard := range uint32(movingShards) {
+			for shard := range uint32(config.Shards) {
 				for sure(routing.Ask(context.Background(), c.mover.Client, shard, readInstalled, struct{}{})).Opening < openingCommands {
 					c.wait(100 * time.Millisecond)
 				}
 			}
 		}))
+		story(w)
+	})
+	result.Counts, result.Digest, result.Simulated = w.Counts, w.digest.Sum64(), w.now
+	return result
+}
+
+// withMoves is withTasks for a story in which moves may be left unfinished.
+func withMoves(config Config, story func(*world)) Result {
+	return withTasks(config, func(w *world) {
 		over := false
 		sweeper := w.spawn(func(c *client) { // as each leader finishes the moves that nobody is carrying
 			for ; !over; c.wait(w.between(0, 100*time.Millisecond)) {
@@ -224,8 +235,6 @@ func withTasks(config Config, story func(*world)) (result Result) {
 		over = true
 		w.awaitClients(sweeper)
 	})
-	result.Counts, result.Digest, result.Simulated = w.Counts, w.digest.Sum64(), w.now
-	return result
 }
 
 func (w *world) awaitClients(clients ...*client) {
@@ -241,7 +250,7 @@ func (w *world) awaitClients(clients ...*client) {
 // the first, and late edits follow it after each move. Each time, it kills the leader of one of the shards at another
 // step, together with the node that was carrying the work. Its Faults are how many such deaths there were.
 func RunEveryStep(seed uint64, trace io.Writer) Result {
-	return withTasks(Config{Seed: seed, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20, Trace: trace}, func(w *world) {
+	return withMoves(Config{Seed: seed, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20, Trace: trace}, func(w *world) {
 		for fatal, reached := 0, true; reached; fatal++ {
 			for _, group := range []uint64{1, 2} {
 				reached = false
@@ -280,7 +289,7 @@ func RunMoves(seed uint64, trace io.Writer) Result {
 	dice := rand.New(rand.NewPCG(seed, 2))
 	config := Config{Seed: seed, Nodes: 3 + dice.IntN(3), DeadAfter: 3 * time.Second, KeepBytes: 1 << (12 + dice.IntN(6)), Trace: trace}
 	config.Founders = config.Nodes
-	return withTasks(config, func(w *world) {
+	return withMoves(config, func(w *world) {
 		jobs, places, over := make([]*job, 3), map[*job]string{}, false
 		w.awaitClients(w.spawn(func(c *client) {
 			for i := range jobs {

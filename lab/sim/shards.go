@@ -23,7 +23,7 @@ const (
 	// firstMigration is all the schema that the real shards have.
 	firstMigration = `{version: 1, steps: [{create: tasks, fields: {title: string, notes: string,
 		hours: {type: int, merge: sum}, visits: {type: int, merge: sum}, photos: {type: list, of: string}}}]}`
-	// epoch is the only one that they are ever in.
+	// epoch is the one that they begin in.
 	epoch = 1
 )
 
@@ -69,7 +69,7 @@ var readInstalled = query.Read[struct{}, installed]{Name: "installed", Only: fun
 	}}
 
 func openShards(w *world, disk vfs.FS) machines {
-	store, err := machine.Open(machine.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues, Uncontained: true,
+	store, err := machine.Open(machine.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues, Uncontained: true, StagePatience: -1,
 		Reads: append([]query.Runner{readInstalled, holdings}, routing.Reads...)})
 	w.check(err)
 	return shards{store, w}
@@ -81,11 +81,11 @@ func shardOf(group uint32) uint32 { return uint32(uint16(group - 1)) }
 func (s shards) Machine(group uint32) cluster.Machine { return s.Store.Machine(shardOf(group)) }
 func (s shards) Discard(group uint32) error           { return s.Store.Discard(shardOf(group)) }
 
-func (shards) command(_, number uint64) []byte {
-	switch number {
-	case 1:
+func (s shards) command(_, number uint64) []byte {
+	switch {
+	case number == 1, number > openingCommands && s.world.IsLoadEmpty:
 		return sure(command.CatalogEntry(translator().Catalog().Entries()[0]))
-	case 2:
+	case number == 2:
 		return (&command.Epochs{epoch}).Encode()
 	}
 	position := number - openingCommands
@@ -102,6 +102,9 @@ func (shards) command(_, number uint64) []byte {
 }
 
 func (s shards) count(a *cluster.Applier, generation, group uint64) (uint64, error) {
+	if numbered := s.world.histories[group].numbered; s.world.IsLoadEmpty {
+		return max(numbered, s.world.histories[group].visible), nil
+	}
 	answer, err := a.Query(generation, sure(readInstalled.Query(struct{}{})))
 	if err != nil {
 		return 0, err

@@ -10,7 +10,8 @@
 //
 // world.go has time and the network; node.go is one node and its disk; directory.go plans the map; check.go has the
 // clients and all that is checked; faults.go is a random run, and ordeals.go its longer faults; machines.go has the state machines, and
-// refusals.go the commands that they cannot apply; moves.go and client.go move records between real shards. The stories in
+// refusals.go the commands that they cannot apply; client.go runs the real code that carries edits, with which moves.go moves records
+// between real shards and spans.go sends pushes across them; operator.go splits and restores those. The stories in
 // testdata are written by hand, and run on the same world.
 package sim
 
@@ -23,6 +24,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
 )
 
@@ -43,6 +45,8 @@ type Config struct {
 	Zones bool
 	// Real makes each shard a real one, on a real store.
 	Real bool
+	// IsLoadEmpty has the load's commands change nothing in real shards, once those have their schema. A story may then replace all that they hold.
+	IsLoadEmpty bool
 	// Trace, if set, is told of everything that happens.
 	Trace io.Writer
 }
@@ -63,7 +67,12 @@ type world struct {
 	checker
 	queues  queues
 	poisons []*poison
-	handed  map[memberOf]appliedIn
+	// ranges and lineage are those by which clients of real shards go. A shard that the directory adds is given no spaces.
+	ranges  placement.Ranges
+	lineage []uint64
+	// affirmed counts the calls that have released parts of a span which has taken effect.
+	affirmed int
+	handed   map[memberOf]appliedIn
 	// leastTerm follows from the unsafe recoveries so far. Nodes learn of those before they hear anything else.
 	leastTerm uint64
 	// seeds are nodes that the operator has listed as seeds, beside the founders.

@@ -5,6 +5,8 @@ var (
 	// NoDeduplication decides a run again if it is its writer's latest.
 	NoDeduplication = InShard("decide/run.go", "\tw.known = rs.between(",
 		"\tif len(run.Drafts) == 0 && rs.next == run.Seq+uint64(run.Count()) {\n\t\t*rs = receipts{view: rs.view, row: rs.row, next: run.Seq}\n\t}\n\tw.known = rs.between(")
+	// StagedSpaceRead answers a read of a space whose part of a push has yet to be installed.
+	StagedSpaceRead = InShard("space/staged.go", "if concerns(name) &&", "if false && concerns(name) &&")
 	// NoFreeze applies edits to a record that is on its way out.
 	NoFreeze = InShard("decide/seats.go", "} else if s.Frozen != 0 {", "} else if false {")
 	// ChildrenLeftBehind moves a record alone.

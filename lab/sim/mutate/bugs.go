@@ -10,6 +10,7 @@ type bug struct {
 	changes []overlay.Change
 	real    bool // it needs real shards
 	moves   bool // and records that move between them
+	spans   bool // or pushes that go to and fro between them
 	// from is the first seed to try on a bug that few seeds catch. A change to the core's messages may call for a new one.
 	from uint64
 	// test names a test in package replica, for a bug that needs an order of messages which the simulator seldom comes to.
@@ -41,6 +42,15 @@ var bugs = []bug{
 		"\tk.found = found\n\treturn decide.Reply{}, nil", "\tk.found = found\n\treturn k.follow(ctx, search)")},
 	{name: "stay-not-checked", moves: true, changes: overlay.InShard("decide/seats.go", " || anchor.Stay != visit.Stay", "")},
 	{name: "old-parcel-accepted", moves: true, changes: overlay.InShard("move/move.go", "} else if parcel.Number < link.Reply.Number {", "} else if false {")},
+
+	// Each of these takes away one rule of a commit across shards.
+	{name: "staged-space-read", spans: true, changes: overlay.StagedSpaceRead},
+	{name: "staged-space-written", spans: true, changes: overlay.InShard("lead/stage.go", "if err != nil || !replica.IsStaged(id.name) {", "if true {")},
+	{name: "staged-space-forgotten", spans: true, changes: overlay.InShard("machine/facts.go", "m.replica.FindStaged(snapshot)", "")},
+	{name: "no-ruling-against", spans: true, changes: overlay.InShard("lead/stage.go", "rule(tx, q.Part, false)", "")},
+	{name: "earlier-ruling-counts", spans: true, changes: overlay.InShard("lead/stage.go", "revision >= p.Revision\n\t\ttakesEffect = isRuled && revision == p.Revision &&", "revision > 0\n\t\ttakesEffect = isRuled &&")},
+	{name: "ruling-not-asked-for", spans: true, changes: overlay.InShard("lead/stage.go", "if stage.Epoch == epoch {", "if false {")},
+	{name: "stopped-share-kept", spans: true, changes: overlay.InShard("decide/answer.go", "if planned.isWhole && p.reply.Stop != NotStopped {", "if false {")},
 
 	// Each of these takes away one rule of the fence, or one thing that its proof rests on.
 	{name: "no-floor", changes: in("replica/fence.go", "\t\tr.floor = floor\n\t\tr.admit()", "\t\tr.admit()")},

@@ -23,7 +23,7 @@ func main() {
 	var err error
 	for _, b := range bugs {
 		if flag.NArg() == 0 || slices.Contains(flag.Args(), b.name) {
-			err = errors.Join(err, b.hunt("-seed", fmt.Sprint(max(b.from, 1)), "-seeds", *seeds, "-parallel", *parallel, "-failures", "1", fmt.Sprint("-real=", b.real), fmt.Sprint("-moves=", b.moves)))
+			err = errors.Join(err, b.hunt("-seed", fmt.Sprint(max(b.from, 1)), "-seeds", *seeds, "-parallel", *parallel, "-failures", "1", fmt.Sprint("-real=", b.real), fmt.Sprint("-moves=", b.moves), fmt.Sprint("-spans=", b.spans)))
 		}
 	}
 	if err != nil {

@@ -21,6 +21,7 @@ func main() {
 	seeds := flag.Uint64("seeds", 1, "how many seeds to run")
 	real := flag.Bool("real", false, "use real shards, which is far slower")
 	moves := flag.Bool("moves", false, "move records between real shards")
+	spans := flag.Bool("spans", false, "send pushes that go to and fro between real shards")
 	steps := flag.Bool("steps", false, "move records, and kill a leader at each step in turn")
 	trace := flag.Bool("trace", false, "print all that happens, for one seed")
 	parallel := flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
@@ -44,6 +45,8 @@ func main() {
 	run := func(seed uint64, trace io.Writer) sim.Result { return sim.Run(seed, *real, trace) }
 	if *moves {
 		run = sim.RunMoves
+	} else if *spans {
+		run = sim.RunSpans
 	} else if *steps {
 		run = sim.RunEveryStep
 	}
