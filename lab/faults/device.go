@@ -160,7 +160,7 @@ func (d *device) carryOn(ctx context.Context, span time.Duration) error {
 // burst makes up to count edits, moving between spaces so that the queue crosses shards.
 func (d *device) burst(count int) error {
 	for space := pick(d.dice, d.spaces); count > 0 && d.flash.alive(); count-- {
-		if d.dice.oneIn(20) {
+		if d.dice.oneIn(20) || d.config.Spans {
 			space = pick(d.dice, d.spaces)
 		}
 		isHere := func(id string) bool { doc, _ := d.client.Space(space).Get("jobs", id); return doc != nil }

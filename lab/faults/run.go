@@ -93,6 +93,8 @@ type Config struct {
 	Moves bool
 	// Reverts has bad scripts undone throughout, by runs that are interrupted and repeated.
 	Reverts bool
+	// Spans has each device change space at about every other edit, among three shards, and has the logs read far more often.
+	Spans bool
 }
 
 // A Result is how one run went.
@@ -223,6 +225,9 @@ func (r *run) start(ctx context.Context) (n *nemesis, err error) {
 		return nil, err
 	}
 	target := history.Target{URLs: r.cluster.URLs(), Token: r.adminToken, Interval: 200 * time.Millisecond}
+	if r.config.Spans { // a space is staged for only a few commits
+		target.Interval = 10 * time.Millisecond
+	}
 	r.witness = history.NewWitness(r.recorder, target, append(slices.Clone(r.spaces), lockedSpace))
 	if err = r.addClients(); err == nil && r.config.Moves {
 		err = r.seedRecords(ctx)
@@ -256,6 +261,9 @@ func (r *run) addClients() error {
 		var spaces []string
 		for j := range spacesPerDevice {
 			spaces = append(spaces, r.spaces[(i+j)%shardCount])
+		}
+		if r.config.Spans {
+			spaces = append(spaces, r.spaces[(i+spacesPerDevice)%shardCount])
 		}
 		d, err := r.newDevice(i, spaces, uint32(1+i%openingReleases))
 		if err != nil {

@@ -34,3 +34,11 @@ func TestRevertsUnderFaults(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestPushesAcrossShardsUnderFaults(t *testing.T) {
+	kinds := []string{"kill-leader", "pause-leader", "power-loss-all"}
+	result := Run(t.Context(), Config{Node: buildNode(t), Dir: t.TempDir(), Seed: 1, Nodes: 3, Faults: len(kinds), Kinds: kinds, Rate: 1000, Spans: true, Splits: true})
+	if t.Log(result); !result.OK() || result.Report.Edits == 0 {
+		t.Fail()
+	}
+}

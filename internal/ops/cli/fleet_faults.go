@@ -53,6 +53,7 @@ func newFleetFaultsCommand() *cobra.Command {
 	flags.StringSliceVar(&suite.Kinds, "kinds", nil, "the kinds of fault (default: all that need not be named)")
 	flags.BoolVar(&suite.Moves, "moves", false, "also move records between spaces, and kill leaders at each step of that")
 	flags.BoolVar(&suite.Splits, "splits", false, "also split shards throughout")
+	flags.BoolVar(&suite.Spans, "spans", false, "have devices change shard at about every other edit")
 	flags.BoolVar(&suite.Reverts, "reverts", false, "also revert bad scripts throughout, with interruptions and repeats")
 	flags.IntVar(&suite.Rate, "rate", 6000, "edits a second that each run's devices try to make")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")

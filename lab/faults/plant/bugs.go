@@ -12,6 +12,7 @@ type bug struct {
 	faults  []string        // the kinds of fault that bring it out
 	breaks  history.Promise // what the checker must report, among whatever else
 	moves   bool            // it needs records that move
+	spans   bool            // it needs pushes that go to and fro between shards
 	count   int             // how many faults its run has, if it needs a longer one than most
 }
 
@@ -70,15 +71,16 @@ var bugs = []bug{
 		name: "reordered-shards", faults: []string{"slow-links"}, breaks: history.Ordered,
 		changes: []overlay.Change{{
 			File: "internal/shard/routing/submit.go",
-			Old:  "reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)",
-			New: `if later := *k.Submission; len(k.rest) > n {
+			Old:  "reply, err := k.sendFront(ctx, k.rest)",
+			New: `if later, n := *k.Submission, len(k.stretchOf(k.rest)); len(k.rest) > n {
 					later.Runs = k.rest[n : n+1]
 					_, _ = k.Submit(ctx, later)
 					k.Pause(ctx, 30*movePoll)
 				}
-				reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)`,
+				reply, err := k.sendFront(ctx, k.rest)`,
 		}},
 	},
+	{name: "staged-space-read", faults: killLeader, breaks: history.Ordered, spans: true, changes: overlay.StagedSpaceRead},
 	{
 		name: "quiet-overwrite", faults: killLeader, breaks: history.NoQuietOverwrite,
 		changes: in("model/resolve/step.go", "range result.Losses {", "range result.Losses[:min(len(result.Losses), int(s.by.Position%50))] {"),

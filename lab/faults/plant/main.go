@@ -71,7 +71,7 @@ func (b bug) plant(ctx context.Context) error {
 	if err := overlay.Build(ctx, node, b.changes); err != nil {
 		return fmt.Errorf("%s: %w", b.name, err)
 	}
-	config := faults.Config{Node: node, Dir: dir, Seed: seed, Nodes: nodes, Faults: cmp.Or(b.count, faultCount), Kinds: b.faults, Rate: rate}
+	config := faults.Config{Node: node, Dir: dir, Seed: seed, Nodes: nodes, Faults: cmp.Or(b.count, faultCount), Kinds: b.faults, Rate: rate, Spans: b.spans}
 	if b.moves {
 		config.Moves, config.Rate = true, movingRate
 	}
