@@ -55,7 +55,7 @@ func (w *world) spawn(story func(*client)) *client {
 	catalog.Offer(translator())
 	decider := decide.New(decide.Config{Leader: leader, Now: func() time.Time { return time.Unix(1, 0).Add(w.now) }})
 	c.mover = routing.NewMover(routing.New(c, catalog, leader), decider, 0)
-	c.leading, c.mover.ReleasesAtOnce = leader, 1
+	c.leading, c.mover.CallsAtOnce = leader, 1
 	c.mover.Pause = func(context.Context, time.Duration) bool {
 		c.wait(c.between(0, 50*time.Millisecond))
 		c.known = w.ranges
@@ -209,7 +209,7 @@ func (c *client) Replica(shard uint32) *space.Replica {
 }
 
 func (c *client) CallLeader(ctx context.Context, shard uint32, request []byte) ([]byte, error) {
-	if bytes.Contains(request, []byte(`"IsAffirmed":true`)) {
+	if bytes.Contains(request, []byte(`"Fate":"affirmed"`)) {
 		c.affirmed++
 	}
 	return c.atLeader(shard, func(p *process) ([]byte, error) {

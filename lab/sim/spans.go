@@ -96,10 +96,10 @@ func (c *client) submit(author string, runs []routing.Run) error {
 	return err
 }
 
-// roam has a tablet make some edits, most of them to a few of its spaces.
+// roam has a tablet make some edits, most of them to some of its spaces.
 func (c *client) roam(r *roamer) {
-	usual := c.random.Perm(len(spanNames))[:2+c.random.IntN(3)]
-	for range 8 + c.random.IntN(24) {
+	usual := c.random.Perm(len(spanNames))[:2+c.random.IntN(len(spanNames)-1)]
+	for range 8 + c.random.IntN(32) {
 		t := r.tallies[usual[c.random.IntN(len(usual))]]
 		if c.oneIn(60) {
 			t = r.tallies[len(spanNames)]

@@ -15,20 +15,20 @@ const ShareMethod = "share of edits"
 // all, since the other shards' runs lie between its own.
 type Share struct {
 	Request
-	// Arbiter is the space of the last share's first run, for a share that is to be staged. It is empty for the last share.
-	Arbiter string
+	// Staging is empty for the last share. The arbiter of the others is the space of its first run.
+	lead.Staging
 	// Staged are the parts of the earlier shares, which take effect with the last.
 	Staged []lead.Part
 }
 
 // Encode returns the request for [ShareMethod].
 func (s *Share) Encode() []byte {
-	return append(wire.AppendList(wire.AppendString(nil, s.Arbiter), s.Staged, (*lead.Part).Append), s.Request.Encode()...)
+	return append(wire.AppendList(wire.AppendBool(wire.AppendString(nil, s.Arbiter), s.IsOutOfOrder), s.Staged, (*lead.Part).Append), s.Request.Encode()...)
 }
 
 func (s *Share) decode(encoded []byte) error {
 	r := wire.NewReader(wire.Freeze(encoded))
-	if s.Arbiter, s.Staged = r.Text(), wire.ReadList(&r, (*lead.Part).Read); r.Err() != nil {
+	if s.Arbiter, s.IsOutOfOrder, s.Staged = r.Text(), r.Bool(), wire.ReadList(&r, (*lead.Part).Read); r.Err() != nil {
 		return r.Err()
 	} else if err := s.Request.decode(encoded[len(encoded)-len(r.Rest()):]); err != nil || len(s.Runs) > 0 {
 		return err
@@ -89,7 +89,7 @@ func (d *Decider) decideShare(ctx context.Context, shard uint32, s *Share) (repl
 	p.isWhole = true
 	reply.Reply, err = d.carryOut(ctx, shard, &s.Request, p, func(work func([]*lead.Tx) error) (err error) {
 		if s.Arbiter != "" {
-			reply.Staged, err = d.config.Leader.Stage(ctx, shard, p.spaces, s.Arbiter, work)
+			reply.Staged, err = d.config.Leader.Stage(ctx, shard, p.spaces, s.Staging, work)
 			return err
 		}
 		return d.config.Leader.DoAcross(ctx, shard, p.spaces, work)

@@ -10,12 +10,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const depot = "north:depot"
@@ -206,5 +209,51 @@ func TestSmallTransactionsShareAnEntryOnceEveryNodeCanInstallThat(t *testing.T) 
 		if isGateShut && batches.Load() > 0 || !isGateShut && proposals.Load() > spaces/2 {
 			t.Errorf("with the gate shut %t, it took %d proposals, and %d were batches", isGateShut, proposals.Load(), batches.Load())
 		}
+	}
+}
+
+func TestWorkThatIsOutOfOrderWaitsForNoRelease(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{Store: machine.Config{StagePatience: time.Hour}})
+	stage := func(isOutOfOrder bool, names ...string) ([]lead.Part, error) {
+		return s.Leader.Stage(t.Context(), shardtest.ID, names, lead.Staging{Arbiter: "south:crew", IsOutOfOrder: isOutOfOrder}, addToAll)
+	}
+	parts := must.Get(stage(true, crew))
+	_, onTheSpace := stage(true, crew)
+	var all sync.WaitGroup
+	queue(t, &all, s, addToAll, depot, crew)
+	_, behindAnother := stage(true, depot)
+	if onTheSpace != space.ErrStaged || behindAnother != space.ErrStaged {
+		t.Errorf("it ends with %v, and with %v behind other work", onTheSpace, behindAnother)
+	}
+	must.Get(lead.ReleaseMethod.Call(t.Context(), s.Leader, shardtest.ID, lead.Release{Parts: parts, Fate: lead.Affirmed}))
+	all.Wait()
+	if got := counts(s, crew, depot); !slices.Equal(got, []int{2, 1}) {
+		t.Errorf("the counts are %v", got)
+	}
+}
+
+func TestAMemoOutlastsAStageOnlyIfThatTakesEffect(t *testing.T) {
+	for fate, want := range map[lead.Fate]counter{lead.Affirmed: {2, 2}, lead.Withdrawn: {1, 1}} {
+		s := shardtest.New(t, nil, shardtest.Config{})
+		parts := must.Get(s.Leader.Stage(t.Context(), shardtest.ID, []string{crew}, lead.Staging{Arbiter: "south:crew"}, func(txs []*lead.Tx) error {
+			txs[0].Append(new(wire.OwnChange()))
+			return addToAll(txs)
+		}))
+		must.Get(lead.ReleaseMethod.Call(t.Context(), s.Leader, shardtest.ID, lead.Release{Parts: parts, Fate: fate}))
+		var got counter
+		if s.Do(crew, func(tx *lead.Tx) { got = *increment(tx) }); got != want {
+			t.Errorf("once it is %s the memo is %+v, want %+v", fate, got, want)
+		}
+	}
+}
+
+func TestAStageOfAnEarlierEpochIsDroppedAndNotAnswered(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{Store: machine.Config{StagePatience: -1}})
+	parts := must.Get(s.Leader.Stage(t.Context(), shardtest.ID, []string{crew}, lead.Staging{Arbiter: "south:crew"}, addToAll))
+	s.NewEpoch()
+	s.Do(crew, func(*lead.Tx) {})
+	_, err := lead.ReleaseMethod.Call(t.Context(), s.Leader, shardtest.ID, lead.Release{Parts: parts, Fate: lead.Affirmed})
+	if got := counts(s, crew)[0]; err == nil || got != 0 {
+		t.Errorf("the count is %d, and the release ends with %v", got, err)
 	}
 }

@@ -41,6 +41,8 @@ type round struct {
 	ran, refused []*job
 	// isSpoiled says that the transactions hold work which is not to be committed.
 	isSpoiled bool
+	// isAwaiting says that it waits for the release of a staged space. It is guarded by Leader.mu.
+	isAwaiting bool
 }
 
 // start begins a round with a job that may join one. The caller holds l.mu.
@@ -150,8 +152,7 @@ func (l *Leader) admit(r *round, j *job) ([]*Tx, error) {
 	txs, gate := make([]*Tx, len(j.queues)), l.gate.Load()
 	for i, q := range j.queues {
 		if q.tx == nil {
-			if err := l.begin(r.replica, q); err != nil {
-				q.memos = memos{}
+			if err := l.begin(r, j, q); err != nil {
 				return nil, err
 			}
 		}
@@ -180,10 +181,13 @@ func (j *job) run(replica *space.Replica, txs []*Tx) (ran bool, err error) {
 }
 
 // begin begins a queue's transaction, and drops its memos unless they are right for that.
-func (l *Leader) begin(replica *space.Replica, q *queue) error {
+func (l *Leader) begin(r *round, j *job, q *queue) error {
 	rank := pause.Arrival()
-	begun, err := l.beginReleased(replica, q.spaceID)
+	begun, err := l.beginReleased(r, j, q.spaceID)
 	if err != nil {
+		if !errors.Is(err, space.ErrStaged) {
+			q.memos = memos{} // the space may have gone for good
+		}
 		return err
 	}
 	if time.Duration(pause.Arrival()-rank) > time.Millisecond { // it has waited for the store, and hundreds may have been let go together
@@ -233,7 +237,7 @@ func (r *round) finish() (all []*command.Transaction, err error) {
 		if !t.IsEmpty() {
 			q.memos.basis.Revision++
 		}
-		if !t.IsEmpty() && r.first.arbiter != "" {
+		if !t.IsEmpty() && r.first.stages() {
 			t = r.first.stage(q, t)
 		}
 		all = append(all, t)

@@ -1,9 +1,11 @@
 package lead
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -24,8 +26,8 @@ import (
 // makes one against the stage, which step 2 then finds and fails on. So every stage has one ruling, and all those of one sender are alike.
 //
 // A stage is known by its space's revision, which only rises. So an arbiter keeps just its latest ruling on each space, and needs no
-// clock: a ruling on a later stage shows that the earlier one has been released. Shards are staged in order of their hashes, which no split
-// changes, so no two senders wait for each other. Stages and rulings are rows, so splits and backups take them along.
+// clock: a ruling on a later stage shows that the earlier one has been released. A sender waits for a staged space only if all that it has staged
+// has lower hashes, an order which no split changes. So no two senders wait for each other. Stages and rulings are rows, so splits and backups take them along.
 //
 // A stage of an earlier epoch is dropped, since its arbiter may have lost the ruling. Nobody has been told of its results.
 
@@ -49,15 +51,25 @@ func (p *Part) Append(b []byte) []byte {
 // Read reads what Append wrote.
 func (p *Part) Read(r *wire.Reader) { *p = Part{r.Text(), r.Uint(), r.Uint()} }
 
+// Staging says how some transactions are to be staged.
+type Staging struct {
+	// Arbiter is a space whose hash is above every hash of their shard.
+	Arbiter string
+	// IsOutOfOrder says that their sender may have staged a higher shard. They then fail with [space.ErrStaged] rather than wait for a release.
+	IsOutOfOrder bool
+}
+
 // Stage is [Leader.DoAcross], but it only stages the transactions, and returns the parts that those which change anything have become.
-// The arbiter's hash must be above every hash of this shard. The work's results hold only if [Affirm] has taken the parts.
-func (l *Leader) Stage(ctx context.Context, shard uint32, names []string, arbiter string, work func([]*Tx) error) ([]Part, error) {
-	j := &job{work: work, arbiter: arbiter, endsRound: true}
+// The work's results hold only if [Affirm] takes the parts.
+func (l *Leader) Stage(ctx context.Context, shard uint32, names []string, how Staging, work func([]*Tx) error) ([]Part, error) {
+	j := &job{work: work, staging: how, endsRound: true}
 	if err := l.do(ctx, shard, names, j); err != nil {
 		return nil, err
 	}
 	return j.parts, nil
 }
+
+func (j *job) stages() bool { return j.staging.Arbiter != "" }
 
 // stage returns what stands for a transaction of a job that is to be staged. The queue's memos are then those of the state that its
 // release would leave.
@@ -67,7 +79,7 @@ func (j *job) stage(q *queue, t *command.Transaction) *command.Transaction {
 	}
 	q.stagedHead = q.tx.Head()
 	j.parts = append(j.parts, Part{t.Space, q.tx.Epoch(), t.Revision})
-	return (&space.Stage{Arbiter: j.arbiter, Epoch: q.tx.Epoch(), Transaction: t}).Enter()
+	return (&space.Stage{Arbiter: j.staging.Arbiter, Epoch: q.tx.Epoch(), Transaction: t}).Enter()
 }
 
 // Affirm rules, in a transaction on their arbiter, that some parts take effect. It writes nothing, and reports false, if one of them
@@ -154,9 +166,18 @@ func (l *Leader) ask(ctx context.Context, arbiter string, p Part) (takesEffect b
 // A Release names some parts on one shard.
 type Release struct {
 	Parts []Part
-	// IsAffirmed says that their arbiter is known to have affirmed them. Otherwise it is asked.
-	IsAffirmed bool
+	Fate  Fate
 }
+
+// A Fate is what the sender of some parts knows of them.
+type Fate string
+
+// The fates.
+const (
+	Unknown   Fate = "unknown"   // their arbiter must be asked
+	Affirmed  Fate = "affirmed"  // it has ruled for them
+	Withdrawn Fate = "withdrawn" // it has never been told of them, and never will be
+)
 
 // ReleaseMethod returns once none of some parts is staged any longer. It fails if their epoch has ended.
 var ReleaseMethod = Method[Release, struct{}]{Name: "release"}
@@ -177,8 +198,8 @@ func (l *Leader) answerRelease(ctx context.Context, shard uint32, q Release) (st
 		case stage == nil || stage.Revision != p.Revision:
 			continue
 		}
-		takesEffect := q.IsAffirmed
-		if !takesEffect {
+		takesEffect := q.Fate == Affirmed
+		if q.Fate == Unknown {
 			if takesEffect, err = l.ask(ctx, stage.Arbiter, p); err != nil {
 				return struct{}{}, err
 			}
@@ -231,19 +252,47 @@ func busyIfStale(err error) error {
 	return err
 }
 
-// beginReleased begins a transaction on a space that is not staged. It waits for the release of one that is, or sees to that.
-func (l *Leader) beginReleased(replica *space.Replica, id spaceID) (*space.Tx, error) {
+// beginReleased begins a transaction for a job on a space that is not staged. It waits for the release of one that is, or sees to that.
+func (l *Leader) beginReleased(r *round, j *job, id spaceID) (*space.Tx, error) {
 	for range maxStale {
-		tx, err := l.beginInEpoch(replica, id)
-		if err != nil || !replica.IsStaged(id.name) {
+		tx, err := l.beginInEpoch(r.replica, id)
+		if err != nil || !r.replica.IsStaged(id.name) {
 			return tx, err
-		}
-		if err = tx.Close(); err == nil && !replica.AwaitRelease(id.name) {
-			err = l.ReleaseOverdue(l.ctx, id.shard, id.name)
-		}
-		if err != nil {
+		} else if err := tx.Close(); err != nil || j.staging.IsOutOfOrder {
+			return nil, cmp.Or(err, space.ErrStaged)
+		} else if err := l.awaitRelease(r, id); err != nil {
 			return nil, err
 		}
 	}
 	return nil, cluster.ErrBusy
+}
+
+func (l *Leader) awaitRelease(r *round, id spaceID) error {
+	l.setAwaiting(r, true)
+	defer l.setAwaiting(r, false)
+	if r.replica.AwaitRelease(id.name) {
+		return nil
+	}
+	return l.ReleaseOverdue(l.ctx, id.shard, id.name)
+}
+
+// setAwaiting notes whether a round waits for a release. The jobs that may not do so may not wait behind it either.
+func (l *Leader) setAwaiting(r *round, isAwaiting bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.isAwaiting = isAwaiting
+	for _, q := range r.held {
+		for _, j := range q.waiting {
+			j.turnAwayIfStuck()
+		}
+	}
+}
+
+// turnAwayIfStuck ends a job that waits, if it is out of order and is behind a release. The caller holds l.mu.
+func (j *job) turnAwayIfStuck() {
+	isStuck := func(q *queue) bool { return q.holder != nil && q.holder.isAwaiting }
+	if j.staging.IsOutOfOrder && slices.ContainsFunc(j.queues, isStuck) && !j.isAbandoned() {
+		j.abandon()
+		j.done <- space.ErrStaged
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -44,10 +45,13 @@ type node struct {
 	isGateShut bool
 }
 
-func startNode(t *testing.T) *node {
+func startNode(t *testing.T) *node { return startPatientNode(t, 0) }
+
+// startPatientNode starts a node whose staged spaces wait so long for their senders.
+func startPatientNode(t *testing.T, patience time.Duration) *node {
 	t.Parallel()
 	dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-	store := must.Get(machine.Open(machine.Config{Dir: filepath.Join(dir, "state"), Reads: routing.Reads, Logger: logger, CacheBytes: 8 << 20, Uncontained: true}))
+	store := must.Get(machine.Open(machine.Config{Dir: filepath.Join(dir, "state"), Reads: routing.Reads, Logger: logger, CacheBytes: 8 << 20, Uncontained: true, StagePatience: patience}))
 	n := &node{T: t, member: must.Get(cluster.Start(cluster.Config{Dir: dir, Format: cluster.DatedFormat, Shards: 4, Logger: logger}, store))}
 	n.leader = lead.New(lead.Config{Cluster: n.member, Replicas: store, MayBatch: func() bool { return !n.isGateShut }})
 	t.Cleanup(func() {

@@ -26,6 +26,8 @@ import (
 const (
 	// maxFailedSpans is how many spans of one submission may fail. Each failure costs its spaces their memos.
 	maxFailedSpans = 3
+	// minSharesAtOnce is the fewest shares that are staged at once. That saves little with fewer, and a rival then costs as a failure does.
+	minSharesAtOnce = 3
 	// overduePoll is how often a node looks for staged spaces that their senders have left.
 	overduePoll = 250 * time.Millisecond
 )
@@ -41,6 +43,9 @@ type share struct {
 	runs []Run
 	// places are those of the runs in the span.
 	places []int
+	// These are empty until it has been sent.
+	reply decide.ShareReply
+	err   error
 }
 
 // spans is what a carrier has learnt from those of its spans that have failed.
@@ -48,6 +53,8 @@ type spans struct {
 	failed int
 	// obstacle is the run that stopped the last. It must go in a stretch.
 	obstacle numbers
+	// hasMetRival says that another sender had staged one of its spaces.
+	hasMetRival bool
 }
 
 // sendFront has the first few of some runs decided, as a span if that pays and takes effect, and otherwise as a stretch.
@@ -102,44 +109,93 @@ var isServing = query.Read[struct{}, struct{}]{
 
 // sendSpan returns the outcomes of all of a span's runs, or of none.
 func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error) {
-	last := &s.shares[len(s.shares)-1]
-	// Only the arbiter can free a staged space, so none is staged for one that is known to be down.
+	earlier, last := s.shares[:len(s.shares)-1], &s.shares[len(s.shares)-1]
+	// Only the arbiter can free a staged space whose sender has gone, so none is staged for one that is known to be down.
 	if _, err := Ask(ctx, k.Client, last.home.Shard, isServing, struct{}{}); err != nil {
 		return nil, err
 	}
-	outcomes := make([]wire.Outcome, s.count)
-	var staged []lead.Part
-	for i := range s.shares {
-		next := &s.shares[i]
-		q := decide.Share{Request: k.request(next.runs, nil), Arbiter: last.runs[0].Space}
-		if next == last {
-			q.Arbiter, q.Staged = "", staged
+	fate, err := lead.Withdrawn, k.stage(ctx, earlier, last.runs[0].Space)
+	if err == nil && !slices.ContainsFunc(earlier, share.isUndecided) {
+		fate = lead.Unknown // even if this call says no, an earlier try of it may yet arrive
+		if k.sendShare(ctx, last, decide.Share{Staged: partsOf(earlier)}); !last.isUndecided() {
+			fate = lead.Affirmed
 		}
-		reply, err := k.sendShare(ctx, next.home.Shard, &q)
-		if err != nil || len(reply.Outcomes) != len(next.runs) {
-			k.spans = spans{k.spans.failed + 1, numbersOf(&next.runs[min(reply.Clear, len(next.runs)-1)])}
-			return nil, cmp.Or(err, k.release(ctx, staged, false))
-		}
-		for j, place := range next.places {
-			outcomes[place] = reply.Outcomes[j]
-		}
-		staged = append(staged, reply.Staged...)
 	}
 	// A backup or a new epoch keeps only what has been released, so nobody is told before that.
-	return outcomes, k.release(ctx, staged, true)
+	err = cmp.Or(err, k.release(ctx, partsOf(earlier), fate))
+	if i := slices.IndexFunc(s.shares, share.isUndecided); i >= 0 {
+		failed := &s.shares[i]
+		k.spans.failed, k.spans.obstacle = k.spans.failed+1, numbersOf(&failed.runs[min(failed.reply.Clear, len(failed.runs)-1)])
+		return nil, cmp.Or(failed.err, err)
+	}
+	outcomes := make([]wire.Outcome, s.count)
+	for _, share := range s.shares {
+		for i, place := range share.places {
+			outcomes[place] = share.reply.Outcomes[i]
+		}
+	}
+	return outcomes, err
 }
 
-func (k *carrier) sendShare(ctx context.Context, shard uint32, q *decide.Share) (reply decide.ShareReply, err error) {
-	encoded, err := k.leader.Call(ctx, shard, decide.ShareMethod, q.Encode())
-	if err == nil {
-		reply, err = decide.DecodeShareReply(encoded)
-		k.Account.Spend(reply.Work)
+// stage has some shares staged, in effect one after another until one is left undecided. If they are many it tries them all at once, and
+// goes on in order from the first that would have had to wait for another sender.
+func (k *carrier) stage(ctx context.Context, shares []share, arbiter string) error {
+	if len(shares) >= minSharesAtOnce && !k.spans.hasMetRival {
+		k.eachAtOnce(len(shares), func(i int) {
+			k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter, IsOutOfOrder: true}})
+		})
+		first := slices.IndexFunc(shares, share.isUndecided)
+		if first < 0 || !space.Is(shares[first].err, space.ErrStaged) {
+			return nil
+		}
+		shares, k.spans.hasMetRival = shares[first:], true
+		if err := k.release(ctx, partsOf(shares), lead.Withdrawn); err != nil {
+			shares[0].err = err
+			return err
+		}
+		for i := range shares {
+			shares[i].reply, shares[i].err = decide.ShareReply{}, nil
+		}
 	}
-	return reply, err
+	for i := range shares {
+		if k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter}}); shares[i].isUndecided() {
+			break
+		}
+	}
+	return nil
+}
+
+// sendShare gives a share its reply, or its error.
+func (k *carrier) sendShare(ctx context.Context, s *share, q decide.Share) {
+	q.Request = k.request(s.runs, nil)
+	var encoded []byte
+	if encoded, s.err = k.leader.Call(ctx, s.home.Shard, decide.ShareMethod, q.Encode()); s.err == nil {
+		s.reply, s.err = decide.DecodeShareReply(encoded)
+		k.Account.Spend(s.reply.Work)
+	}
+}
+
+func (s share) isUndecided() bool { return s.err != nil || len(s.reply.Outcomes) != len(s.runs) }
+
+func partsOf(shares []share) (parts []lead.Part) {
+	for i := range shares {
+		parts = append(parts, shares[i].reply.Staged...)
+	}
+	return parts
+}
+
+// eachAtOnce calls f with each number below a count, for several at a time.
+func (c *Client) eachAtOnce(count int, f func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(c.CallsAtOnce)
+	for i := range count {
+		group.Go(func() error { f(i); return nil })
+	}
+	_ = group.Wait() // none fails
 }
 
 // release has some parts released, on all their shards at once, and follows their spaces through splits.
-func (c *Client) release(ctx context.Context, parts []lead.Part, isAffirmed bool) error {
+func (c *Client) release(ctx context.Context, parts []lead.Part, fate lead.Fate) error {
 	var homes []placement.Range
 	byHome := map[placement.Range][]lead.Part{}
 	for _, p := range parts {
@@ -149,20 +205,16 @@ func (c *Client) release(ctx context.Context, parts []lead.Part, isAffirmed bool
 		}
 		byHome[home] = append(byHome[home], p)
 	}
-	var group errgroup.Group
-	group.SetLimit(c.ReleasesAtOnce)
-	for _, home := range homes {
-		group.Go(func() error {
-			_, err := lead.ReleaseMethod.Call(ctx, c.leader, home.Shard, lead.Release{Parts: byHome[home], IsAffirmed: isAffirmed})
-			if !space.Is(err, space.ErrMoved) {
-				return err
-			} else if err := c.AwaitMove(ctx, home); err != nil {
-				return err
-			}
-			return c.release(ctx, byHome[home], isAffirmed)
-		})
-	}
-	return group.Wait()
+	errs := make([]error, len(homes))
+	c.eachAtOnce(len(homes), func(i int) {
+		own := byHome[homes[i]]
+		if _, errs[i] = lead.ReleaseMethod.Call(ctx, c.leader, homes[i].Shard, lead.Release{Parts: own, Fate: fate}); !space.Is(errs[i], space.ErrMoved) {
+			return
+		} else if errs[i] = c.AwaitMove(ctx, homes[i]); errs[i] == nil {
+			errs[i] = c.release(ctx, own, fate)
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // RunReleases releases the staged spaces whose senders have gone, on the shards that this node leads, until ctx ends. The next

@@ -3,8 +3,11 @@ package routing_test
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -85,7 +88,7 @@ func TestAReadWaitsForAStagedSpaceWhoseSenderHasGone(t *testing.T) {
 			n := startNode(t)
 			first, second := n.inHashOrder()
 			runs := inTurn(1, first, second)
-			staged := first.share(decide.Share{Arbiter: second.space}, runs[0]).Staged
+			staged := first.share(decide.Share{Staging: lead.Staging{Arbiter: second.space}}, runs[0]).Staged
 			last := func() int { return len(second.share(decide.Share{Staged: staged}, runs[1]).Outcomes) }
 			want := 0
 			if isAffirmed {
@@ -101,5 +104,32 @@ func TestAReadWaitsForAStagedSpaceWhoseSenderHasGone(t *testing.T) {
 			bo.device = first.node.tablet("bo", "empty:crew").device
 			n.expect(bo.push(bo.edit(create("0", ``))), []string{"ok", "id_taken"}[want])
 		})
+	}
+}
+
+// The senders stage the same spaces at once, among plain edits to those. If two waited for each other, nothing here would end that.
+func TestRivalSpansOnManyShardsAllTakeEffect(t *testing.T) {
+	const senders, pushes, turns = 6, 5, 4
+	n := startPatientNode(t, time.Hour)
+	names := make([]string, n.Count())
+	for i := 0; slices.Contains(names, ""); i++ {
+		names[n.Of(fmt.Sprint(i, ":crew"))] = fmt.Sprint(i, ":crew")
+	}
+	var all sync.WaitGroup
+	for sender := range senders {
+		var tablets []*tablet
+		for _, name := range names {
+			tablets = append(tablets, n.tablet(fmt.Sprint("user ", sender), name))
+		}
+		all.Go(func() {
+			for range pushes {
+				tablets[0].submit(inTurn(turns, tablets...)...)
+				tablets[0].submit(inTurn(1, tablets...)...)
+			}
+		})
+	}
+	all.Wait()
+	for _, name := range names {
+		n.expect(n.head(name), uint64(senders*pushes*(turns+1)))
 	}
 }
