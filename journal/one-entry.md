@@ -71,12 +71,12 @@ These are three nodes of one core, with 6,000 devices, 6 shards and 2,700 edits 
 | Rounds on goroutines that are kept, an entry for each edit | 2,700 | 106 | 115 | 481 | 17.7 ms |
 | **And shared entries** | 991 | 65 | 118 | 450 | 18.7 ms |
 | And the gateway starts its pushes together, every 10 ms | 907 | 74 | 114 | 457 | 28.2 ms |
-| Only the first and the last of those three | 2,697 | 108 | 111 | 495 | 28.2 ms |
+| That timer, with an entry for each edit | 2,697 | 108 | 111 | 495 | 28.2 ms |
 
 An entry gathers only while two others of its shard are in flight, and for at most 10 ms. So a quiet shard waits for nothing.
 
 **A wrong guess.** The profile of these stages is flat, and mostly cache misses. We expected that deciding 10 ms of edits back to back would find the code warm, and halve it. It gained nothing that we could measure,
-and made every ack 10 ms later. At this density a tick has about nine edits, each in another space, and it is their data that is cold. The trial was a timer of 20 lines in the gateway, and was not kept.
+and made every ack 10 ms later. At this density a tick has about nine edits, each in another space, and it is their data that is cold. The trial is the commit "Try starting a node's pushes together, every 10 ms".
 
 We left each push its timer and its own verdict frame. The timer was below 2 µs in every profile.
 

@@ -35,8 +35,8 @@ type Read[Q, A any] struct {
 	AtLeader bool
 	// Only, if set, names the one space whose keys Run looks at. Such a read costs a busy shard less.
 	Only func(Q) string
-	// AtOnce says that a read of the whole shard does not wait for its staged spaces. It is for those that a release may wait for.
-	AtOnce bool
+	// Concerns, if set, reports whether a space matters to a read of the whole shard. The read waits only for such spaces, if they are staged.
+	Concerns func(q Q, space string) bool
 }
 
 // PaidFor, embedded in a question, names the subject whose budget is charged on the node where the read runs.
@@ -92,9 +92,11 @@ func (read Read[Q, A]) run(s *Server, replica *space.Replica, encoded string) ([
 	if paid, ok := any(question).(interface{ payer() string }); ok {
 		payer = paid.payer()
 	}
-	scope := scope{isAtOnce: read.AtOnce}
+	var scope scope
 	if read.Only != nil {
 		scope.isOne, scope.name = true, read.Only(question)
+	} else if read.Concerns != nil {
+		scope.chosen = func(name string) bool { return read.Concerns(question, name) }
 	}
 	return s.answer(replica, scope, payer, func(r *space.Reader) ([]byte, error) {
 		answer, err := read.Run(r, question)
@@ -158,10 +160,22 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 	}
 }
 
+// NoSpace is the [Read.Concerns] of a read that is about the shard itself.
+func NoSpace[Q any](Q, string) bool { return false }
+
 // A scope is one space, or the whole shard.
 type scope struct {
-	isOne, isAtOnce bool
-	name            string
+	isOne bool
+	name  string
+	// chosen is nil unless only some spaces of the whole shard matter.
+	chosen func(name string) bool
+}
+
+func (s *scope) concerns(name string) bool {
+	if s.isOne {
+		return name == s.name
+	}
+	return s.chosen == nil || s.chosen(name)
 }
 
 // answer runs f on a scope, at a subject's expense. It fails if the subject has no time left.
@@ -169,7 +183,7 @@ func (s *Server) answer(replica *space.Replica, in scope, payer string, f func(*
 	var meter *budget.Meter
 	if payer != "" {
 		// The read would wait for this anyway, but the subject is not to pay for that.
-		if err := replica.Settle(func(staged string) bool { return !in.isOne || staged == in.name }); err != nil {
+		if err := replica.Settle(in.concerns); err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), turnWait)
@@ -188,13 +202,10 @@ func (s *Server) answer(replica *space.Replica, in scope, payer string, f func(*
 		answer, err = f(r)
 		return err
 	}
-	switch {
-	case in.isOne:
+	if in.isOne {
 		err = replica.ReadSpace(in.name, run)
-	case in.isAtOnce:
-		err = replica.ReadAtOnce(run)
-	default:
-		err = replica.Read(run)
+	} else {
+		err = replica.ReadSome(in.concerns, run)
 	}
 	return answer, err
 }

@@ -14,7 +14,7 @@ type Holding struct {
 }
 
 // Holds reads that.
-var Holds = Read[struct{}, Holding]{Name: "holds", AtOnce: true, Run: func(r *space.Reader, _ struct{}) (Holding, error) {
+var Holds = Read[struct{}, Holding]{Name: "holds", Concerns: NoSpace[struct{}], Run: func(r *space.Reader, _ struct{}) (Holding, error) {
 	f := r.Facts()
 	return Holding{r.Applied(), f.Bounds, f.Epochs, f.Backup != ""}, nil
 }}

@@ -33,7 +33,7 @@ type stock struct {
 	isUnfilled bool
 }
 
-var readHasSpaces = query.Read[struct{}, bool]{Name: "has spaces", AtOnce: true, Run: func(r *space.Reader, _ struct{}) (bool, error) {
+var readHasSpaces = query.Read[struct{}, bool]{Name: "has spaces", Concerns: query.NoSpace[struct{}], Run: func(r *space.Reader, _ struct{}) (bool, error) {
 	for range r.Spaces("") {
 		return true, nil
 	}

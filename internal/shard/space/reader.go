@@ -25,14 +25,14 @@ type Reader struct {
 // Read runs f on the shard as it is now, once the spaces that are staged have been released. The replica may be nil, which fails as
 // a closed one does.
 func (r *Replica) Read(f func(*Reader) error) error {
-	if err := r.Settle(func(string) bool { return true }); err != nil {
-		return err
-	}
-	return r.ReadAtOnce(f)
+	return r.ReadSome(func(string) bool { return true }, f)
 }
 
-// ReadAtOnce is [Replica.Read] for an f to which it does not matter what the staged spaces will hold.
-func (r *Replica) ReadAtOnce(f func(*Reader) error) error {
+// ReadSome is [Replica.Read], but waits only for the staged spaces that concern f.
+func (r *Replica) ReadSome(concerns func(name string) bool, f func(*Reader) error) error {
+	if err := r.Settle(concerns); err != nil {
+		return err
+	}
 	return r.read(func(reader *Reader) { reader.snapshot = r.Shard.Snapshot() }, f)
 }
 
