@@ -79,7 +79,8 @@ func (c *client) wait(d time.Duration) {
 // persist repeats a request, as a caller does whose node has died, until it succeeds.
 func (c *client) persist(request func(*client) error) {
 	for c.died = false; ; c.died = false {
-		if err := request(c); !c.died {
+		// After a split, the new shard's next leader may have yet to apply the end of its filling.
+		if err := request(c); !c.died && !space.Is(err, space.ErrRestoring) {
 			c.check(err)
 			return
 		}
