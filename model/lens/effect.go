@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -136,16 +137,8 @@ func installResolved(r *Record, s *Step, e *Effect) {
 		if len(e.Overwrote) > 0 {
 			openOverwrites(r, s, e.Overwrote)
 		}
-		for i := range op.Writes {
-			if w := &op.Writes[i]; !slices.Contains(e.Omitted, w.Slot) {
-				r.Cells = append(r.Cells, Cell{Stamp: s.Stamp, Set: w.Set, Fill: w.Fill && !w.Retyped})
-			}
-		}
 	}
-	for _, c := range e.Cells {
-		c.Stamp = s.orOwn(c.Stamp)
-		r.Cells = append(r.Cells, c)
-	}
+	r.Cells = s.AppendCells(r.Cells)
 	if len(e.Closed) > 0 {
 		isClosed := SetOf(e.Closed)
 		r.Conflicts = slices.DeleteFunc(r.Conflicts, func(c Conflict) bool { return isClosed[c.ID()] })
@@ -163,6 +156,21 @@ func installResolved(r *Record, s *Step, e *Effect) {
 			places[c.ID()], r.Conflicts = len(r.Conflicts), append(r.Conflicts, c)
 		}
 	}
+}
+
+// AppendCells appends the cells that a step adds to its record. Its effect is nil, or of the kind [Resolve].
+func (s *Step) AppendCells(cells []Cell) []Cell {
+	e := cmp.Or(s.Effect, &asWritten)
+	for i := 0; s.Op != nil && i < len(s.Op.Writes); i++ {
+		if w := &s.Op.Writes[i]; !slices.Contains(e.Omitted, w.Slot) {
+			cells = append(cells, Cell{Stamp: s.Stamp, Set: w.Set, Fill: w.Fill && !w.Retyped})
+		}
+	}
+	for _, c := range e.Cells {
+		c.Stamp = s.orOwn(c.Stamp)
+		cells = append(cells, c)
+	}
+	return cells
 }
 
 // orOwn returns a stamp from an effect, or the step's own if that has no position.

@@ -69,6 +69,13 @@ func (t *Translator) fold(g *graph, wanted slotSet, cells []Cell) *fold {
 }
 
 func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared value.Shared) *fold {
+	f := t.planFold(g, wanted, cells)
+	t.runFold(f, g, shared)
+	return f
+}
+
+// planFold returns a fold that has its steps. It is left wanting the slots whose values from before the first cell matter.
+func (t *Translator) planFold(g *graph, wanted slotSet, cells []Cell) *fold {
 	f := folds.Get().(*fold)
 	f.values, f.wanted, f.steps = resize(f.values, len(g.slots)), append(f.wanted[:0], wanted...), f.steps[:0]
 	for i := len(cells) - 1; i >= 0; i-- {
@@ -79,6 +86,10 @@ func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared val
 			f.plan(foldStep{slot: s, value: c.Value}, s)
 		}
 	}
+	return f
+}
+
+func (t *Translator) runFold(f *fold, g *graph, shared value.Shared) {
 	for i := range f.wanted.indexes {
 		f.values[i] = Value{Value: g.slots[i].initial.Decode()}
 	}
@@ -92,7 +103,6 @@ func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared val
 			t.setWide(g, f.values, step.wide)
 		}
 	}
-	return f
 }
 
 // plan adds the steps of one cell that the wanted slots depend on. write is the step that sets the cell's slots.

@@ -20,11 +20,29 @@ func (r Reading) Of(id string, record *Record) []Value {
 	defer f.release()
 	values := make([]Value, len(r.slots))
 	for i, s := range r.slots {
-		got := f.values[s.Index]
-		if got.Value == nil && s.Def.Required && !got.Untranslated {
-			got.Value = s.Def.Type.Zero()
-		}
-		values[i] = Value{Value: s.Bare(got.Value), Untranslated: got.Untranslated}
+		values[i] = f.shown(s)
 	}
 	return values
+}
+
+// OfLast returns the first value of [Reading.Of] for any record that ends with some cells. It fails unless those alone decide it.
+func (r Reading) OfLast(cells []Cell) (_ Value, ok bool) {
+	if len(r.formulas) > 0 {
+		return Value{}, false
+	}
+	f := r.t.planFold(r.graph, r.wanted, cells)
+	defer f.release()
+	for range f.wanted.indexes {
+		return Value{}, false
+	}
+	r.t.runFold(f, r.graph, nil)
+	return f.shown(r.slots[0]), true
+}
+
+func (f *fold) shown(s *Slot) Value {
+	got := f.values[s.Index]
+	if got.Value == nil && s.Def.Required && !got.Untranslated {
+		got.Value = s.Def.Type.Zero()
+	}
+	return Value{Value: s.Bare(got.Value), Untranslated: got.Untranslated}
 }

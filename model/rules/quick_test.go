@@ -1,0 +1,201 @@
+package rules_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+	"github.com/shapeshift-sync/shapeshift/model/story/storytest"
+)
+
+var seeds = flag.Uint64("seeds", 60, "how many random histories to judge")
+
+// Devices that seldom hear of each other play a random history on a random catalog. Each edit is judged under several random books, with
+// and without summaries, which are kept from edit to edit as a leader keeps them.
+func TestTheQuickStepsGiveTheVerdictsOfTheFullOnes(t *testing.T) {
+	var all tally
+	for seed := range *seeds {
+		c := &court{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 1)).IntN, tally: &all}
+		c.play()
+	}
+	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 {
+		t.Error("the histories are too dull")
+	}
+}
+
+// A tally counts verdicts: those that a rule allowed with no record read, those that were not allowed, and those on results with cells.
+type tally struct{ unread, refused, merged int }
+
+type court struct {
+	t       *testing.T
+	seed    uint64
+	dice    storytest.Dice
+	server  *story.Space
+	devices [3]*story.Device
+	books   []*keptBook
+	*tally
+}
+
+// A keptBook has the summaries that are still valid, and the fields that its rules compare with claims.
+type keptBook struct {
+	*rules.Book
+	source    string
+	claimed   map[string]schema.Slot
+	summaries map[lens.Key]rules.Summary
+}
+
+func (c *court) play() {
+	c.server = story.NewSpace(must.Get(lens.New(schema.NewCatalog())))
+	for i := range c.devices {
+		c.devices[i] = c.server.NewDevice(fmt.Sprint("tablet ", i))
+	}
+	steps := storytest.History(c.dice, 40)
+	if kinds := storytest.WideStepKinds; c.dice(2) == 0 {
+		steps = storytest.WideHistory(c.dice, 40, kinds[c.dice(len(kinds))])
+	}
+	var past []story.Step
+	for _, step := range steps {
+		if step.Entry != nil {
+			must.Do(c.t, c.server.Migrate(*step.Entry))
+			c.books = nil
+		} else if len(step.Named) > 0 {
+			past = append(past, step)
+			c.edit(step.Version, step.Named)
+			for range 4 {
+				c.writeAgain(past[c.dice(len(past))])
+			}
+		}
+	}
+}
+
+// writeAgain writes one field of an earlier step.
+func (c *court) writeAgain(step story.Step) {
+	op := step.Named[c.dice(len(step.Named))]
+	if fields := slices.Sorted(maps.Keys(op.Set)); len(fields) > 0 {
+		field := fields[c.dice(len(fields))]
+		c.edit(step.Version, []lens.NamedOp{{Op: "update", Collection: op.Collection, ID: op.ID, Set: map[string]any{field: op.Set[field]}}})
+	}
+}
+
+func (c *court) edit(version uint32, named []lens.NamedOp) {
+	d := c.devices[c.dice(len(c.devices))]
+	if d.PullCatalog(); c.dice(2) == 0 {
+		d.Pull()
+	}
+	before := c.records()
+	if made, err := d.Edit(version, named, false); err != nil || made == nil || d.Send(made, "").Code != "" {
+		return
+	}
+	for len(c.books) < 6 {
+		c.addBook()
+	}
+	e, after := c.server.Log[len(c.server.Log)-1].Read(), c.records()
+	for _, book := range c.books {
+		for _, seen := range []map[lens.Key]*lens.Record{before, after} {
+			c.judge(book, e.Ops, e.Effects, e.Stamp, before, seen)
+		}
+		for step := range e.Steps() {
+			outdates := func(cell lens.Cell) bool { return book.Outdates(step.Key.Table, &cell) }
+			if step.Effect != nil && step.Effect.Kind != lens.Resolve || slices.ContainsFunc(step.AppendCells(nil), outdates) {
+				delete(book.summaries, step.Key)
+			}
+		}
+	}
+}
+
+func (c *court) records() map[lens.Key]*lens.Record {
+	all := map[lens.Key]*lens.Record{}
+	for key, record := range c.server.Public.All {
+		all[key] = record.Clone()
+	}
+	return all
+}
+
+// judge gives the writer claims that equal the fields of the edit's first record, as that is in seen. So a wrong value changes a verdict.
+func (c *court) judge(book *keptBook, ops []lens.Op, effects []lens.Effect, stamp lens.Stamp, before, seen map[lens.Key]*lens.Record) {
+	key, reads := ops[0].Key, 0
+	full := rules.Judge{Book: book.Book, Admin: c.dice(8) == 0, Claims: map[string]any{"sub": "sue"}}
+	full.Record = func(key lens.Key) *lens.Record { reads++; return before[key] }
+	full.Children = func(table, _ schema.Slot, _ string) (ids []string) {
+		for key := range before {
+			if key.Table == table {
+				ids = append(ids, key.ID)
+			}
+		}
+		return ids
+	}
+	for claim, slot := range book.claimed {
+		if t := c.server.Translator(); t.Slot(slot).Def.Table == key.Table && seen[key] != nil {
+			full.Claims[claim] = t.Reading([]schema.Slot{slot}).Of(key.ID, seen[key])[0].Value
+		}
+	}
+	quick := full
+	quick.Summary = func(key lens.Key) rules.Summary {
+		if book.summaries[key] == "" {
+			book.summaries[key] = book.Summarize(key, before[key])
+		}
+		return book.summaries[key]
+	}
+	got, isUnread := quick.Edit(ops, effects, stamp), reads == 0
+	if want := full.Edit(ops, effects, stamp); got != want {
+		c.t.Fatalf("seed %d, edit %d: got %+v, want %+v\n%s\n%+v\n%+v", c.seed, stamp.Position, got, want, book.source, ops, effects)
+	}
+	switch {
+	case got.Code != "":
+		c.refused++
+	case isUnread && book.Concerns(&ops[0]):
+		c.unread++
+	}
+	if len(effects) > 0 && len(effects[0].Cells) > 0 {
+		c.merged++
+	}
+}
+
+var ruleShapes = []string{
+	`on: update, allow: before.ONE == auth.one`,
+	`on: update, allow: after.ONE == auth.one`,
+	`on: update, allow: after.ONE != auth.one || before.TWO == auth.two`,
+	`allow: before.ONE == after.ONE`,
+	`fields: ONE, allow: after.ONE == auth.one`,
+	`fields: ONE, allow: after.TWO == auth.two && before.ONE == auth.one`,
+	`fields: [ONE, TWO], allow: id == "nobody's"`,
+	`on: [create, delete], allow: has(auth.role)`,
+	`valid: ONE != null`,
+	`valid: ONE == null || TWO == null`,
+	`allow: parent.OUTER != null`,
+	`valid: parent.OUTER != null`,
+}
+
+// addBook adds a book of one or two random rules, unless they do not compile.
+func (c *court) addBook() {
+	catalog := c.server.Translator().Catalog()
+	v := catalog.Versions()[c.dice(len(catalog.Versions()))]
+	book := &keptBook{claimed: map[string]schema.Slot{}, summaries: map[lens.Key]rules.Summary{}}
+	var list []string
+	for i := range min(1+c.dice(2), len(v.Tables)) {
+		t, text := &v.Tables[c.dice(len(v.Tables))], ruleShapes[c.dice(len(ruleShapes))]
+		for j, of := range []*schema.Table{t, t, v.ParentOf(t)} {
+			if name := []string{"ONE", "TWO", "OUTER"}[j]; of != nil && len(of.Fields) > 0 {
+				field, claim := of.Fields[c.dice(len(of.Fields))], fmt.Sprint(strings.ToLower(name), i)
+				text = strings.NewReplacer(name, field.Path, "auth."+strings.ToLower(name), "auth."+claim).Replace(text)
+				book.claimed[claim] = field.Slot
+			}
+		}
+		list = append(list, fmt.Sprintf("{name: r%d, collection: %s, %s}", i, t.Name, text))
+	}
+	book.source = fmt.Sprintf("{version: %d, rules: [%s]}", v.Number, strings.Join(list, ", "))
+	if entry, _, err := migration.Rules(catalog, "rules", []byte(book.source)); err == nil {
+		book.Book = must.Get(rules.After(catalog, entry))
+		c.books = append(c.books, book)
+	}
+}
