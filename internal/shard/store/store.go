@@ -11,7 +11,8 @@
 //
 // A guide to the files: keys.go is the format on the disk, and tables.go keeps shards apart in it. shard.go installs transactions,
 // and buffer.go holds their writes in memory for a while. snapshot.go and rows.go read. transfer.go and incoming.go copy a shard to
-// another replica, and backup.go and import.go take its spaces elsewhere. scrub.go checks checksums, and pace.go slows compactions.
+// another replica, and backup.go and import.go take its spaces elsewhere. scrub.go checks checksums, pace.go slows compactions, and cache.go
+// sizes the cache.
 package store
 
 import (
@@ -67,6 +68,7 @@ type Store struct {
 	config         Config
 	options        *pebble.Options
 	disk           *pacedDisk
+	cache          *blockCache
 	db             *pebble.DB
 	scrubs         *rate.Limiter // of the bytes that they all read
 	nextCompaction atomic.Pointer[compaction]
@@ -92,7 +94,8 @@ func Open(config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{config: config, scrubs: rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes), open: map[uint32]*Shard{}}
 	s.nextCompaction.Store(new(compaction))
-	s.disk = newPacedDisk(config.FS, runtime.GOMAXPROCS(0))
+	s.disk, s.cache = newPacedDisk(config.FS, runtime.GOMAXPROCS(0)), newBlockCache(config.CacheBytes)
+	defer s.cache.Unref() // the database keeps it
 	s.options = s.pebbleOptions()
 	var err error
 	if s.db, err = integrity.Open(config.Dir, s.options); integrity.IsDamage(err) {
@@ -103,16 +106,19 @@ func Open(config Config) (*Store, error) {
 	if err := config.FS.RemoveAll(s.incomingDir()); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
+	s.cache.balance(s.db.Metrics())
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.using.Go(s.keepPace)
 	s.using.Go(s.keepWritingBack)
 	return s, nil
 }
 
-// keepPace lets compactions go faster as the store falls behind.
+// keepPace lets compactions go faster as the store falls behind, and keeps the cache at its size.
 func (s *Store) keepPace() {
 	for pause.For(s.ctx, paceEvery) {
-		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels, s.config.Slowdown())
+		metrics := s.db.Metrics()
+		s.disk.keepUpWith(metrics.Levels[0].Sublevels, s.config.Slowdown())
+		s.cache.balance(metrics)
 	}
 }
 
@@ -133,9 +139,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FS:                          s.disk,
 		DisableWAL:                  true, // see the package's invariants
 		FormatMajorVersion:          pebble.FormatNewest,
-		CacheSize:                   s.config.CacheBytes,
-		MemTableSize:                64 << 20,
-		MemTableStopWritesThreshold: 4,
+		Cache:                       s.cache.Cache,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: maxMemTables,
 		L0StopWritesThreshold:       1000, // a stall here would stall every ack
 		// Two levels below the first, rather than four, so that a record is rewritten less often.
 		L0CompactionThreshold:      8,
