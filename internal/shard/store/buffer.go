@@ -49,7 +49,7 @@ type buffer struct {
 type bufferedSpace struct {
 	spaceKeys
 	Header
-	rows    Overlay
+	rows    rowLog
 	isDirty bool
 	isNew   bool // its name has yet to be listed
 }
@@ -71,15 +71,15 @@ func (s *Shard) touch(name string, h Header) *bufferedSpace {
 }
 
 func (s *Shard) write(b *bufferedSpace, row command.Row) {
-	b.rows.Write(row)
+	b.rows.write(row)
 	s.bytes += rowBytes + len(row.Key) + len(row.Value)
 	s.changed.Add(int64(len(row.Key) + len(row.Value)))
 }
 
 // dropLoose deletes a value of loose entries. One that is still in the buffer has never been in Pebble, and leaves no trace.
 func (s *Shard) dropLoose(b *bufferedSpace, k string) {
-	if row, ok := b.rows.Get(k); ok && isLoose(row) {
-		b.rows.tree.Delete(k)
+	if row, ok := b.rows.sorted().Get(k); ok && isLoose(row) {
+		b.rows.sorted().tree.Delete(k)
 	} else {
 		s.write(b, command.Row{Key: k, Deleted: true})
 	}
@@ -114,7 +114,7 @@ func (s *Shard) writeBackLocked() {
 		panic(Fatal(fmt.Sprintf("shard %d: %v", s.id, err))) // with no write-ahead log, Pebble has no reason to refuse
 	}
 	for _, b := range s.dirty {
-		b.rows, b.isDirty, b.isNew = Overlay{}, false, false
+		b.rows, b.isDirty, b.isNew = rowLog{}, false, false
 	}
 	if s.dirty, s.bytes = nil, 0; len(s.spaces) > maxKnownSpaces {
 		clear(s.spaces)
@@ -137,7 +137,7 @@ func (s *Shard) appendTo(batch *pebble.Batch) {
 			set(batch, nameKey(s.id, b.name), "")
 		}
 		byKind[kindHeader] = append(byKind[kindHeader], spaceRow{b, command.Row{Key: headerRow, Value: wire.Freeze(b.Header.append(nil))}})
-		for row := range b.rows.All {
+		for row := range b.rows.sorted().All {
 			byKind[row.Key[0]] = append(byKind[row.Key[0]], spaceRow{b, row})
 		}
 	}

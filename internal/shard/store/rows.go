@@ -42,7 +42,7 @@ func (r *Rows) capture() {
 	s.mu.Lock()
 	b := s.spaces[r.keys.name]
 	if r.open(); b != nil {
-		r.Header, r.buffered = b.Header, b.rows.clone()
+		r.Header, r.buffered = b.Header, b.rows.sorted().clone()
 	}
 	if s.mu.Unlock(); b == nil {
 		r.readHeader()
@@ -106,7 +106,7 @@ func (r *Rows) peek(key string) (row command.Row, buffered, current bool) {
 	if b == nil || b.Revision != r.Revision {
 		return row, false, false
 	}
-	row, buffered = b.rows.Get(key)
+	row, buffered = b.rows.get(key)
 	return row, buffered, true
 }
 
