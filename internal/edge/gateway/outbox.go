@@ -26,6 +26,7 @@ type outbox struct {
 	writing    bool
 	writeBegan time.Time
 	lingering  bool        // it has a turn coming from the pacer
+	lastTurn   time.Time   // when it had the one before
 	closing    bool        // nothing more may be queued
 	farewell   *wire.Close // until it has been written
 	refused    bool        // this node, and not the link, ended the connection
@@ -138,17 +139,17 @@ func (c *conn) claimWriting() bool {
 
 // flush writes until nothing more may go. It never waits: if the socket is full, it leaves a goroutine to go on.
 func (c *conn) flush() {
-	buffer := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(buffer)
+	b := batches.Get().(*batch)
+	defer batches.Put(b)
 	for {
-		more, closing := c.refill(buffer)
+		more, closing := c.refill(b)
 		if !more && closing {
 			c.socket.SayGoodbye()
 		}
 		if !more {
 			return
 		}
-		if left, err := c.socket.Send(buffer.Bytes()); err != nil {
+		if left, err := c.socket.Send(b.messages...); err != nil {
 			c.abort()
 			return
 		} else if left != nil {
@@ -161,22 +162,46 @@ func (c *conn) flush() {
 	}
 }
 
-// refill replaces the message that has been written with the next, if one may go now. A Close does not wait
+// A batch is the messages that share one write to a socket. Each is small, so that a slow link that drops loses little.
+type batch struct {
+	messages [][]byte
+	bytes    bytes.Buffer // backs them
+}
+
+// batchBytes is the size at which a batch takes no more messages.
+const batchBytes = 32 << 10
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// add keeps a message, which may have been built in the free part of b.bytes. It reports false for an empty one.
+func (b *batch) add(message []byte) bool {
+	if len(message) > 0 {
+		b.bytes.Write(message)
+		b.messages = append(b.messages, b.bytes.Bytes()[b.bytes.Len()-len(message):])
+	}
+	return len(message) > 0
+}
+
+// refill replaces the messages that have been written with the next, if any may go now. A Close does not wait
 // for what the window holds back: the device's cursors say where its next connection must start.
-func (c *conn) refill(buffer *bytes.Buffer) (more, closing bool) {
+func (c *conn) refill(b *batch) (more, closing bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queued = c.out.Bytes()
 	c.settle()
 	c.roomy.Broadcast()
-	buffer.Reset()
-	now := time.Now()
-	message := c.out.Next(buffer.AvailableBuffer(), now.Sub(c.opened))
-	if len(message) == 0 && c.farewell != nil {
-		message, c.farewell, c.out = wire.AppendFrame(message, c.farewell), nil, flow.Outbox{}
+	b.bytes.Reset()
+	b.messages = b.messages[:0]
+	if c.queued > 0 || c.farewell != nil {
+		c.writeBegan = time.Now()
 	}
-	buffer.Write(message)
-	c.writing, c.writeBegan = len(message) > 0, now
+	for c.out.Bytes() > 0 && b.bytes.Len() < batchBytes && b.add(c.out.Next(b.bytes.AvailableBuffer(), c.writeBegan.Sub(c.opened))) {
+	}
+	if len(b.messages) == 0 && c.farewell != nil {
+		b.add(wire.AppendFrame(nil, c.farewell))
+		c.farewell, c.out = nil, flow.Outbox{}
+	}
+	c.writing = len(b.messages) > 0
 	return c.writing, c.closing
 }
 

@@ -15,51 +15,43 @@ import (
 )
 
 const (
-	// fanOutPerCore is the default of Config.FanOut, for each core. It is about a fifth of a core's work.
-	fanOutPerCore = 15_000
+	// fanOutPerCore is the default of Config.FanOut, for each core. It is about a thirtieth of a core's work.
+	fanOutPerCore = 2500
 	// A node has a pacer for each coresPerPacer of its cores.
 	coresPerPacer = 4
-	// paceTick is the pause between a pacer's rounds.
-	paceTick = 5 * time.Millisecond
+	// paceTick is the pause between a pacer's rounds. While it is holding changes back, the pause is heldTick.
+	paceTick, heldTick = 5 * time.Millisecond, 25 * time.Millisecond
 	// A change waits for at most maxLinger, whatever the rate, and not at all behind lingerBytes.
 	maxLinger   = time.Second
 	lingerBytes = 128 << 10
-	// Changes wait so that more of them share a write: for stormLinger in a storm, and up to pressedLinger under pressure.
-	stormLinger   = 250 * time.Millisecond
-	pressedLinger = 350 * time.Millisecond
-	// They also begin to wait once each core makes calmWrites a second, which is a hundredth of its time. At busyWrites they wait for busyLinger.
-	calmWrites, busyWrites = 1000, 3000
-	busyLinger             = 100 * time.Millisecond
+	// A device that has had no turn for quietTime goes ahead of those that have. No other change is likely to share its write.
+	quietTime = 3 * time.Second
 )
 
-// linger returns how long a change waits for others. A little pressure is usual, and costs little freshness.
-func linger(load upkeep.Load) time.Duration {
-	wait := time.Duration(load.Pressure * load.Pressure * float64(pressedLinger))
+// thrift returns a factor from 1 to 2. It divides a pacer's rate, and multiplies maxLinger. A little pressure is usual, and
+// costs little freshness.
+func thrift(load upkeep.Load) float64 {
 	if load.Storm {
-		return max(wait, stormLinger)
+		return 2
 	}
-	return wait
+	return 1 + load.Pressure*load.Pressure
 }
 
 // A pacer batches the socket writes that carry only changes to devices.
 //
 // Each edit causes one write that somebody is waiting for, its verdict, and about ten that carry it to other devices.
-// Those ten are most of a busy node's system calls and packets. One goroutine makes them in rounds, so a round of
-// hundreds costs one wake-up. In a storm, when the node is busy or short of CPU, or above the pacer's rate, each device waits
-// longer for its turn, and the changes that gather for it meanwhile share one write. Anything that a device asked for
-// goes at once, and takes the waiting changes with it.
+// Those ten would be most of a busy node's system calls and packets. One goroutine makes them in rounds, so a round of
+// hundreds costs one wake-up. Above the pacer's rate each device waits for its turn, and the changes that gather for it
+// meanwhile share one write. Anything that a device asked for goes at once, and takes the waiting changes with it.
 type pacer struct {
+	rate   rate.Limit // of writes, before thrift
 	writes *rate.Limiter
 	load   func() upkeep.Load
 	wake   chan struct{}
-	cores  int
 
-	mu      sync.Mutex
-	waiting []turn // oldest first
-	// It has given so many turns since it last measured their rate, which called for a wait of busy.
-	turns    int
-	measured time.Time
-	busy     time.Duration
+	mu sync.Mutex
+	// Those that wait, oldest first. The quiet ones are served before the others.
+	quiet, others []turn
 }
 
 type turn struct {
@@ -67,11 +59,9 @@ type turn struct {
 	since time.Time
 }
 
-func pacerCount() int { return max(1, runtime.GOMAXPROCS(0)/coresPerPacer) }
-
 // newPacers shares a node's rate among its pacers.
 func newPacers(writesPerSecond int, load func() upkeep.Load) []*pacer {
-	pacers := make([]*pacer, pacerCount())
+	pacers := make([]*pacer, max(1, runtime.GOMAXPROCS(0)/coresPerPacer))
 	for i := range pacers {
 		pacers[i] = newPacer(max(1, writesPerSecond/len(pacers)), load)
 	}
@@ -79,17 +69,21 @@ func newPacers(writesPerSecond int, load func() upkeep.Load) []*pacer {
 }
 
 func newPacer(writesPerSecond int, load func() upkeep.Load) *pacer {
-	return &pacer{
-		writes: rate.NewLimiter(rate.Limit(writesPerSecond), max(writesPerSecond/10, 1)),
-		load:   load, wake: make(chan struct{}, 1), cores: runtime.GOMAXPROCS(0) / pacerCount(),
-	}
+	limit := rate.Limit(writesPerSecond)
+	return &pacer{rate: limit, writes: rate.NewLimiter(limit, max(writesPerSecond/2, 1)), load: load, wake: make(chan struct{}, 1)}
 }
 
-// join has c.takeTurn called in its turn.
+// join has c.takeTurn called in its turn. The caller holds c.mu.
 func (p *pacer) join(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.waiting = append(p.waiting, turn{c, time.Now()}); len(p.waiting) == 1 {
+	t := turn{c, time.Now()}
+	if t.since.Sub(c.lastTurn) >= quietTime {
+		p.quiet = append(p.quiet, t)
+	} else {
+		p.others = append(p.others, t)
+	}
+	if len(p.quiet)+len(p.others) == 1 {
 		select {
 		case p.wake <- struct{}{}:
 		default:
@@ -98,57 +92,53 @@ func (p *pacer) join(c *conn) {
 }
 
 func (p *pacer) run(ctx context.Context) {
+	var due []*conn
 	for {
-		c, more := p.next(time.Now())
-		for ; c != nil; c, more = p.next(time.Now()) {
-			c.guard(c.takeTurn)
+		now := time.Now()
+		var isHolding bool
+		due, isHolding = p.round(due[:0], now)
+		for i, c := range due {
+			prefetchNext(due[i+1:])
+			c.guard(func() { c.takeTurn(now) })
+		}
+		clear(due)
+		if isHolding && pause.For(ctx, heldTick) {
+			continue
 		}
 		if !pause.For(ctx, paceTick) {
 			return
 		}
-		if !more {
-			select {
-			case <-ctx.Done():
-			case <-p.wake:
-			}
+		select {
+		case <-ctx.Done():
+		case <-p.wake:
 		}
 	}
 }
 
-// next returns the connection whose turn it is, if it is anyone's, and whether any was waiting.
-func (p *pacer) next(now time.Time) (c *conn, more bool) {
+// round appends the connections whose turns have come, and reports whether any others still wait.
+func (p *pacer) round(due []*conn, now time.Time) (_ []*conn, isHolding bool) {
+	factor := thrift(p.load())
+	p.writes.SetLimitAt(now, p.rate/rate.Limit(factor))
+	allowed, overdue := int(p.writes.TokensAt(now)), now.Add(-time.Duration(factor*float64(maxLinger)))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.waiting) == 0 {
-		return nil, false
+	for _, line := range []*[]turn{&p.quiet, &p.others} {
+		for len(*line) > 0 && (len(due) < allowed || !(*line)[0].since.After(overdue)) {
+			due = append(due, (*line)[0].conn)
+			(*line)[0], *line = turn{}, (*line)[1:]
+		}
 	}
-	first := p.waiting[0]
-	waited := now.Sub(first.since)
-	if waited >= maxLinger || waited >= max(linger(p.load()), p.busyLinger(now)) && p.writes.AllowN(now, 1) {
-		c, p.waiting[0], p.waiting = first.conn, turn{}, p.waiting[1:]
-		p.turns++
-		p.prefetch()
-	}
-	return c, true
+	p.writes.AllowN(now, min(len(due), allowed))
+	return due, len(p.quiet)+len(p.others) > 0
 }
 
-// busyLinger returns how long a change waits because of the rate of writes alone. The caller holds p.mu.
-func (p *pacer) busyLinger(now time.Time) time.Duration {
-	if elapsed := now.Sub(p.measured); elapsed >= time.Second {
-		perCore := float64(p.turns) / elapsed.Seconds() / float64(p.cores)
-		share := min(max(perCore-calmWrites, 0)/(busyWrites-calmWrites), 1)
-		p.turns, p.measured, p.busy = 0, now, time.Duration(share*float64(busyLinger))
+// prefetchNext has the next connections fetched from memory while one is written to.
+func prefetchNext(next []*conn) {
+	if len(next) > 0 {
+		next[0].socket.Prefetch()
 	}
-	return p.busy
-}
-
-// prefetch has the next connections fetched from memory while this one is written to. The caller holds p.mu.
-func (p *pacer) prefetch() {
-	if len(p.waiting) > 0 {
-		p.waiting[0].conn.socket.Prefetch()
-	}
-	if len(p.waiting) > 1 {
-		p.waiting[1].conn.prefetch(unsafe.Sizeof(flow.Outbox{}))
+	if len(next) > 1 {
+		next[1].prefetch(unsafe.Sizeof(flow.Outbox{}))
 	}
 }
 
@@ -169,10 +159,10 @@ func (f *follow) offer(frame string) {
 	}
 }
 
-func (c *conn) takeTurn() {
+func (c *conn) takeTurn(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lingering = false; c.out.Bytes() > 0 {
+	if c.lingering, c.lastTurn = false, now; c.out.Bytes() > 0 {
 		c.writeNow()
 	}
 }

@@ -11,10 +11,13 @@ import (
 
 func calm() upkeep.Load { return upkeep.Load{} }
 
+// busyConn returns a connection that has just had a turn.
+func busyConn() *conn { return &conn{outbox: outbox{lastTurn: time.Now()}} }
+
 // crowd has some new connections join a pacer, and returns those that its next round leaves waiting.
 func crowd(p *pacer, count int) (joined []*conn) {
 	for range count {
-		joined = append(joined, new(conn))
+		joined = append(joined, busyConn())
 		p.join(joined[len(joined)-1])
 	}
 	return joined[len(turns(p)):]
@@ -22,9 +25,7 @@ func crowd(p *pacer, count int) (joined []*conn) {
 
 // turns returns the connections whose turns have come.
 func turns(p *pacer) (served []*conn) {
-	for c, _ := p.next(time.Now()); c != nil; c, _ = p.next(time.Now()) {
-		served = append(served, c)
-	}
+	served, _ = p.round(nil, time.Now())
 	return served
 }
 
@@ -43,12 +44,12 @@ func TestChangesBelowThePacersRateDoNotWait(t *testing.T) {
 func TestAboveThePacersRateDevicesTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPacer(100, calm)
-		waiting := crowd(p, 15)
+		waiting := crowd(p, 55)
 		if len(waiting) != 5 || len(turns(p)) != 0 {
-			t.Fatalf("%d of 15 wait, want all but a tenth of a second's worth", len(waiting))
+			t.Fatalf("%d of 55 wait, want all but half a second's worth", len(waiting))
 		}
 		time.Sleep(35 * time.Millisecond)
-		newcomer := []*conn{new(conn)}
+		newcomer := []*conn{busyConn()}
 		p.join(newcomer[0])
 		if served := turns(p); !slices.Equal(served, waiting[:3]) {
 			t.Fatalf("%d had their turns in 35 ms, want the first 3", len(served))
@@ -77,14 +78,14 @@ func TestNoChangeWaitsLongerThanMaxLinger(t *testing.T) {
 
 func TestAnIdlePacerWakesForTheFirstThatWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPacer(10, calm)
+		p := newPacer(2, calm)
 		go p.run(t.Context())
 		for round := range 3 {
 			time.Sleep(time.Minute)
 			c := &conn{gateway: new(Gateway), outbox: outbox{lingering: true}}
 			p.join(&conn{gateway: c.gateway})
 			p.join(c)
-			time.Sleep(time.Second/10 + 2*paceTick)
+			time.Sleep(time.Second/2 + 2*heldTick)
 			if synctest.Wait(); c.lingering {
 				t.Fatalf("round %d: the turn did not come", round)
 			}
@@ -92,34 +93,32 @@ func TestAnIdlePacerWakesForTheFirstThatWaits(t *testing.T) {
 	})
 }
 
-func TestInAStormOrUnderPressureChangesGatherBeforeTheyAreWritten(t *testing.T) {
-	for load, wait := range map[upkeep.Load]time.Duration{
-		{Storm: true}: stormLinger, {Pressure: 0.5}: pressedLinger / 4, {Storm: true, Pressure: 1}: pressedLinger,
-	} {
+func TestInAStormOrUnderPressureChangesGatherForLonger(t *testing.T) {
+	for load, factor := range map[upkeep.Load]float64{{}: 1, {Pressure: 0.5}: 1.25, {Pressure: 1}: 2, {Storm: true, Pressure: 0.5}: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			p := newPacer(100, func() upkeep.Load { return load })
-			waiting := crowd(p, 3)
-			time.Sleep(wait - time.Nanosecond)
-			early := turns(p)
+			waiting, wait := crowd(p, 1000), time.Duration(factor*float64(maxLinger))
+			time.Sleep(wait / 4)
+			inTurn := len(turns(p))
+			time.Sleep(wait - wait/4 - time.Nanosecond)
+			early := inTurn + len(turns(p))
 			time.Sleep(time.Nanosecond)
-			if served := turns(p); len(waiting) != 3 || len(early) > 0 || !slices.Equal(served, waiting) {
-				t.Errorf("with %+v, %d of 3 waited, %d went early and %d on time", load, len(waiting), len(early), len(served))
+			if late := turns(p); inTurn != 25 || early > 75 || !slices.Equal(late, waiting[early:]) {
+				t.Errorf("with %+v, %d had turns in a quarter of %v, %d in all of it, and %d at its end", load, inTurn, wait, early, len(late))
 			}
 		})
 	}
 }
 
-func TestChangesGatherWhileANodeMakesManyWritesAndNoLonger(t *testing.T) {
+func TestADeviceInAQuietSpaceDoesNotWaitBehindThoseOfBusyOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPacer(1e9, calm)
-		crowd(p, busyWrites*p.cores)
-		time.Sleep(time.Second)
-		waiting := crowd(p, 3)
-		if time.Sleep(busyLinger); len(waiting) != 3 || !slices.Equal(turns(p), waiting) {
-			t.Errorf("%d of 3 waited, and all should have, for %v", len(waiting), busyLinger)
-		}
-		if time.Sleep(time.Second); len(crowd(p, 3)) > 0 {
-			t.Error("changes still wait once the node is calm")
+		p, quiet := newPacer(100, calm), busyConn()
+		time.Sleep(quietTime)
+		waiting := crowd(p, 500)
+		p.join(quiet)
+		time.Sleep(heldTick)
+		if served := turns(p); !slices.Equal(served, []*conn{quiet, waiting[0]}) {
+			t.Errorf("%d had their turns, want the quiet one and then the oldest", len(served))
 		}
 	})
 }

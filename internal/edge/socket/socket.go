@@ -203,15 +203,18 @@ func (c *Conn) Linger() {
 	}
 }
 
-// Send sends a message, and keeps none of its memory. If the kernel takes it all, left is nil.
+// Send sends messages in one system call, and keeps none of their memory. If the kernel takes them all, left is nil.
 // Otherwise the rest goes in the background, and left is closed when it has gone or cannot. No other
 // message may be sent until then.
-func (c *Conn) Send(message []byte) (left <-chan struct{}, err error) {
-	c.transport.expect(len(message))
-	if err := c.write(ws.OpBinary, message); err != nil {
-		return nil, err
+func (c *Conn) Send(messages ...[]byte) (left <-chan struct{}, err error) {
+	gathered := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(gathered)
+	c.transport.gather(gathered)
+	for _, message := range messages {
+		err = cmp.Or(err, c.write(ws.OpBinary, message))
 	}
-	return c.transport.draining(), nil
+	left, failure := c.transport.sendGathered()
+	return left, cmp.Or(err, failure)
 }
 
 // Prefetch asks the processor for the memory that Send touches.

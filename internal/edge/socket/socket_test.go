@@ -140,6 +140,23 @@ func TestMessagesThatArriveTogetherAreAllRead(t *testing.T) {
 	})
 }
 
+func TestMessagesThatAreSentTogetherStayApartAndInOrder(t *testing.T) {
+	withAndWithoutTLS(t, func(r *rig) {
+		client, server := r.dial()
+		messages := [][]byte{random(1), random(70_000), random(0), random(1024), random(8 << 20), random(126)}
+		left, err := server.Send(messages...)
+		r.check(err)
+		for i, want := range messages {
+			if _, got, err := client.Read(r.Context()); err != nil || !bytes.Equal(got, want) {
+				r.Fatalf("message %d has %d bytes, want %d: %v", i, len(got), len(want), err)
+			}
+		}
+		if left != nil {
+			<-left
+		}
+	})
+}
+
 func TestSendingToAPeerThatDoesNotReadNeverBlocks(t *testing.T) {
 	withAndWithoutTLS(t, func(r *rig) {
 		client, server := r.dial()

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bufio"
+	"bytes"
 	"container/list"
 	"context"
 	"errors"
@@ -44,6 +45,7 @@ type transport struct {
 	mu        sync.Mutex
 	fd        int // valid from the upgrade until closed is set
 	closed    bool
+	gathered  *bytes.Buffer // nil except while messages are being sent
 	unsent    []byte        // what the kernel had no room for
 	maxUnsent int           // bytes
 	drained   chan struct{} // nil unless drain is running
@@ -88,11 +90,22 @@ func (t *transport) Read(p []byte) (int, error) {
 	return t.in.Read(p)
 }
 
-// expect allows for a message of so many bytes to wait, with what framing and TLS add to it.
-func (t *transport) expect(bytes int) {
+// gather has writes go to a buffer until [transport.sendGathered]. TLS makes one for each message, and several for a large one.
+func (t *transport) gather(into *bytes.Buffer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.maxUnsent = 2*bytes + controlBytes
+	into.Reset()
+	t.gathered = into
+}
+
+// sendGathered returns a channel that is closed when nothing is unsent, or nil if nothing is.
+func (t *transport) sendGathered() (left <-chan struct{}, _ error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.gathered.Bytes()
+	t.gathered, t.maxUnsent = nil, len(p)+controlBytes
+	_, err := t.sendLocked(p)
+	return t.drained, err
 }
 
 func (t *transport) Write(p []byte) (int, error) {
@@ -101,6 +114,13 @@ func (t *transport) Write(p []byte) (int, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.gathered != nil {
+		return t.gathered.Write(p)
+	}
+	return t.sendLocked(p)
+}
+
+func (t *transport) sendLocked(p []byte) (int, error) {
 	if t.closed {
 		return 0, net.ErrClosed
 	}
@@ -136,13 +156,6 @@ func (t *transport) drain() {
 	}
 	close(t.drained)
 	t.unsent, t.drained = nil, nil
-}
-
-// draining returns a channel that is closed when nothing is unsent, or nil if nothing is.
-func (t *transport) draining() <-chan struct{} {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.drained
 }
 
 func (t *transport) Close() error {
