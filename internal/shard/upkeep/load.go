@@ -16,6 +16,8 @@ const (
 
 	// People are at work while more than busyChangesPerCore small changes are applied each second.
 	busyChangesPerCore = 50
+	// Crowding rises from 0 to 1 between these rates of them. A few writers who each wait for their last edit never reach the first.
+	calmChangesPerCore, crowdedChangesPerCore = 1000, 2500
 
 	// Folds lag when the tails that wait for one are more than easyTail intervals long on average. A tail
 	// counts for no more than longTail, and the average is over at least fewTails, so that a few
@@ -42,6 +44,8 @@ type Load struct {
 	Storm bool
 	// Busy says that people are at work, whose edits should not wait for the CPU.
 	Busy bool
+	// Crowding says, from 0 to 1, how much is to be saved by making their edits wait for one another.
+	Crowding float64
 	// Pressure says how short of CPU the node is while they work. It is 0 if nothing waits for a core, and at most 1.
 	Pressure float64
 	// FoldLag is 0 while folds keep up, and then 1 for each further interval by which the tails that wait
@@ -67,10 +71,12 @@ func (u *Upkeep) measureLoad(elapsed time.Duration) {
 	if u.Load().Storm {
 		stormRate /= 2
 	}
+	changesPerCore := u.small.measure(elapsed) / cores
 	load := Load{
-		Storm:   u.edits.measure(elapsed) > stormRate,
-		Busy:    u.small.measure(elapsed) > busyChangesPerCore*cores,
-		FoldLag: max(intervals/max(tails, fewTails)-easyTail, 0),
+		Storm:    u.edits.measure(elapsed) > stormRate,
+		Busy:     changesPerCore > busyChangesPerCore,
+		Crowding: min(max(changesPerCore-calmChangesPerCore, 0)/(crowdedChangesPerCore-calmChangesPerCore), 1),
+		FoldLag:  max(intervals/max(tails, fewTails)-easyTail, 0),
 	}
 	if load.Busy {
 		load.Pressure = u.gauge.pressure()
