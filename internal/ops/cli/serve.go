@@ -104,6 +104,7 @@ func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) er
 	config.Cluster.URL, config.API.Names = s.publicURL(listening), s.names(listening)
 	config.MemoBytes = int(s.indexedIDs * bytesPerIndexedID)
 	relaxTimers()
+	limitMemory()
 	n, err := start(config)
 	if err != nil {
 		return err
@@ -147,6 +148,8 @@ func runNode(ctx context.Context, n Node, server *http.Server, listener net.List
 	}()
 	go reportReadiness(ctx, n, logger)
 	go returnSpareMemory(ctx)
+	go paceCollector(ctx)
+	go keepJoiningPages(ctx)
 	select {
 	case err := <-failed:
 		return err
