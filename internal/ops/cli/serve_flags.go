@@ -75,7 +75,7 @@ func (s *settings) bindCluster(f *pflag.FlagSet) {
 
 func (s *settings) bindLimits(f *pflag.FlagSet) {
 	f.IntVar(&s.node.FanOut, "fan-out", 0,
-		"writes a second that bring devices changes, beyond which changes wait up to 1 s to share one (default 15000 a core)")
+		"writes a second that bring devices changes, beyond which changes wait a second or two to share one (default 2500 a core)")
 	f.StringVar((*string)(&s.node.Steer), "steer", string(gateway.SteerDirect),
 		"send devices to the node that leads their home space: true, false, or auto for those that came to this node's --public-url")
 	f.Lookup("steer").NoOptDefVal = string(gateway.SteerAll)
