@@ -96,14 +96,14 @@ func (c *conn) steerLink(frame wire.Frame) error {
 	case *wire.Ping:
 		if pong := encode(&wire.Pong{At: uint64(time.Since(c.opened).Milliseconds())}); c.admit(pong) {
 			c.out.Control(pong)
-			c.writeNow()
+			c.writeAfterReading()
 		}
 	case *wire.Pong:
 		if !c.out.Pong(frame, time.Since(c.opened)) {
 			return malformed("a Pong must answer a Ping")
 		}
 		if c.out.Bytes() > 0 {
-			c.writeNow()
+			c.writeAfterReading()
 		}
 	case *wire.Holding:
 		c.out.Holding(frame)
@@ -126,6 +126,15 @@ func (c *conn) startWriting() {
 func (c *conn) writeNow() {
 	if c.claimWriting() {
 		c.unlocked(c.flush)
+	}
+}
+
+// writeAfterReading is for the goroutine that reads. If more has arrived already, the answers to that may share the write.
+func (c *conn) writeAfterReading() {
+	if c.socket.HasMore() {
+		c.startWriting()
+	} else {
+		c.writeNow()
 	}
 }
 

@@ -104,7 +104,7 @@ func (c *Conn) Next() (io.Reader, error) {
 			return nil, err
 		}
 		// Waiting below TLS leaves little on the stack, so the garbage collector can shrink it.
-		if !c.hasBytes() {
+		if !c.HasMore() {
 			if err := c.transport.await(); err != nil {
 				return nil, err
 			}
@@ -143,12 +143,12 @@ func (c *Conn) idle() {
 	time.Sleep(time.Until(c.paid) - idleFrameBurst*c.gap)
 }
 
-// hasBytes reports whether a read would get a byte or an error without waiting. TLS may be holding
-// whole records, and the only way to ask it is to read.
-func (c *Conn) hasBytes() bool {
+// HasMore reports whether a read would get a byte or an error without a system call. It is for the goroutine that reads.
+func (c *Conn) HasMore() bool {
 	if len(c.ahead) > 0 {
 		return true
 	}
+	// TLS may be holding whole records, and the only way to ask it is to read.
 	c.transport.polling = true
 	n, err := c.stream.Read(c.peeked[:])
 	c.transport.polling, c.ahead = false, c.peeked[:n]
