@@ -25,9 +25,12 @@ func (r Reading) Of(id string, record *Record) []Value {
 	return values
 }
 
+// IsPlain reports whether the values depend only on the slots, values and fills of a record's cells. They do unless a formula has a say.
+func (r Reading) IsPlain() bool { return len(r.formulas) == 0 }
+
 // OfLast returns the first value of [Reading.Of] for any record that ends with some cells. It fails unless those alone decide it.
 func (r Reading) OfLast(cells []Cell) (_ Value, ok bool) {
-	if len(r.formulas) > 0 {
+	if !r.IsPlain() {
 		return Value{}, false
 	}
 	f := r.t.planFold(r.graph, r.wanted, cells)

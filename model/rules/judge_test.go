@@ -34,3 +34,26 @@ func TestAnEditPaysOnlyForValuesThatStillStand(t *testing.T) {
 		t.Errorf("after 200 writes, of which the record now has %d: %+v", len(record.Cells), verdict)
 	}
 }
+
+// Version 1 has one inspector, who is the first of version 5's. So the list after an old app's write depends on the list before it.
+func TestASummaryFollowsAnOldAppsWriteWithoutTheRecord(t *testing.T) {
+	catalog := must.Get(migration.Catalog("../../examples/fernhollow/migrations"))
+	entry, _, err := migration.Rules(catalog, "rules", []byte(`{version: 5, rules: [{name: own, collection: inspections, on: update, allow: auth.sub in before.inspectors}]}`))
+	must.Do(t, err)
+	book, translator := must.Get(rules.After(catalog, entry)), must.Get(lens.New(catalog))
+	update := func(version uint32, field string, to any) []lens.Op {
+		return must.Get(translator.Resolve(version, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{field: to}}}))
+	}
+	crew, handOver := update(5, "inspectors", []any{"ana", "ben"})[0], update(1, "inspector", "cleo")[0]
+	summary := book.Summarize(crew.Key, &lens.Record{Born: 1, Cells: []lens.Cell{{Set: crew.Writes[0].Set}}})
+	summary = book.Advance(crew.Table, summary, []lens.Cell{{Set: handOver.Writes[0].Set}})
+	for subject, isAllowed := range map[string]bool{"ana": false, "ben": true, "cleo": true} {
+		isRead := false
+		judge := rules.Judge{Book: book, Claims: map[string]any{"sub": subject}}
+		judge.Summary = func(lens.Key) rules.Summary { return summary }
+		judge.Record = func(lens.Key) *lens.Record { isRead = true; return nil }
+		if judge.Edit(update(1, "notes", "done"), nil, lens.Stamp{}); isRead == isAllowed {
+			t.Errorf("to judge an edit by %s, the record was read: %t", subject, isRead)
+		}
+	}
+}

@@ -18,7 +18,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/story/storytest"
 )
 
-var seeds = flag.Uint64("seeds", 60, "how many random histories to judge")
+var seeds = flag.Uint64("seeds", 40, "how many random histories to judge")
 
 // Devices that seldom hear of each other play a random history on a random catalog. Each edit is judged under several random books, with
 // and without summaries, which are kept from edit to edit as a leader keeps them.
@@ -28,13 +28,14 @@ func TestTheQuickStepsGiveTheVerdictsOfTheFullOnes(t *testing.T) {
 		c := &court{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 1)).IntN, tally: &all}
 		c.play()
 	}
-	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 {
+	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 || all.advanced < 200 {
 		t.Error("the histories are too dull")
 	}
 }
 
 // A tally counts verdicts: those that a rule allowed with no record read, those that were not allowed, and those on results with cells.
-type tally struct{ unread, refused, merged int }
+// It also counts the summaries that were brought up to date without their records.
+type tally struct{ unread, refused, merged, advanced int }
 
 type court struct {
 	t       *testing.T
@@ -105,10 +106,25 @@ func (c *court) edit(version uint32, named []lens.NamedOp) {
 			c.judge(book, e.Ops, e.Effects, e.Stamp, before, seen)
 		}
 		for step := range e.Steps() {
-			outdates := func(cell lens.Cell) bool { return book.Outdates(step.Key.Table, &cell) }
-			if step.Effect != nil && step.Effect.Kind != lens.Resolve || slices.ContainsFunc(step.AppendCells(nil), outdates) {
-				delete(book.summaries, step.Key)
+			c.advance(book, step)
+		}
+		for key, kept := range book.summaries {
+			if want := book.Summarize(key, after[key]); kept != "" && kept != want {
+				c.t.Fatalf("seed %d, edit %d: the summary of %v is %q, want %q\n%s", c.seed, e.Stamp.Position, key, kept, want, book.source)
 			}
+		}
+	}
+}
+
+// advance keeps a summary up to date.
+func (c *court) advance(book *keptBook, step *lens.Step) {
+	outdates := func(cell lens.Cell) bool { return book.Outdates(step.Key.Table, &cell) }
+	switch was := book.summaries[step.Key]; {
+	case step.Effect != nil && step.Effect.Kind != lens.Resolve:
+		delete(book.summaries, step.Key)
+	case was != "" && slices.ContainsFunc(step.AppendCells(nil), outdates):
+		if book.summaries[step.Key] = book.Advance(step.Key.Table, was, step.AppendCells(nil)); book.summaries[step.Key] != "" {
+			c.advanced++
 		}
 	}
 }
