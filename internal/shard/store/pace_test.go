@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
@@ -59,4 +61,20 @@ func TestATableIsWholeOnTheDiskOnceItIsSynced(t *testing.T) {
 	if !bytes.Equal(got, want) {
 		t.Errorf("%d of %d bytes outlived a loss of power", len(got), len(want))
 	}
+}
+
+func TestAScrubGoesSlowerUnderPressure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowdown = 4
+		r := startRig(t, Config{Slowdown: func() float64 { return slowdown }})
+		r.put(crew, "A", strings.Repeat("x", scrubBytesPerSecond))
+		r.check(r.store.Sync())
+		synctest.Wait() // for its first scrub
+		r.store.scrubs = rate.NewLimiter(scrubBytesPerSecond, slowdown*scrubStepBytes)
+		began := time.Now()
+		r.check(r.store.checkShard(t.Context(), r.id))
+		if took := time.Since(began).Round(time.Second); took != slowdown*time.Second {
+			t.Errorf("a second's worth took %v", took)
+		}
+	})
 }

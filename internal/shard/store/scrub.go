@@ -17,7 +17,7 @@ import (
 // has a checksum scrub, which reads all its tables, beginning when it opens. Nothing waits for that.
 const (
 	// All of a store's scrubs share one pace, at which 8 GB take a quarter of an hour. A small store
-	// fits in the burst, and is checked at once.
+	// fits in the burst, and is checked at once. Under pressure each byte counts several times.
 	scrubBytesPerSecond = 8 << 20
 	scrubBurstBytes     = 128 << 20
 	// scrubStepBytes is how much is read between pauses. Waking for each block would cost more than reading it.
@@ -45,7 +45,7 @@ func (s *Store) checkShard(ctx context.Context, shard uint32) error {
 	owed := 0
 	pace := func(bytes int) (err error) {
 		for owed += bytes; owed >= scrubStepBytes && err == nil; owed -= scrubStepBytes {
-			err = s.scrubs.WaitN(ctx, scrubStepBytes)
+			err = s.scrubs.WaitN(ctx, int(scrubStepBytes*s.config.Slowdown()))
 		}
 		return err
 	}

@@ -57,7 +57,7 @@ type Config struct {
 	Logger      *slog.Logger
 	// Corrupt, if set, hears of damage to the files of an open shard. It must not block.
 	Corrupt func(shard uint32)
-	// Slowdown, if set, says how many times slower than usual compactions should go.
+	// Slowdown, if set, says how many times slower than usual compactions and scrubs should go.
 	Slowdown func() float64
 
 	transferFileBytes int // the constant of that name, unless a test sets it
