@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"container/list"
 	"context"
 	"errors"
@@ -234,8 +233,6 @@ func (r heardReader) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
-
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (c *conn) handle(frame wire.Frame) error {
 	switch frame.(type) {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"math"
-	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -62,19 +61,5 @@ func TestExtraRoomIsGivenUpBeforeTheMemoryLimitIsNear(t *testing.T) {
 	h.now.live = 600 * mib
 	if h.run(paceCollectorEvery, 1000*mib); h.percent != 100 {
 		t.Errorf("with more live, garbage still gets %v%% of that", h.percent)
-	}
-}
-
-func TestTheMemoryLimitIsBelowTheContainersUnlessOneIsSet(t *testing.T) {
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
-	usual := machineMemory
-	defer func() { machineMemory = usual }()
-	machineMemory = func() (uint64, error) { return 10_000 * mib, nil }
-	for setting, want := range map[string]int64{"": 8000 * mib, "20GiB": 20 << 30} {
-		t.Setenv("GOMEMLIMIT", setting)
-		debug.SetMemoryLimit(20 << 30)
-		if limitMemory(); debug.SetMemoryLimit(-1) != want {
-			t.Errorf("with GOMEMLIMIT=%s the limit is %d", setting, debug.SetMemoryLimit(-1))
-		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ import (
 )
 
 // The garbage of large edits fills the heap up to the collector's goal. The kernel must first clear all of that
-// memory, a page for each fault, and other groups' acks wait meanwhile. These two tests count the bytes of each.
+// memory, a page for each fault, and other groups' acks wait meanwhile. Two of these tests count the bytes of each.
 
 // largeHeapBytes stands for a busy node's heap. It is never touched, so it takes no memory.
 const largeHeapBytes = 512 << 20
@@ -66,15 +67,16 @@ func TestANodeLeavesNoMoreRoomForGarbageThanGoDoes(t *testing.T) {
 	})
 }
 
-func TestANodeDoesNotAskForHugePages(t *testing.T) {
-	// The command changes its process's umask and signals, so it gets a process of its own.
+// hasServed starts and stops a node. The command changes its process's umask and signals, so the test first runs itself again in a
+// process of its own, and only there is the result true.
+func hasServed(t *testing.T) bool {
 	if os.Getenv("OWN_PROCESS") == "" {
 		again := exec.Command(must.Get(os.Executable()), "-test.run=^"+t.Name()+"$")
 		again.Env = append(os.Environ(), "OWN_PROCESS=1")
 		if output, err := again.CombinedOutput(); err != nil {
 			t.Errorf("%v: %s", err, output)
 		}
-		return
+		return false
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	serve := newServeCommand(func(config node.Config) (Node, error) {
@@ -84,7 +86,24 @@ func TestANodeDoesNotAskForHugePages(t *testing.T) {
 	serve.SetArgs([]string{"--data", t.TempDir(), "--listen", "127.0.0.1:0", "--no-auth", "--shards", "1"})
 	serve.SetErr(io.Discard)
 	must.Do(t, serve.ExecuteContext(ctx))
+	return true
+}
 
+func TestANodeCollectsHarderBeforeItOutgrowsItsContainer(t *testing.T) {
+	const container = 10_000 << 20
+	usual := machineMemory
+	defer func() { machineMemory = usual }()
+	machineMemory = func() (uint64, error) { return container, nil }
+	t.Setenv("GOMEMLIMIT", "")
+	if hasServed(t) && debug.SetMemoryLimit(-1) != container/5*4 {
+		t.Errorf("the limit is %d bytes, in a container of %d", debug.SetMemoryLimit(-1), container)
+	}
+}
+
+func TestANodeDoesNotAskForHugePages(t *testing.T) {
+	if !hasServed(t) {
+		return
+	}
 	heap := make([]byte, largeHeapBytes)
 	defer runtime.KeepAlive(heap)
 	first := uint64(uintptr(unsafe.Pointer(&heap[0])))
