@@ -6,7 +6,7 @@
 huge pages, so each fault cleared 2 MiB. Without huge pages alone the p99 was 290 and 336 ms. Without both it was 92 and 125 ms, at 0.9 GB. These runs
 took turns on a busy machine.
 
-**Fix.** A node leaves the collector at Go's own pace, and no longer asks for huge pages.
+**Fix.** A node leaves the collector at Go's own pace, and no longer asks for huge pages. It has since got both gains back [in ways that take new memory slowly](../fixed-costs.md#the-collector).
 
 With the fix, all twenty cases ran once on 32 cores at a load average of about 70. `bytes` (489 ms) and `churn` (391 ms) missed, and the worst of the
 others was 186 ms. At a load of about 30, three runs of those two gave 98 to 115 ms and 68 to 112 ms. It has not been tried on a newly started

@@ -1,0 +1,115 @@
+# A node's fixed costs
+
+## The problem
+
+On [a slice of the national fleet](../lab/bench/slice.sh) a live edit cost 943 µs on all replicas, and should cost 280. About 430 of that had nothing to do with deciding it:
+writes to devices, Raft's syncs and packets, the collector, the rules, and applying. Most of those cost the same whatever they carry, so the cure is to do them less often when a node is busy, and as promptly as ever when it is not.
+
+All figures here are from a busy virtual machine, whose other work took up to a quarter of a core away from a run. Most are single runs. Trust the stages of a profile, and runs that were made side by side, more than totals.
+
+## Together
+
+This is the slice, with [a leader that reads one record at a time](cold-records.md) in both columns. The figures are µs an edit, on all replicas.
+
+| Stage | Live: before; after | Storm: before; after |
+|---|---|---|
+| Fan-out | 141; 43 | 15.1; 3.6 |
+| Other writes and reads of sockets | 56; 54 | 13.3; 10.4 |
+| The log, Raft and peers | 115; 42 | 11.9; 6.8 |
+| The collector | 36; 21 | 20.3; 6.8 |
+| Applying | 45; 31 | 5.9; 3.3 |
+| Joining huge pages, which ends when the heap stops growing | 0; 22 | 0; 1.5 |
+| **The whole process** | **727; 514** | **143; 114** |
+| The outage's p99 | | 18 s; 12 s |
+| Median ack; median delivery, over both phases | | 218; 307 ms, and then 124; 819 ms |
+
+A quiet cluster is as quick as it was. With 900 devices and 150 edits a second on three nodes, acks took 2.9 ms at the median and 20 at p99 before, and 3.8 and 20 after. Delivery went from 6.0 and 26 ms to 4.3 and 21.
+
+## Fan-out
+
+An edit reaches about 15 devices, and a write to a socket takes 14 to 17 µs, nearly all of it in the kernel. So only fewer writes help, and that means staler screens.
+Three rules made changes wait, for up to 350 ms, beside a limit on the rate that was seldom reached. Now there is only the limit: 2,500 writes a second for each core, and a wait of at most 1 s. In a storm or under pressure it is half of that and 2 s.
+
+| One node of one core, with 4,167 devices and 900 edits a second | Fan-out, µs an edit | Delivery: median; p99 | Median ack |
+|---|---|---|---|
+| Before | 129 | 139; 240 ms | 71 ms |
+| After | 47 to 50 | 557 to 573 ms; 1.2 s | 71 ms |
+
+**This is the one real loss.** On the fleet's ordinary day a colleague's change arrives about 0.4 s later, though the node has CPU to spare. We chose it because the cores are sized for the storm, in which that day's traffic goes on. An operator who would rather spend them raises `--fan-out`.
+
+A device to which nothing has been written for 3 s goes ahead of the others. Waiting would save it no write, and so one busy space does not make every quiet one stale.
+We did not make that the only rule, by writing at once and then holding the device for a second. For changes that come at random, the same number of writes then gives a slightly longer mean delay (reasoned: 0.69 s against 0.66).
+
+All the messages of one flush now share one system call. A connection cuts its data into messages of 1 KiB until it has measured the link, and TLS cuts large ones again, and each piece was a call.
+The pieces are joined below TLS, so a link that drops still loses only the last of them. The Pongs for messages that arrived together share a write too. Neither was timed by itself.
+
+## Raft's syncs
+
+A sync costs about 200 µs, and each pass of the loop costs a packet to every peer. Their intervals now lengthen with the rate of small changes, between 1,000 and 2,500 a second for each core: passes from 2 to 5 ms, and syncs from 5 to 20 ms on one core.
+With four cores or more, syncs at 5 ms are cheap enough already. We did not use the node's CPU as the signal, since one writer who waits for each commit would then be slowed by other people's backlogs.
+
+| Three nodes, 2,700 edits a second, and little fan-out | The log, Raft and peers, µs an edit | Ack: median; p99 |
+|---|---|---|
+| Before | 108 | 19; 92 ms |
+| After | 57 | 26; 87 ms |
+
+A large command cuts its own wait short. It used to shorten the wait *after* it, and by reading, that change of interval could hold the next sync for 24 ms.
+
+## Applying
+
+A shard put each row into its space's B-tree, whose keys had left the processor's caches since the space's last edit. It now appends the row, and sorts when somebody scans or the shard writes back.
+In the run above, applying fell from 40 µs to 21. Larger batches are a part of that.
+
+Pebble also takes its write buffers out of its cache, which left `--cache-bytes` of 64 MiB with nothing. The cache is now larger by the most that those can take, and holds back whatever they are not using.
+Adding a constant would have been simpler, but a small cache would then have been up to 200 MB too large.
+
+## The collector
+
+[An earlier node](bugs/large-edits-slow-other-groups.md) let its heap grow fivefold at once, and one writer's large edits then made other groups wait while the kernel cleared the memory. We took the fault to be the *speed* of growth, and not the size.
+A node now reckons what room would keep collecting to 1% of its cores, and moves towards that by 32 MiB a second for each core. It takes at most 512 MiB more for each core, and none beyond two thirds of its memory limit.
+That limit is now set from the container's, where it used to need `GOMEMLIMIT`. The slice's nodes peaked at 2.5 GB, against 2.0.
+
+Huge pages were the other half of that fault, since each first touch cleared 2 MiB. A busy node now has the kernel join pages that are *already* in use (`MADV_COLLAPSE`), in the background, and only where all 512 are resident. No edit waits for one, and the process takes no more memory.
+
+| Two nodes side by side, with heaps of 600 MB, and then with their cores exchanged | µs a live edit |
+|---|---|
+| Small pages | 510, 564 |
+| Joined, with the joining included | 479, 530 |
+
+Joining takes up to a sixteenth of a core while the heap grows, which in so short a run as the slice uses up most of its gain. It needs Linux 6.1.
+
+`make bench-contain` held in all twenty cases, on three cores. The worst p99 was 183 ms, in `moves`. In `bytes` it was 69 ms, and a node grew to 1.9 GB.
+
+## Rules
+
+To judge an update, the judge read the record, copied and pruned its cells, and translated the rule's fields before and after, to learn whether the rule applied. But that matters only if the rule's test fails.
+So one update of a record with no parent now takes [quick steps](../model/rules/quick.go), which test every rule that *may* apply, and can only allow. An input comes from the update's own cells if they decide it, or from a summary that the leader keeps for each record.
+`TestTheQuickStepsGiveTheVerdictsOfTheFullOnes` plays random rules on random histories, and agreed on 300 of them.
+
+| One node in a storm, µs an edit | Rules, without reading the record |
+|---|---|
+| Before | 8 to 10 |
+| With the quick steps | 5 |
+
+- **A wrong guess: that the summary should hold values** ("Judge most updates without their record"). Any write to the field then spoiled it, and an old app's `inspector` cannot even be turned into `inspectors` without a slot that no version shows. It now holds the field's few cells, and a write is appended to it.
+- **Not built: expressions over encoded values.** Evaluating is an eighth of what is left. By reading, most of the rest is the rule on `checks`, whose array passes through a lens that needs the record's other cells. That will shrink only when an edit carries one item.
+
+## What lost
+
+| | Result | Why not |
+|---|---|---|
+| Profile-guided compilation, trained on the very storm that was timed | 18.7 and 17.6 CPU seconds against 19.4 and 18.4, side by side: 4% | A cold build takes 4.5 more CPU minutes, the profile goes stale as functions change, and package tests would not run the code that ships |
+| Sparing the read that finds a socket empty | Not built | Go forgets an event that comes between two reads, so it needs a poller of our own, [which cost more](sockets.md#waiting) |
+| Fewer Pings behind live changes | Not built: they cause 0.4 reads an edit, or about 6 µs | The window is how a slow link is measured |
+| Handshakes without ML-KEM | Not built: about 3 µs an edit | It would weaken every connection |
+
+## What is left
+
+A live edit still makes four writes to devices, and each costs about 17 µs on loopback, which charges the server for the device's half. A dropping link's handshake is 600 µs.
+Without cgo, each block that Pebble reads is garbage, and the two scrubs made a third of the garbage in the slice's live phase. The checksum scrub now slows down under pressure.
+
+## 2,000 followers
+
+**The target of 10 s for `hot-followers.yaml` is not shown to be met.** Every follower is sent all 400,000 edits, which is 18 GB in all. With three cores for the nodes and five for the generator, the p99 was 30 s, and the generator was 33 s late.
+Its checks of replicas were cut short. The nodes used 118 CPU seconds and the generator 136, so the run needs a dozen cores or more. Writes to sockets were 27% of the nodes' time, and copying another 10%.
+No one goroutine came near a full core: deciding and publishing each took a sixth of one. Half the followers, returning over 25 s, had a p99 of 7.4 s and no violation, on three cores in all.
