@@ -44,9 +44,14 @@ func (p *pacer) delay(interval time.Duration) time.Duration {
 	return max(time.Duration((1-p.saved)*float64(interval)), 0) - time.Since(p.last)
 }
 
-// wait takes the next turn.
+// wait takes the next turn once it is due.
 func (p *pacer) wait(interval time.Duration) {
 	time.Sleep(p.delay(interval))
+	p.take(interval)
+}
+
+// take takes the next turn now. One that is early does not delay those after it.
+func (p *pacer) take(interval time.Duration) {
 	now := time.Now()
-	p.last, p.saved = now, min(p.saved+float64(now.Sub(p.last))/float64(interval), burstTurns)-1
+	p.last, p.saved = now, max(min(p.saved+float64(now.Sub(p.last))/float64(interval), burstTurns)-1, 0)
 }

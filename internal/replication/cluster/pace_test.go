@@ -58,5 +58,9 @@ func TestOnlySmallCommandsWaitLongerForASyncInACrowd(t *testing.T) {
 		if took := timed(func() { s.awaitTurn(pace) }); took != largeSyncInterval {
 			t.Errorf("a sync waited %v, though a large command came after 1 ms", took)
 		}
+		s.hurry.lower()
+		if took := timed(func() { s.awaitTurn(pace) }); took != n.syncInterval() {
+			t.Errorf("the sync after that waited %v", took)
+		}
 	})
 }
