@@ -206,9 +206,6 @@ func changesAfter(changes string, cursor uint64) string {
 // mayOvertakeArrival reports whether a live frame is a departure for a followed space. Even if that feed seems level, this node may
 // have yet to hear of the arrival, and only a pull can tell. The caller holds c.mu.
 func (c *conn) mayOvertakeArrival(frame string) bool {
-	if len(c.follows) == 1 {
-		return false
-	}
 	_, _, _, ok := c.nextDeparture(frame)
 	return ok
 }
