@@ -20,7 +20,10 @@ import (
 // requestLimit is how long a client waits for an answer before it asks again.
 const requestLimit = 300 * time.Millisecond
 
-var errDied = errors.New("the client has died")
+var (
+	errDied     = errors.New("the client has died")
+	errTimedOut = errors.New("the answer has come too late")
+)
 
 // A client is one thread of a story. It runs only between its calls of wait, so a run still replays exactly.
 //
@@ -44,6 +47,8 @@ type client struct {
 	// returns true, the client loses the answer and all that it was doing, and starts its request again.
 	onStep func() (dies bool)
 	died   bool
+	// isImpatient has it give up on a few calls that have been answered, and go on.
+	isImpatient bool
 	// rivals, if set, takes the clients that this one starts. Those wait for up to their slowness before each request.
 	rivals   *[]*client
 	slowness time.Duration
@@ -80,7 +85,7 @@ func (c *client) wait(d time.Duration) {
 func (c *client) persist(request func(*client) error) {
 	for c.died = false; ; c.died = false {
 		// After a split, the new shard's next leader may have yet to apply the end of its filling.
-		if err := request(c); !c.died && !space.Is(err, space.ErrRestoring) {
+		if err := request(c); !c.died && !space.Is(err, space.ErrRestoring) && !errors.Is(err, errTimedOut) {
 			c.check(err)
 			return
 		}
@@ -213,10 +218,14 @@ func (c *client) CallLeader(ctx context.Context, shard uint32, request []byte) (
 	if bytes.Contains(request, []byte(`"Fate":"affirmed"`)) {
 		c.affirmed++
 	}
-	return c.atLeader(shard, func(p *process) ([]byte, error) {
+	answer, err := c.atLeader(shard, func(p *process) ([]byte, error) {
 		c.hosts[shard] = p
 		return c.handler(context.WithoutCancel(ctx), shard, request) // a deadline would be in real time
 	})
+	if c.isImpatient && err == nil && c.oneIn(20) {
+		return nil, errTimedOut
+	}
+	return answer, err
 }
 
 func (c *client) ProposeHere(_ context.Context, shard uint32, _ uint64, command []byte) ([]byte, error) {

@@ -173,7 +173,7 @@ func RunSpans(seed uint64, trace io.Writer) Result {
 		var clients, rivals []*client
 		busy := func(pause time.Duration, step func(*client)) {
 			clients = append(clients, w.spawn(func(c *client) {
-				for c.onStep, c.rivals = w.dieOrKill, &rivals; !isOver; c.wait(w.between(0, pause)) {
+				for c.onStep, c.rivals, c.isImpatient = w.dieOrKill, &rivals, true; !isOver; c.wait(w.between(0, pause)) {
 					step(c)
 				}
 			}))
