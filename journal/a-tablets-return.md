@@ -1,5 +1,7 @@
 # Where a tablet's return spends its time
 
+[A quick return](a-quick-return.md) has what was done about this.
+
 **Problem.** [Records on disk](records-on-disk.md) made a return [dearer](first-speed-results.md), and the causes had not been separated. Nor had that design been timed in a browser or on Hermes.
 
 **Result.** The regression is far larger than we knew. **On SQLite, a return with 2,000 edits that has missed 20,000 takes 48 to 115 s,** where Chromium, which keeps its records in memory, takes 6 s.

@@ -59,6 +59,10 @@ The cost is that a stack trace shows an internal method by its short name. Its f
 Closing [the known bugs of release 0.3](known-bugs/README.md) took the core to 122,246 bytes, although the matching of removed items left it. Notes of earlier saves, edits that linger and the rule for retries came in. We raised the guard from 122,000 to 124,000, and saved nothing to make up for it.
 [Telling two equal forms apart](equal-forms.md) took it about 250 bytes past that, and the guard is now 125,000.
 
+[A quick return](a-quick-return.md) added about 2,400 bytes, and won back 2,000 by loading three things on demand: starting again after a restore, asking for a move, and choosing the edits to retry when access returns.
+Each is wanted just after a server has answered, and if its chunk cannot be fetched nothing is lost. Erasure stayed in, since it is far more common than a restore, and sync could not go on without it.
+Short names for the members of interfaces that are never stored gained only 356 bytes, and no type check could prove them safe. That step is in the commit "Shorten the names of inner interfaces".
+
 ## What would reach 90
 
 Not built: loading the connection, the wire format and the compressors on demand would take roughly a quarter off the first file. But every app needs them a moment later, so nobody would download less,

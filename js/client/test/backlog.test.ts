@@ -1,11 +1,15 @@
 // Work that is done for each edit must not grow with the queue, or a backlog costs its square.
 
 import { expect, onTestFinished, test, vi } from "vitest";
+import { Replica } from "../src/replica/replica.js";
 import { SightBuilder } from "../src/replica/sight.js";
+import { memory } from "../src/storage/memory.js";
+import { UNREADABLE } from "../src/storage/storage.js";
 import { Rows } from "../src/store/rows.js";
 import { Table } from "../src/store/table.js";
-import { launch } from "./support/device.js";
-import { change, op, page, pass, scripted, UPDATE, verdicts } from "./support/script.js";
+import { backUp, intercept, launch } from "./support/device.js";
+import { jobs as jobsAt } from "./support/schemas.js";
+import { change, close, op, page, pass, scripted, UPDATE, verdicts } from "./support/script.js";
 
 const BACKLOG = 2000;
 
@@ -65,4 +69,87 @@ test("a return reads each record only a few times, however long its edits wait f
   expect(reads.mock.calls.length).toBeLessThan(5 * (edits + missed));
   expect(db.pending).toEqual([]);
   expect(inspections.list({ where: { title: "Pump", notes: "Seen" } })).toHaveLength(missed);
+});
+
+const times = (count, each) => Promise.all(Array.from({ length: count }, (_, i) => each(i)));
+
+/** Returns a device whose 100 creates have their verdicts, and wait for the feed. */
+async function awaitingFeed() {
+  const [server, storage, written] = [scripted(), memory(), [] as string[]];
+  const watched = intercept(storage, (commit, writes) => {
+    written.push(...writes.map(([bucket]) => bucket));
+    return commit();
+  });
+  const device = await launch(1, { ...server.options, storage: watched });
+  await times(100, (i) => device.inspections.create({ id: `${i}`, title: "Valve" }));
+  const line = await server.accept();
+  await line.welcome();
+  await pass(10);
+  written.length = 0;
+  await line.say(verdicts([{ through: 100 }]));
+  return { ...device, server, storage, line, written };
+}
+
+async function bucketsIn(storage) {
+  const { rows } = await (await storage.open()).load();
+  return new Set(rows.map(([bucket]) => bucket));
+}
+
+test("a backlog's verdicts are one row, which outlasts a launch and goes with the last of its edits", async () => {
+  const { storage, line, written } = await awaitingFeed();
+  expect(written).toEqual(["verdicts"]);
+  const relaunched = await launch(1, { storage: await backUp(storage) });
+  expect([relaunched.db.pending, relaunched.inspections.count()]).toEqual([[], 100]);
+
+  const [run] = line.runs;
+  await line.say(line.echo({ ...run, edits: run.edits.slice(0, 99) }, 1));
+  expect(await bucketsIn(storage)).toContain("verdicts");
+  await line.say(line.echo({ ...run, seq: 100, edits: run.edits.slice(99) }, 100));
+  expect(await bucketsIn(storage)).not.toContain("verdicts");
+});
+
+test("a restore undoes verdicts that share a row", async () => {
+  const { storage, line } = await awaitingFeed();
+  await line.say(close("restored", { epoch: 2 }));
+  expect((await launch(1, { storage: await backUp(storage) })).db.pending).toHaveLength(100);
+});
+
+test("a repair trusts no row of verdicts, since it may have brought back an old one", async () => {
+  const storage = await backUp((await awaitingFeed()).storage);
+  await (await storage.open()).commit(1, [["lost", "", UNREADABLE]]);
+  await (await launch(1, { storage })).db.close();
+  expect((await launch(1, { storage })).db.pending).toHaveLength(100);
+});
+
+test("a launch and a query make documents only of the records whose edits can change the result", async () => {
+  const [server, storage] = [scripted(), memory()];
+  const first = await launch(1, { ...server.options, storage });
+  const ids = Array.from({ length: 500 }, (_, i) => `${1000 + i}`);
+  const line = await server.accept();
+  await line.welcome();
+  await line.say(page(Object.fromEntries(ids.map((id) => [id, id])), { cursor: 1 }));
+  await times(500, (i) => first.inspections.update(ids[i], { notes: `${2000 - i}` }));
+  await first.inspections.update("1499", { title: "0" });
+  await first.inspections.delete("1000");
+  await first.db.close();
+
+  const looks = vi.spyOn(Replica.prototype, "look");
+  const { inspections } = await launch(1, { storage });
+  const page3 = (orderBy) => inspections.list({ orderBy, limit: 3 }).map(({ id }) => id);
+  expect(page3("title")).toEqual(["1499", "1001", "1002"]);
+  expect(looks.mock.calls.length).toBeLessThan(10);
+  expect(page3("-notes")).toEqual(["1001", "1002", "1003"]);
+});
+
+test("a delete after a relaunch looks only at the edited records below it", async () => {
+  const [storage, schema] = [memory(), jobsAt(1)];
+  const first = await launch(1, { schema, storage });
+  await times(300, (i) => first.jobs.create({ id: `${i}`, name: "", stages: [{}, {}] }));
+  await first.db.close();
+
+  const { jobs } = await launch(1, { schema, storage });
+  const looks = vi.spyOn(Replica.prototype, "look");
+  await jobs.delete("7");
+  expect(looks.mock.calls.length).toBeLessThan(20);
+  expect(jobs.count()).toBe(299);
 });

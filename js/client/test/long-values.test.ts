@@ -119,10 +119,10 @@ test("a node reads such values as they were written", async () => {
   expect(records.map(({ notes }) => notes)).toEqual([null, ...NOTES]);
 });
 
-function withHistory() {
+function withHistory(count = 30) {
   const tx = new Transaction(new Rows());
   tx.put(SPACES, SPACE, { cursor: 1, epoch: 1 });
-  const edits = times(30, (n) => {
+  const edits = times(count, (n) => {
     const writes = [
       { slot: 2, value: `${"é😀".repeat(200)}word ${n}.${"x".repeat(600)}` },
       { slot: 3, value: times(100, (i) => ({ i, done: i === n })) },
@@ -141,9 +141,9 @@ test("decided edits are kept as differences, and come back whole", () => {
 });
 
 test("a decided edit is never rebuilt from the wrong value if an earlier one is damaged", () => {
-  const { tx, edits, row } = withHistory();
+  const { tx, edits, row } = withHistory(200);
   const damaged = row.slice();
-  damaged[Buffer.from(row).indexOf(`${numbered(21)}{`) + 20] ^= 1;
+  damaged[Buffer.from(row).indexOf(`${numbered(65)}[`) + 20] ^= 1;
   tx.put(history(SPACE), numbered(1), damaged);
-  expect([...takeHistory(tx)]).toEqual(edits.filter((_, n) => n < 20 || n % 2));
+  expect([...takeHistory(tx)]).toEqual(edits.slice(0, 64));
 });

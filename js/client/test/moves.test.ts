@@ -4,7 +4,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
-import { changeEpoch } from "../src/store/copies.js";
+import { changeEpoch } from "../src/store/restore.js";
 import { Store } from "../src/store/store.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { doom, launch, scratchDir } from "./support/device.js";

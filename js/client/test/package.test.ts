@@ -17,6 +17,8 @@ const MAX_GZIPPED_BYTES = 125_000;
 
 /** Only an app that finds a store of release 0.1 loads this. */
 const CONVERTER = "../upgrade/index.js";
+/** And only one that meets a restore, regains access or moves a record loads this. */
+const RARE = "./rare.js";
 
 test("the core bundles for a browser, within its size", async () => {
   const options = { bundle: true, minify: true, write: false, format: "esm" } as const;
@@ -27,7 +29,7 @@ test("the core bundles for a browser, within its size", async () => {
     entryPoints: [join(dist, "core.js")],
     nodePaths: [join(CORE, "../../../node_modules")],
     metafile: true,
-    external: [CONVERTER],
+    external: [CONVERTER, RARE],
     ...options,
   });
   const unexpected = Object.keys(metafile.inputs).filter((path) =>
@@ -37,14 +39,14 @@ test("the core bundles for a browser, within its size", async () => {
   expect(gzipSync(outputFiles[0].contents).length).toBeLessThan(MAX_GZIPPED_BYTES);
 });
 
-test("a browser needs to fetch no more code, not even for files, unless it has a store to convert", async () => {
+test("a browser needs to fetch no more code, not even for files, unless it has a store to convert or a server has just answered", async () => {
   const { exports } = createRequire(CORE)("../package.json");
   const entryPoints = [join(CORE, "..", basename(exports["."].browser, ".js") + ".ts")];
   const options = { bundle: true, splitting: true, write: false, format: "esm" } as const;
   const { outputFiles } = await build({
     entryPoints,
     outdir: scratchDir(),
-    external: [CONVERTER],
+    external: [CONVERTER, RARE],
     ...options,
   });
   expect(outputFiles.map(({ text }) => text.includes("/v1/files"))).toEqual([true]);

@@ -9,6 +9,7 @@ import { Lenses } from "../src/replica/lenses.js";
 import { bodies, chunks, initialize } from "../src/store/layout.js";
 import { addReader } from "../src/store/readers.js";
 import { Rows, Transaction } from "../src/store/rows.js";
+import { readEdited } from "../src/view/scan.js";
 import { Result } from "../src/view/result.js";
 import { Views } from "../src/view/views.js";
 import { decodeRecord, encodeRecord } from "../src/wire/record.js";
@@ -334,7 +335,7 @@ test("a catalog that arrives while a launch is reading its edited records spoils
     const change = { table: 0, id, parent: "", value: "x", kind: CREATE, purged: false } as const;
     world.edit(change);
   }
-  const steps = view.readEdited();
+  const steps = readEdited(view);
   steps.next();
   view.setLenses(new Lenses(rows, fernhollow(1)));
   while (!steps.next().done);

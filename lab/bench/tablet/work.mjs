@@ -33,11 +33,11 @@ const heading = () => ({
   title: `Valve ${name()}`,
   status: ["open", "done"][random(2)],
 });
-/** With this option the device changes the status too, by which its page is filtered, and the crew only the title. */
-const setsStatus = options.edits === "queried";
+/** With this option the device changes titles too, by which its page is sorted, and the crew only the status. */
+const setsTitles = options.edits === "queried";
 
 export const crewEdit = () =>
-  setsStatus ? { title: heading().title } : heading();
+  setsTitles ? { status: heading().status } : heading();
 
 export const inspection = (i) => ({
   id: name() + i.toString(36),
@@ -55,7 +55,7 @@ export const inspection = (i) => ({
 export const ownEdit = (n) =>
   [
     { notes: words(20) },
-    setsStatus ? { status: heading().status } : { pressure_psi: 60 + n / 4 },
+    setsTitles ? { title: heading().title } : { pressure_psi: 60 + n / 4 },
     { street: `${n} ${words(1)} Lane` },
   ][n % 3];
 

@@ -166,7 +166,7 @@ test("two tabs convert a store once, and a tab of 0.1 that is still open can no 
 
   const save = `db.space(app.SPACE).inspections.update(db.user, { title: "Late" })`;
   await assert.rejects(old.evaluate(save), /open it again/);
-  await assert.rejects(openIn(await tab("old"), options), /has format 5/);
+  await assert.rejects(openIn(await tab("old"), options), /has format 6/);
   assert.deepEqual(await openIn(await tab("new"), options), shown.indexeddb);
 });
 

@@ -40,6 +40,9 @@ interface Described {
 export class Conflicts {
   /** By space, table and id, the records of the list's conflicts. */
   private described = new Map<string, Described>();
+  /** Those of them that may have changed since. It is unset if any may have. */
+  private doubted?: Set<string>;
+  private readonly watched = new Set<SpaceView>();
   private list: readonly Conflict[] = Object.freeze([]);
   private stale = true;
   /** Some pending settlement hid a conflict when the list was made. */
@@ -102,8 +105,13 @@ export class Conflicts {
   /** A side is described with the rest of its record's values. This reports whether any of those have changed. */
   private dropOutdated(): boolean {
     const { size } = this.described;
+    for (const view of size > 0 ? this.watched : []) view.refresh();
+    const names = [...(this.doubted ?? this.described.keys())];
+    this.doubted = new Set();
     const valuesOf = ({ cells }: StoredRecord) => cells.map(setsOf).map(pairsOf);
-    for (const [name, each] of this.described) {
+    for (const name of names) {
+      const each = this.described.get(name);
+      if (!each) continue;
       const record = this.recordOf(each);
       const isSame = record === each.record || equal(valuesOf(record), valuesOf(each.record));
       if (isSame) each.record = record;
@@ -114,6 +122,13 @@ export class Conflicts {
 
   private recordOf({ space, table, id }: Pick<Described, "space" | "table" | "id">): StoredRecord {
     const view = this.views.space(space);
+    if (!this.watched.has(view))
+      view.onReplaced = (table, id) => {
+        const name = `${space} ${table} ${id}`;
+        if (id === undefined) this.doubted = undefined;
+        else if (this.described.has(name)) this.doubted?.add(name);
+      };
+    this.watched.add(view);
     view.refresh();
     return view.record(table, id);
   }

@@ -17,7 +17,14 @@ import {
   REJECTED,
 } from "../store/layout.js";
 import type { QueuedEdit, StoredRejection, WrittenEdit } from "../store/layout.js";
-import { dismiss, dropSetAside, isOwn, isPending, setEditAside } from "../store/queue.js";
+import {
+  awaitsAccess,
+  dismiss,
+  dropSetAside,
+  isOwn,
+  isPending,
+  setEditAside,
+} from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import type { Store } from "../store/store.js";
 import { describe, translate } from "../view/describe.js";
@@ -25,11 +32,18 @@ import type { Views } from "../view/views.js";
 import { Conflicts } from "./conflicts.js";
 import type { EditInfo, PendingEdit, RejectedEdit, SetAsideEdit, Verdict } from "./types.js";
 
+/** An app that never reads a list must not have its changes pile up. */
+const MAX_CHANGED = 4096;
+
 /** A bucket as the app sees it. The list and its items keep their identity until they change. */
 class Listing<Row extends object, Item extends { key: string }> {
   private items = new WeakMap<Row, Item | undefined>();
+  /** The list's items, in its order. */
+  private readonly listed = new Map<string, Item>();
+  private lastKey = "";
+  /** The keys of the rows that have changed since the last read. It is unset if any may have. */
+  private changed?: Set<string>;
   private list: readonly Item[] = Object.freeze([]);
-  private stale = true;
 
   constructor(
     private readonly store: Store,
@@ -39,20 +53,33 @@ class Listing<Row extends object, Item extends { key: string }> {
   ) {}
 
   read(): readonly Item[] {
-    if (!this.stale) return this.list;
-    const list: Item[] = [];
-    for (const [key, row] of this.store.rows.all(this.bucket)) {
-      if (!this.items.has(row)) this.items.set(row, this.present(key, row));
-      const item = this.items.get(row);
-      if (item) list.push(item);
+    const { changed, listed, items } = this;
+    if (changed?.size === 0) return this.list;
+    const rows = this.store.rows.all(this.bucket);
+    const take = (key: string) => {
+      const row = rows.get(key);
+      if (row && !items.has(row)) items.set(row, this.present(key, row));
+      const item = row && items.get(row);
+      const isInPlace = !item || listed.has(key) || key > this.lastKey;
+      if (item) listed.set(key, item);
+      else listed.delete(key);
+      if (item && key > this.lastKey) this.lastKey = key;
+      return isInPlace;
+    };
+    this.changed = undefined;
+    if (!changed || ![...changed].every(take)) {
+      listed.clear();
+      for (const key of rows.keys()) take(key);
     }
-    this.stale = false;
-    return (this.list = unlessSame(list, this.list));
+    this.changed = new Set();
+    return (this.list = unlessSame([...listed.values()], this.list));
   }
 
-  expire(itemsToo: boolean): void {
-    this.stale = true;
-    if (itemsToo) this.items = new WeakMap();
+  /** Without a key, every item is made again. */
+  expire(key?: string): void {
+    if (key) this.changed?.add(key);
+    else this.items = new WeakMap();
+    if (!key || (this.changed?.size ?? 0) > MAX_CHANGED) this.changed = undefined;
   }
 }
 
@@ -91,8 +118,8 @@ export class Ledger {
     if (this.counted?.revision === this.revision) return this.counted.unsent;
     const { rows } = this.store;
     const counts = new Map([...rows.backlog.unsent].filter(([, count]) => count > 0));
-    for (const { user, awaitsAccess } of rows.all(REJECTED).values())
-      if (awaitsAccess) counts.set(user, (counts.get(user) ?? 0) + 1);
+    for (const [, { user }] of rows.filtered(REJECTED, awaitsAccess))
+      counts.set(user, (counts.get(user) ?? 0) + 1);
     const unsent = freeze(Object.fromEntries(counts));
     const before = this.counted?.unsent;
     this.counted = { revision: this.revision, unsent: equal(unsent, before) ? before! : unsent };
@@ -116,7 +143,8 @@ export class Ledger {
     if (this.conflicts.update(writes, user)) this.revision++;
     for (const listing of [this.pending, this.rejected, this.setAside]) {
       if (!all && !buckets.has(listing.bucket)) continue;
-      listing.expire(all);
+      if (all) listing.expire();
+      for (const [bucket, key] of writes) if (bucket === listing.bucket) listing.expire(key);
       this.revision++;
     }
     const { forgotten } = device(this.store.rows);

@@ -6,11 +6,11 @@ import { valueAt, type Plain } from "../base/data.js";
 import { lastCell, type Cell, type Key, type Numbered, type Shape } from "../lens/index.js";
 import type { NotedEdit } from "../store/history.js";
 import { REJECTED, WRITERS, type OwnOp } from "../store/layout.js";
-import { isHold, isOwn, MAX_WRITERS } from "../store/queue.js";
+import { isOwn, MAX_WRITERS } from "../store/queue.js";
 import type { SpaceView } from "../view/space-view.js";
 import { hasPassed } from "../wire/writers.js";
 import { mayBeCopyOf } from "./copies.js";
-import { notedEdits } from "./notes.js";
+import { heldEdits, notedEdits } from "./notes.js";
 import { addedIds } from "./overlap.js";
 import { isAt, isColleagues, lastWrite, listsIn, storedAs } from "./stored-field.js";
 import { descendants } from "./unseen.js";
@@ -63,9 +63,9 @@ export function forgottenSaves(
 
 /** Returns a test of whether a held save whose note is missing may have changed a path. It does not show, so no record tells of it. */
 export function mayBeHeld(view: SpaceView, shape: Shape, shown: Plain): (path: Path) => boolean {
-  const rejected = [...view.rows.all(REJECTED).values()];
-  const held = rejected.filter((edit) => isHold(edit) && isOwn(edit, view.replica.user));
+  const held = heldEdits(view);
   if (held.length === 0) return () => false;
+  const rejected = [...view.rows.all(REJECTED).values()];
   const unnoted = unnotedWriters(view, [
     ...notedEdits(view),
     ...rejected.filter(({ ops }) => ops[0].note),

@@ -99,10 +99,12 @@ export function sinceShown(view: SpaceView, shape: Shape, shown: Plain, edits: N
   return edits.filter((edit) => !wasSeen(edit));
 }
 
+export const heldEdits = ({ rows, replica }: SpaceView) =>
+  rows.filtered(REJECTED, isHold).flatMap(([, edit]) => (isOwn(edit, replica.user) ? edit : []));
+
 /** Returns, by path, the last note of the saves from some values that are held. They do not show, and the server may yet apply them. */
-export function heldNotesFrom({ rows, replica }: SpaceView, shown: string) {
-  const held = [...rows.all(REJECTED).values()].filter((e) => isHold(e) && isOwn(e, replica.user));
-  const notes = held.flatMap(({ ops }) => ops.flatMap(({ note }) => note ?? []));
+export function heldNotesFrom(view: SpaceView, shown: string) {
+  const notes = heldEdits(view).flatMap(({ ops }) => ops.flatMap(({ note }) => note ?? []));
   const fields = notes.flatMap((note) => (note.from === shown ? note.fields! : []));
   return new Map(fields.map(([path, field]) => [path, field!]));
 }

@@ -4,11 +4,19 @@
 import { entry } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { LEVEL } from "../expr/index.js";
-import { Catalog, functionsOf, MAX_SLOTS, setsOf, Translator } from "../lens/index.js";
+import {
+  Catalog,
+  functionsOf,
+  MAX_SLOTS,
+  missingRecord,
+  setsOf,
+  Translator,
+} from "../lens/index.js";
 import type { Bundle, Shape, Slot, StoredRecord, Version } from "../lens/index.js";
 import { bundleKey, BUNDLES, CATALOG, device, FORMER, type WrittenEdit } from "../store/layout.js";
 import type { Rows, Transaction } from "../store/rows.js";
-import { decodeRecord } from "../wire/record.js";
+import { Reader } from "../wire/codec.js";
+import { readRecord } from "../wire/record.js";
 
 /** A new one is made whenever the catalog or the bundles change. */
 export class Lenses {
@@ -96,9 +104,9 @@ export class Lenses {
       tx.put(BUNDLES, bundleKey(version, this.fingerprint), { version, versions });
   }
 
-  /** Returns a record of the server's, without the cells of a foreign version. */
-  decode(body: Uint8Array | undefined): StoredRecord {
-    const record = decodeRecord(body);
+  /** Returns a record of the server's, without the cells of a foreign version. With `slots`, it has only the cells of those. */
+  decode(body: Uint8Array | undefined, slots?: ReadonlySet<Slot>): StoredRecord {
+    const record = body?.length ? readRecord(new Reader(body), slots) : missingRecord();
     const limit = this.firstForeignSlot;
     if (limit < Infinity)
       record.cells = record.cells.filter((cell) => setsOf(cell).every(({ slot }) => slot < limit));

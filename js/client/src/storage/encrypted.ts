@@ -5,20 +5,25 @@
 
 import { cmac, gcm } from "@noble/ciphers/aes.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/ciphers/utils.js";
+import { entry } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import { Pace } from "../base/pace.js";
 import { decodeUtf8, encodeUtf8, randomBytes } from "../base/platform.js";
 import { Reader, Writer } from "../wire/codec.js";
+import { fromSegments, NONCE_BYTES, plainSegments, sealedRange } from "./segments.js";
+import { sealedSegments, TAG_BYTES } from "./segments.js";
 import { isBulky, ON_DISK, UNREADABLE } from "./storage.js";
-import type { Row, RowWrite, Storage } from "./storage.js";
+import type { ByteRange, Row, RowWrite, Storage } from "./storage.js";
 
 const KEY_BYTES = 32;
-const NONCE_BYTES = 12;
-const TAG_BYTES = 16;
+/** How many names of bulky rows are remembered, since to make one takes longer than to read a record. */
+const MAX_NAMES = 4096;
 
 const SEALED = "sealed";
 /** Has the values of bulky rows. Each has an empty twin among the others, from which `load` learns its bucket and key. */
 const SEALED_BULK = "bodies sealed";
+/** Has them in place of that, if they are records and are sealed in segments. */
+const SEGMENTED = "bodies sealed:segments";
 /** These cannot be had again. They are stored as objects, which `sqlite()` can find in a file that it cannot open. */
 const PRECIOUS = ["queue", "rejected"];
 /**
@@ -29,6 +34,8 @@ const DEVICE_COPY = "device";
 const FILES = "file parts";
 /** An SDK that is not given the key takes this for a format that it cannot read, and writes nothing. */
 const NOTICE: Row = ["device", "", { format: "encrypted" }];
+
+const isBulk = (bucket: string) => bucket === SEALED_BULK || bucket === SEGMENTED;
 
 type Bytes = Uint8Array<ArrayBuffer>;
 type Cipher = Record<"encrypt" | "decrypt", (nonce: Bytes, data: Bytes) => Promise<Uint8Array>>;
@@ -47,6 +54,8 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
       const cipher = await makeCipher(valueKey);
       const inner = await storage.open();
       const [{ files }, pace] = [inner, new Pace()];
+      const sync = synchronousCipher(valueKey);
+      const inParts = sync && inner.readPart;
 
       const seal = async ([bucket, key, value]: RowWrite, copy?: string): Promise<RowWrite> => {
         const name = copy ?? nameOf(bucket, key);
@@ -59,14 +68,15 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         const stored = copy || PRECIOUS.includes(bucket) ? { hex: bytesToHex(sealed) } : sealed;
         return [SEALED, name, stored];
       };
+      const decrypt = (sealed: Uint8Array) =>
+        cipher.decrypt(
+          sealed.subarray(0, NONCE_BYTES) as Bytes,
+          sealed.subarray(NONCE_BYTES) as Bytes,
+        );
       const unseal = async ([, name, value]: Row): Promise<Row> => {
         try {
           const sealed = ("hex" in value ? hexToBytes(value.hex as string) : value) as Bytes;
-          const plain = await cipher.decrypt(
-            sealed.subarray(0, NONCE_BYTES),
-            sealed.subarray(NONCE_BYTES),
-          );
-          return decodeRow(plain);
+          return decodeRow(await decrypt(sealed));
         } catch {
           return [SEALED, name, UNREADABLE];
         }
@@ -87,27 +97,58 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
       const sealWrite = async (write: RowWrite): Promise<RowWrite[]> => {
         const [bucket, key, value] = write;
         if (bucket === SEALED && unreadable.has(key)) return [unreadable.get(key)!];
+        if (value && inParts && bucket.startsWith("bodies ")) {
+          const name = nameOf(bucket, key);
+          const segments = plainSegments(name, value as Uint8Array).map(sync.encrypt);
+          return [await seal([bucket, key, ON_DISK]), [SEGMENTED, name, concatBytes(...segments)]];
+        }
         const sealed = await seal(write);
         // A row that could not be unsealed may have been a bulky one.
         if (!isBulky(bucket) && bucket !== SEALED) return [sealed];
-        return [await seal([bucket, key, value && ON_DISK]), [SEALED_BULK, sealed[1], sealed[2]]];
+        const rows: RowWrite[] = [
+          await seal([bucket, key, value && ON_DISK]),
+          [SEALED_BULK, sealed[1], sealed[2]],
+        ];
+        return value || bucket.startsWith("indexes ")
+          ? rows
+          : [...rows, [SEGMENTED, sealed[1], undefined]];
       };
-      const decrypt = synchronousCipher(valueKey);
+      /** Returns a row whose twin is given. If it is damaged, so is the result. */
+      const unsealSegments = async (twin: Row, [, name, value]: Row): Promise<Row> => {
+        const [bucket, key] = await unseal(twin);
+        try {
+          const segments = await Promise.all(sealedSegments(value as Bytes).map(decrypt));
+          if (bucket !== SEALED) return [bucket, key, fromSegments(name, segments)];
+        } catch {
+          // As below.
+        }
+        return [SEALED, name, UNREADABLE];
+      };
+      const names = new Map<string, string>();
       const read =
         inner.read &&
-        decrypt &&
-        ((bucket: string, key: string) => {
-          const sealed = inner.read!(SEALED_BULK, nameOf(bucket, key));
+        sync &&
+        ((bucket: string, key: string, range?: ByteRange) => {
+          if (names.size > MAX_NAMES) names.clear();
+          const name = entry(names, `${key} ${bucket}`, () => nameOf(bucket, key));
+          const segments = range
+            ? inner.readPart!(SEGMENTED, name, sealedRange(range))
+            : inner.read!(SEGMENTED, name);
+          const sealed = typeof segments === "number" ? inner.read!(SEALED_BULK, name) : segments;
           if (typeof sealed === "number") return sealed;
           try {
-            const row = decodeRow(decrypt(sealed));
-            return row[0] === bucket && row[1] === key ? (row[2] as Uint8Array) : 0;
+            if (sealed === segments)
+              return fromSegments(name, sealedSegments(sealed).map(sync.decrypt), range);
+            const row = decodeRow(sync.decrypt(sealed));
+            if (row[0] !== bucket || row[1] !== key) return 0;
+            return (row[2] as Uint8Array).subarray(...(range ?? []));
           } catch {
             return 0;
           }
         });
       return {
         read,
+        readPart: inParts && read,
         revision: inner.revision?.bind(inner),
         sweep: async () => inner.sweep?.(),
         async load(asked) {
@@ -116,12 +157,14 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
           if (notice && "author" in notice) throw new Error("it was made without encryption");
           const sealed = stored.filter(([bucket]) => bucket === SEALED);
           const bulk = new Map(
-            stored.filter(([bucket]) => bucket === SEALED_BULK).map((row) => [row[1], row]),
+            stored.filter(([bucket]) => isBulk(bucket)).map((row) => [row[1], row]),
           );
           const rows = await mapPaced(sealed, (row) => {
             const whole = !loaded.onDemand && bulk.get(row[1]);
             bulk.delete(row[1]);
-            return unseal(whole || row);
+            return whole && whole[0] === SEGMENTED
+              ? unsealSegments(row, whole)
+              : unseal(whole || row);
           });
           // To take a wrong key for damage would be to throw every pending edit away.
           if (rows.length > 0 && rows.every(([bucket]) => bucket === SEALED)) {
@@ -129,7 +172,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
           }
           for (const [bucket, key] of stored) {
             if (bucket === SEALED || bucket === NOTICE[0]) continue;
-            if (bucket === SEALED_BULK && !bulk.has(key)) continue;
+            if (isBulk(bucket) && !bulk.has(key)) continue;
             unreadable.set(`${bucket} ${key}`, [bucket, key, undefined]);
             rows.push([SEALED, `${bucket} ${key}`, UNREADABLE]);
           }
@@ -173,21 +216,23 @@ function decodeRow(plain: Uint8Array): Row {
 /** Only Node has one. WebCrypto cannot answer at once, and JavaScript is too slow to decrypt a chunk for each read. */
 function synchronousCipher(key: Bytes) {
   const crypto = globalThis.process?.getBuiltinModule?.("node:crypto");
-  return (
-    crypto &&
-    ((sealed: Uint8Array) => {
-      const decipher = crypto.createDecipheriv(
-        "aes-256-gcm",
-        key,
-        sealed.subarray(0, NONCE_BYTES),
-        { authTagLength: TAG_BYTES },
-      );
+  if (!crypto) return undefined;
+  const [secret, options] = [crypto.createSecretKey(key), { authTagLength: TAG_BYTES }];
+  return {
+    encrypt(plain: Uint8Array): Uint8Array {
+      const nonce = crypto.randomBytes(NONCE_BYTES);
+      const cipher = crypto.createCipheriv("aes-256-gcm", secret, nonce, options);
+      return concatBytes(nonce, cipher.update(plain), cipher.final(), cipher.getAuthTag());
+    },
+    decrypt(sealed: Uint8Array): Uint8Array {
+      const nonce = sealed.subarray(0, NONCE_BYTES);
+      const decipher = crypto.createDecipheriv("aes-256-gcm", secret, nonce, options);
       decipher.setAuthTag(sealed.subarray(-TAG_BYTES));
       const plain = decipher.update(sealed.subarray(NONCE_BYTES, -TAG_BYTES));
       decipher.final();
       return new Uint8Array(plain.buffer, plain.byteOffset, plain.length);
-    })
-  );
+    },
+  };
 }
 
 /** WebCrypto is many times quicker, but React Native and insecure origins do not have it. */

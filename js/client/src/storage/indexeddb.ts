@@ -17,6 +17,9 @@ const VERSION = 2;
 const BLOCK_REVISIONS = 256;
 // All the answers that are ready are decoded on the main thread in one go, so they must be few and small.
 const ROWS_PER_READ = 32;
+/** So many edits count as one row, since most are far smaller than a chunk. */
+const EDITS_PER_ROW = 8;
+const QUEUE_BUCKET = "queue";
 const READS_IN_FLIGHT = 4;
 
 /**
@@ -44,7 +47,7 @@ export function indexeddb(name = "shapeshift"): Storage {
       // Chromium says when it has lost a file, so it needs no pieces. Once a store has some, every write must look for them.
       let usesPieces = !mayHurry;
       const requestsFor = (writes: readonly RowWrite[]) =>
-        writes.flatMap(usesPieces ? inPieces : asOne);
+        withRanges(writes, usesPieces ? inPieces : asOne);
       const withRoom = compacting(name);
       void lost.then(() => channel?.close());
       return {
@@ -91,8 +94,10 @@ async function load(run: Run, onPieces: () => void): Promise<{ revision: number;
   const getKeys: Request = ["rows", "getAllKeys"];
   let [revision, keys] = await run([getRevision, getKeys]);
   const parts: Promise<unknown[]>[] = [];
-  for (let i = 0; i < keys.length; i += ROWS_PER_READ) {
-    parts.push(readRows(run, keys.slice(i, i + ROWS_PER_READ)));
+  for (let i = 0; i < keys.length;) {
+    const many = ROWS_PER_READ * EDITS_PER_ROW;
+    const areEdits = [keys[i], keys[i + many - 1]].every((key) => key?.[0] === QUEUE_BUCKET);
+    parts.push(readRows(run, keys.slice(i, (i += areEdits ? many : ROWS_PER_READ))));
     parts.at(-1)!.catch(() => {}); // it is awaited later
     await parts.at(-READS_IN_FLIGHT);
   }
@@ -131,6 +136,26 @@ async function readRows(run: Run, keys: Key[]): Promise<unknown[]> {
     if (keys.length === 1) return [null];
     return (await Promise.all(keys.map((key) => readRows(run, [key])))).flat();
   }
+}
+
+/** Each request is slow, so edits that follow each other in the queue are deleted with one. No other key lies between theirs. */
+function withRanges(writes: readonly RowWrite[], each: (write: RowWrite) => Request[]): Request[] {
+  const requests: Request[] = [];
+  let run: { request: Request; last: number } | undefined;
+  for (const write of writes) {
+    const [bucket, key, value] = write;
+    if (value || bucket !== QUEUE_BUCKET || !/^\d{16}$/.test(key)) {
+      requests.push(...each(write));
+      run = undefined;
+      continue;
+    }
+    const request: Request =
+      run?.last === Number(key) - 1 ? run.request : ["rows", "delete", [bucket, key]];
+    if (request !== run?.request) requests.push(request);
+    request[3] = [bucket, key, Infinity];
+    run = { request, last: Number(key) };
+  }
+  return requests;
 }
 
 function asOne(row: RowWrite): Request[] {

@@ -20,21 +20,45 @@ export function sqlite(file: string): Storage {
   return recovering({
     connect: () => connect(file),
     replace: (revision) => rebuild(file, revision),
-    sharing: isInMemory
-      ? undefined
-      : { identity, withLock: (exclusive, work) => withLock(file, exclusive, work) },
+    sharing: isInMemory ? undefined : { identity, ...repairLock(file) },
   });
 }
 
 /** FILE-repair-lock is an empty database. SQLite's locks on it end with their process, and work wherever its others do. */
-async function withLock<T>(file: string, exclusive: boolean, work: () => Promise<T>): Promise<T> {
-  const lock = new (await driver())(`${file}-repair-lock`);
+function repairLock(file: string) {
+  let lock: Database.Database | undefined;
+  const release = () => {
+    lock?.close();
+    lock = undefined;
+  };
+  async function withLock<T>(exclusive: boolean, work: () => Promise<T>): Promise<T> {
+    const held = (lock ??= new (await driver())(`${file}-repair-lock`));
+    try {
+      if (exclusive) held.exec("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
+      else held.exec("BEGIN; PRAGMA schema_version");
+      const result = await work();
+      held.exec("ROLLBACK");
+      return result;
+    } finally {
+      if (exclusive || held.inTransaction) release();
+    }
+  }
+  return { withLock, release };
+}
+
+/**
+ * To lock the file takes as long as to read a record. So reads that follow each other share a transaction, which this ends.
+ * It never outlasts the code that is running, and no other statement of this process can meet it.
+ */
+let reading: (() => unknown) | undefined;
+
+function endReading(): void {
+  const end = reading;
+  reading = undefined;
   try {
-    if (exclusive) lock.exec("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
-    else lock.exec("BEGIN; PRAGMA schema_version");
-    return await work();
-  } finally {
-    lock.close();
+    end?.();
+  } catch {
+    // It has written nothing, and the next statement meets whatever is wrong.
   }
 }
 
@@ -45,13 +69,26 @@ async function connect(file: string): Promise<SqlStorage> {
   const open = () => {
     db = new Driver(file);
     const statements = new Map<string, Database.Statement>();
-    const query = (text: string, parameters: SqlValue[]) => {
+    const run = (text: string, parameters: SqlValue[] = []) => {
       const statement = entry(statements, text, () => db.prepare(text));
       if (statement.reader) return statement.all(parameters);
       statement.run(parameters);
       return [];
     };
-    return { query, querySync: query, close: () => db.close() };
+    const commit = () => db.inTransaction && run("COMMIT");
+    return {
+      query: (text: string, parameters: SqlValue[]) => (endReading(), run(text, parameters)),
+      querySync(text: string, parameters: SqlValue[]) {
+        if (!db.inTransaction) {
+          endReading();
+          run("BEGIN");
+          reading = commit;
+          queueMicrotask(endReading);
+        }
+        return run(text, parameters);
+      },
+      close: () => (endReading(), db.close()),
+    };
   };
   const discardDamaged = async () => {
     for (const suffix of db.memory ? [] : [".damaged-wal", ".damaged"])

@@ -54,11 +54,11 @@ export class Backlog {
   private readonly undecided = new Line();
   /**
    * The applied edits in order of position, by the space whose feed alone can bring them.
-   * Those on records that are elsewhere are under "", since any feed may.
+   * Those on records that are elsewhere are under "", since any feed may. So are those that linger.
    */
   private readonly applied = new Map<string, Line>();
-  /** By writer and space, and then by number. */
-  private readonly keys = new Map<string, Map<number, string>>();
+  /** By space, writer and number. An edit's number changes only with its writer. */
+  private readonly keys = new Map<string, Map<number, Map<number, string>>>();
 
   constructor(private readonly rows: Readable) {
     for (const [key, edit] of rows.all(QUEUE)) this.update(key, undefined, edit);
@@ -66,8 +66,9 @@ export class Backlog {
 
   /** Follows a change to one row of the queue. */
   update(key: string, before?: QueuedEdit, after?: QueuedEdit): void {
-    if (before) this.count(key, before, -1);
-    if (after) this.count(key, after, 1);
+    if (before) this.count(before, -1);
+    if (after) this.count(after, 1);
+    if (before?.writer !== after?.writer) this.renumber(key, before, after);
     this.undecided.set(key, after && !after.applied ? Number(key) : undefined);
     if (before?.applied)
       for (const feed of ["", before.applied.space ?? before.space])
@@ -96,23 +97,30 @@ export class Backlog {
 
   /** Returns, by number, the keys of a writer's edits to a space. */
   keysOf(writer: number, space: string): ReadonlyMap<number, string> | undefined {
-    return this.keys.get(`${writer} ${space}`);
+    return this.keys.get(space)?.get(writer);
   }
 
   private place(key: string, edit: QueuedEdit): void {
     const { at, space = edit.space } = edit.applied!;
-    const feed = edit.ops.every((op) => isWithin(this.rows, edit, op, space)) ? space : "";
+    const isPlain = !edit.lingers && edit.ops.every((op) => isWithin(this.rows, edit, op, space));
     const first = at.reduce((least, { position }) => Math.min(least, position), Infinity);
-    entry(this.applied, feed, () => new Line()).set(key, at.length > 0 ? first : 0);
+    entry(this.applied, isPlain ? space : "", () => new Line()).set(key, at.length > 0 ? first : 0);
   }
 
-  private count(key: string, edit: QueuedEdit, step: number): void {
-    const { user, writer, space, seq, applied, quiet } = edit;
-    const name = `${writer} ${space}`;
-    const keys = entry(this.keys, name, () => new Map());
-    if (step > 0) keys.set(seq, key);
-    else if (keys.get(seq) === key) keys.delete(seq);
-    if (keys.size === 0) this.keys.delete(name);
+  private count({ user, applied, quiet }: QueuedEdit, step: number): void {
     if (!applied && !quiet) this.unsent.set(user, (this.unsent.get(user) ?? 0) + step);
+  }
+
+  private renumber(key: string, before?: QueuedEdit, after?: QueuedEdit): void {
+    const of = ({ writer, space }: QueuedEdit) =>
+      entry(
+        entry(this.keys, space, () => new Map()),
+        writer,
+        () => new Map(),
+      );
+    const keys = before && of(before);
+    if (keys?.get(before!.seq) === key) keys.delete(before!.seq);
+    if (keys?.size === 0) this.keys.get(before!.space)!.delete(before!.writer);
+    if (after) of(after).set(after.seq, key);
   }
 }

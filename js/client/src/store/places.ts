@@ -8,7 +8,9 @@ import { ARRIVALS, device, FORMER, nameOfAddress, SPACES, type Arrival } from ".
 
 /** Returns the space in which the device would have the newest copy of a record. */
 export function placeOf(rows: Readable, address: Required<Address>): string {
-  return rows.get(ARRIVALS, nameOfAddress(address))?.space ?? address.home;
+  return (
+    (!rows.isEmpty(ARRIVALS) && rows.get(ARRIVALS, nameOfAddress(address))?.space) || address.home
+  );
 }
 
 /** Reports whether another space may have a copy of a record. A restore can bring one that had moved back to its home. */
@@ -17,7 +19,7 @@ export function hasTravelled(rows: Readable, space: string, key: Key, record: St
   return !!(
     record.arrived ||
     record.home ||
-    rows.get(ARRIVALS, nameOfAddress({ table, id, home: space }))
+    (!rows.isEmpty(ARRIVALS) && rows.get(ARRIVALS, nameOfAddress({ table, id, home: space })))
   );
 }
 

@@ -9,7 +9,7 @@ import { isUnreadable, UNREADABLE, type Row, type RowWrite } from "../storage/st
 import { keep, markDamaged } from "./copies.js";
 import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, dropIndexes, initialize } from "./layout.js";
 import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
-import { BUNDLES, checkFormat, FILES, UPLOADS } from "./layout.js";
+import { BUNDLES, checkFormat, FILES, UPLOADS, VERDICTS } from "./layout.js";
 import { Rows, Transaction } from "./rows.js";
 
 /** What the server cannot send again. */
@@ -26,6 +26,7 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   const damaged = rows.filter(isDamaged);
   if (damaged.length === 0 && (rows.length === 0 || tx.get(DEVICE, ""))) return false;
   for (const [bucket, key] of damaged) tx.delete(bucket, key);
+  tx.clear(VERDICTS);
 
   // Under the device's old id, the server knows any edit that it has had already.
   const [firstQueued] = tx.all(QUEUE);
@@ -42,7 +43,7 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
       tx.delete(CATALOG, key);
     }
   }
-  updateDevice(tx, { edits, lastDecided: numbered(edits) });
+  updateDevice(tx, { edits });
   tx.put(COUNTERS, "chunks", { last: lastChunk });
   for (const [space] of tx.all(SPACES)) {
     markDamaged(tx, space);

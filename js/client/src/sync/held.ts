@@ -22,6 +22,6 @@ export class HeldTimer {
       [this.revision, this.waitMs, this.waitedMs] = [revision, FIRST_WAIT_MS, 0];
     if ((this.waitedMs += ms) < this.waitMs || this.waitMs > LONGEST_WAIT_MS) return false;
     [this.waitMs, this.waitedMs] = [this.waitMs * 4, 0];
-    return [...rows.all(REJECTED).values()].some(isHold);
+    return rows.filtered(REJECTED, isHold).length > 0;
   }
 }

@@ -17,11 +17,12 @@ import { ALONE } from "../storage/storage.js";
 import { device, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../replica/lenses.js";
 import type { Store } from "../store/store.js";
-import { allowedBy, takeAllowed } from "./access.js";
+import { allowedBy } from "./access.js";
 import { Connection, type ConnectionOptions } from "./connection.js";
 import type { Credentials } from "./credentials.js";
+import { loadRare, rare } from "./on-demand.js";
 import { Peers, type Report } from "./peers.js";
-import { Relay } from "./relay.js";
+import type { Relay } from "./relay.js";
 import type { Route } from "./route.js";
 import { carry, Session, type Carried } from "./session.js";
 import { LOST, type Ending, type SocketClass } from "./socket.js";
@@ -274,6 +275,7 @@ export class Link {
   }
 
   private async retryAllowed(token: string, user: string, signal: AbortSignal): Promise<void> {
+    const { takeAllowed } = await loadRare();
     const { store, retry, lenses } = this.options;
     const keys = await store.transact((tx) => takeAllowed(tx, token, user, lenses().reader));
     for (const key of keys.sort()) if (!signal.aborted) await retry(key);
@@ -291,7 +293,9 @@ export class Link {
   private async sendByRelay(token: string, user: string, epoch: number, signal: AbortSignal) {
     const { store, lenses } = this.options;
     if (!this.relay?.isFor(user, epoch))
-      this.relay = await Relay.open(store, user, epoch, [...lenses().catalog.versions.values()]);
+      this.relay = await rare.Relay.open(store, user, epoch, [
+        ...lenses().catalog.versions.values(),
+      ]);
     const { relay } = this;
     const session = new Session(relay.store.rows, lenses, relay.carried);
     const onProgress = () => {

@@ -57,6 +57,8 @@ interface Flight {
 export class Pushes {
   /** Set by Verdicts that ask for a wait. Whoever has a clock clears it afterwards. */
   paused = false;
+  /** Set while the screen is due its turn. No push is built meanwhile. */
+  resting = false;
   /** The key of the last edit whose verdict has come and found no room. Pushes go on from there. */
   passedOver = "";
 
@@ -120,7 +122,7 @@ export class Pushes {
     this.rewind = false;
     this.dropped = [];
     this.pongs = 0;
-    this.paused = false;
+    this.paused = this.resting = false;
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
   }
@@ -245,7 +247,7 @@ export class Pushes {
    */
   private build(window: Window): Flight | undefined {
     const last = this.flights.at(-1);
-    if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
+    if (this.resting || this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
     const { runs, edits, passed, isLast } = cut(this.due(), after, limit);

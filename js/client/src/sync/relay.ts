@@ -6,9 +6,9 @@
 
 import type { Version } from "../lens/index.js";
 import type { OpenStorage } from "../storage/storage.js";
-import { changeEpoch } from "../store/copies.js";
 import { device, QUEUE } from "../store/layout.js";
 import { undecided } from "../store/queue.js";
+import { changeEpoch } from "../store/restore.js";
 import { Store } from "../store/store.js";
 import { carry, type Carried } from "./session.js";
 

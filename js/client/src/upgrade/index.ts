@@ -43,8 +43,8 @@ export function upgrade(tx: Transaction, bundle: Bundle, frugal: boolean): void 
   const { rows } = store;
   const device = rows.get(DEVICE, "");
   if (device) tx.put(DEVICE, "", { ...device, format: FORMAT });
-  if (device && device.format < FORMAT - 1) tx.put(WHOLE, "", {});
-  tx.put(FENCE, "", { unreadable: true, isFence: true });
+  if (device && device.format < 4) tx.put(WHOLE, "", {});
+  tx.put(FENCE, "", { unreadable: true, format: FORMAT });
   for (const bucket of DROPPED) tx.clear(bucket);
   for (const [launch, row] of rows.all("launches" as typeof WRITERS)) tx.put(WRITERS, launch, row);
   for (const [key, { code, reason }] of rows.all(DISMISSED))

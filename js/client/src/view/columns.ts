@@ -11,13 +11,13 @@
 
 import { entry, valueAt } from "../base/data.js";
 import { hashText } from "../base/hash.js";
-import { typeAt, NO_RECORDS, type Fields, type Shape } from "../lens/index.js";
+import { DELETED, NO_RECORDS, Reading, text, typeAt } from "../lens/index.js";
+import type { Fields, Shape, Slot } from "../lens/index.js";
 import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "../store/chunk.js";
 import { indexes, QUERIED, ranges } from "../store/layout.js";
 import type { Lenses } from "../replica/lenses.js";
 import type { Rows } from "../store/rows.js";
-import { decodeText } from "../wire/record.js";
 import { decimalKeys } from "./decimals.js";
 import { instantKeys } from "./instants.js";
 
@@ -34,6 +34,25 @@ const MAX_RANGE_LENGTH = 400;
 /** Reports whether a shape's fields depend on nothing but their record, so that columns can hold them. */
 export function isIndexed(shape: Shape): boolean {
   return !shape.list && !shape.readsOthers && (!shape.parent || isIndexed(shape.parent));
+}
+
+/** Returns a shape with only the fields that some paths lead to, and the slots on which those and its being shown depend. */
+export function narrowed(lenses: Lenses, shape: Shape, paths: string[]): [Shape, Set<Slot>] {
+  const { formulas } = lenses.reader;
+  const fields = shape.fields.filter(({ keys }) => paths.some((p) => p.split(".")[0] === keys[0]));
+  const reading = new Reading(
+    formulas,
+    fields.map(({ slot }) => slot),
+  );
+  const ties = shape.siblings.flatMap((each) => each.ties.map(({ slot }) => slot));
+  const slots = [
+    DELETED,
+    shape.position ?? DELETED,
+    ...ties,
+    ...reading.linked,
+    ...shape.tests.linked,
+  ];
+  return [{ ...shape, fields, reading, lists: [] }, new Set(slots)];
 }
 
 /** Returns a function that gives what a query compares, for one field of a record. */
@@ -131,6 +150,12 @@ export class Columns {
     return [...this.queried].flatMap((path) => this.names.get(path) ?? []);
   }
 
+  /** The fields that the queries of this launch or the last have used. */
+  get usual(): string[] {
+    const names = [...this.used, ...(this.rows.get(QUERIED, this.name)?.paths ?? [])];
+    return [...this.names].flatMap(([path, name]) => (names.includes(name) ? path : []));
+  }
+
   /** The new lenses must have the same signature. */
   setLenses(lenses: Lenses): void {
     this.lenses = lenses;
@@ -142,9 +167,11 @@ export class Columns {
     return this.needsOwnIndexes ? this.isCurrent(chunk) : !!this.summary(chunk);
   }
 
-  /** Makes a chunk ready. With `fully`, it also replaces an index that another version has built. */
-  prepare(chunk: Chunk, fully = this.needsOwnIndexes): void {
-    if (!(fully ? this.isCurrent(chunk) : this.summary(chunk))) this.build(chunk);
+  /** Makes a chunk ready. With `fully`, it gets every column, even if it has an index with the usual ones or from another version. */
+  prepare(chunk: Chunk, fully: boolean): void {
+    const isFull = fully || this.needsOwnIndexes;
+    if (isFull ? !this.isCurrent(chunk) : !this.summary(chunk))
+      this.build(chunk, isFull ? [] : this.usual);
     if (this.shape.link) this.get(chunk, LINK);
   }
 
@@ -188,13 +215,17 @@ export class Columns {
     return (state.summary = bytes && Chunk.read("", bytes));
   }
 
-  private build(chunk: Chunk): Index {
+  /** If it is given any paths, it leaves out the other columns, and the index is not current. */
+  private build(chunk: Chunk, only: string[] = []): Index {
     const columns = [] as NamedBytes[];
-    const bounds = [json(this.lenses.signature, [])];
+    const isFull = only.length === 0;
+    const bounds = isFull ? [json(this.lenses.signature, [])] : [];
+    const paths = [...new Set(isFull ? this.names.keys() : [SHOWN, "id", ...only])];
     const state = this.state(chunk);
     if (this.shape.link) columns.push(json(LINK, this.links(chunk)));
-    const all = this.values(chunk, [...this.names.keys()]);
-    [...this.names.values()].forEach((name, i) => {
+    const all = this.values(chunk, paths);
+    paths.forEach((path, i) => {
+      const name = this.names.get(path)!;
       const shown = all[i].filter((_, row) => all[0][row]);
       let least = shown[0];
       let greatest = shown[0];
@@ -216,20 +247,21 @@ export class Columns {
 
   private links(chunk: Chunk): number[] {
     const { slot } = this.shape.link!;
-    const foreign = slot >= this.lenses.firstForeignSlot;
+    const slots = new Set([slot]);
     return this.records(chunk).map((record) =>
-      hashText(record && !foreign ? decodeText(record[1], slot) : ""),
+      hashText(text(this.lenses.decode(record?.[1], slots), slot)),
     );
   }
 
   /** Does what `get` does, but from the records, and keeps nothing. */
   values(chunk: Chunk, paths: string[]): unknown[][] {
-    const { shape, lenses } = this;
-    const readers = paths.map((path) => (path === SHOWN ? () => 1 : keyReader(shape, path)));
+    const { lenses } = this;
+    const [shape, slots] = narrowed(lenses, this.shape, paths);
+    const readers = paths.map((path) => (path === SHOWN ? () => 1 : keyReader(this.shape, path)));
     const columns = paths.map(() => Array<unknown>(chunk.count).fill(0));
     for (const [row, record] of paths.length > 0 ? this.records(chunk).entries() : []) {
       if (!record) continue;
-      const stored = lenses.decode(record[1]);
+      const stored = lenses.decode(record[1], slots);
       const view = lenses.reader.document(shape, record[0], stored, NO_RECORDS);
       if (view) for (let i = 0; i < paths.length; i++) columns[i][row] = readers[i](view.fields);
     }

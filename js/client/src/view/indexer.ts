@@ -9,6 +9,7 @@ import { bodies, chunks, indexes, QUERIED, ranges, SPACES, STAGED } from "../sto
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Columns } from "./columns.js";
+import { readEdited } from "./scan.js";
 import type { LiveQuery } from "./space-view.js";
 import type { Views } from "./views.js";
 
@@ -30,6 +31,8 @@ interface Task {
 export class Indexer {
   /** Set while it has work. */
   private working?: Promise<void>;
+  /** Of the installed records, as last counted. */
+  private bytesLeft?: number;
   private readonly pace = new Pace();
   private inspection?: ReturnType<typeof setTimeout>;
   private stopped = false;
@@ -45,33 +48,35 @@ export class Indexer {
   /** Reports whether a query would now have much to do that this is about to. */
   get behind(): boolean {
     if (!this.working) return false;
-    const installed = this.tasks().filter(({ staged }) => !staged);
-    return size(installed) > CHUNK_BYTES || this.slowQueries().length > 0;
+    this.bytesLeft ??= size(this.tasks().filter(({ staged }) => !staged));
+    return this.bytesLeft > CHUNK_BYTES || this.slowQueries().length > 0;
   }
 
   /** Resolves once the first query of a launch will be quick. */
   async start(): Promise<void> {
     this.update();
     await this.working;
-    for (const space of this.store.rows.all(SPACES).keys()) {
-      await this.inSlices(this.views.space(space).readEdited()).catch(this.onError);
-    }
-    // A query that needs the part which failed meets the error again.
-    this.inspection = setTimeout(
-      () => this.inSlices(this.inspect()).catch(() => {}),
-      INSPECTION_DELAY_MS,
-    );
+    await this.readEdited();
+    this.inspectLater();
+  }
+
+  /** Makes the documents that the app's usual queries cannot find in the index. */
+  async readEdited(): Promise<void> {
+    for (const space of this.store.rows.all(SPACES).keys())
+      await this.inSlices(readEdited(this.views.space(space))).catch(this.onError);
   }
 
   /** Follows a change to the records or the lenses. */
   update(): void {
+    this.bytesLeft = undefined;
     if (this.working) return;
     if (size(this.tasks()) <= NEGLIGIBLE_BYTES && this.slowQueries().length === 0) return;
     this.working = this.work()
       .catch(this.onError)
       .finally(() => {
         this.working = undefined;
-        this.save();
+        this.save(INDEXES_PER_COMMIT);
+        this.inspectLater();
         this.onDone();
       });
   }
@@ -91,6 +96,15 @@ export class Indexer {
       await this.inSlices(query.prepare()).catch(() => {}); // the app's filter throws again when it is read
       await this.index();
     }
+  }
+
+  /** An inspection gives way to other work, and begins again after it. */
+  private inspectLater(): void {
+    const isBusy = () => this.stopped || !!this.working;
+    // A query that needs the part which failed meets the error again.
+    const inspect = () => this.pace.run(this.inspect(), isBusy).catch(() => {});
+    clearTimeout(this.inspection);
+    if (!this.stopped) this.inspection = setTimeout(inspect, INSPECTION_DELAY_MS);
   }
 
   private *inspect(): Iterator<void> {
@@ -125,6 +139,7 @@ export class Indexer {
         if (this.stopped) return;
         const start = performance.now();
         task.run();
+        this.bytesLeft = undefined;
         await this.pace.spend(start);
       }
     }
@@ -150,7 +165,7 @@ export class Indexer {
           if (chunk.table !== slot || columns.isReady(chunk)) continue;
           const staged = from !== undefined && chunk.key >= from;
           // By its turn the chunk may have been compacted away, and its records with it.
-          const run = () => rows.get(chunks(space), chunk.key) && columns.prepare(chunk);
+          const run = () => rows.get(chunks(space), chunk.key) && columns.prepare(chunk, staged);
           tasks.push({ bytes: chunk.size, staged, run });
         }
       }
@@ -158,12 +173,13 @@ export class Indexer {
     return tasks;
   }
 
-  /** If this fails, as when the storage is full, the next launch builds the indexes again. */
-  private save(): void {
+  /** If this fails, as when the storage is full, the next launch builds the indexes again. Fewer than `least` can wait. */
+  private save(least = 0): void {
     const { store } = this;
     for (const space of store.rows.all(SPACES).keys()) {
       const all = this.views.space(space).allColumns();
       for (const columns of all) {
+        if (columns.unsaved.size < least) continue;
         const unsaved = [...columns.unsaved].filter(({ size }) => size >= NEGLIGIBLE_BYTES);
         columns.unsaved.clear();
         while (unsaved.length > 0) {

@@ -183,7 +183,7 @@ export class Result {
     const { view, shape, plan } = this;
     let rest = this.unindexed();
     if (!rest) {
-      const unsure = (rest = doubtful(view, shape));
+      const unsure = (rest = doubtful(view, shape, plan.paths));
       Array.from(scan(view, shape, plan, unsure, (row) => plan.test(row) && visit(row), horizon));
     }
     for (const id of rest) {

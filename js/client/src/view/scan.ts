@@ -3,7 +3,7 @@
 import { entry } from "../base/data.js";
 import { visible, type Shape } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
-import { compareValues, SHOWN } from "./columns.js";
+import { compareValues, narrowed, SHOWN } from "./columns.js";
 import type { Plan, Row } from "./query.js";
 import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
 
@@ -61,7 +61,7 @@ export function* scan(
 
 /** Returns the ids of all the records that a collection does not show, and perhaps of others. */
 export function hiddenIds(view: SpaceView, shape: Shape): Set<string> {
-  const ids = doubtful(view, shape);
+  const ids = doubtful(view, shape, []);
   for (const id of unshown(view, shape)) ids.add(id);
   return ids;
 }
@@ -78,14 +78,32 @@ export function isSound(view: SpaceView, { slot }: Shape): boolean {
   return [...view.table(slot).stored.chunks.keys()].every((chunk) => chunk.isSound());
 }
 
-/** Returns the records that the device has edited, those that have newer copies elsewhere, and those that an ancestor may hide. */
-export function doubtful(view: SpaceView, shape: Shape): Set<string> {
+/** Returns the ids of the records on which the device's own edits may have changed some fields, or whether they show. */
+const editedAt = (view: SpaceView, shape: Shape, paths: string[]): Iterable<string> =>
+  view.replica.editedIn(view.name, shape.slot, narrowed(view.lenses, shape, paths)[1]);
+
+/** Makes, one at each step, the documents that the app's usual queries cannot find in the index. */
+export function* readEdited(view: SpaceView): Generator<void> {
+  for (const { shape, usual } of view.allColumns()) {
+    for (const id of shape.list ? [] : editedAt(view, shape, usual)) {
+      view.refresh();
+      view.document(view.shape(shape.name)!, id); // the lenses may have changed since the last step
+      yield;
+    }
+  }
+}
+
+/**
+ * Returns the records of which the index may be wrong: those that the device has edited, those that have newer copies elsewhere,
+ * and those that an ancestor may hide. With `paths`, an edit that leaves those fields alone does not count.
+ */
+export function doubtful(view: SpaceView, shape: Shape, paths?: string[]): Set<string> {
   const ids = new Set([
-    ...view.edited(shape.slot),
+    ...(paths ? editedAt(view, shape, paths) : view.edited(shape.slot)),
     ...view.replica.superseded(view.name, shape.slot),
   ]);
   if (!shape.parent) return ids;
-  const parents = doubtful(view, shape.parent);
+  const parents = doubtful(view, shape.parent, []);
   for (const id of unshown(view, shape.parent)) parents.add(id);
   for (const parent of parents) {
     const record = view.record(shape.parent.slot, parent);

@@ -221,6 +221,10 @@ export class Reader {
   }
 }
 
+const POOL_BYTES = 64 << 10;
+let pool = new Uint8Array();
+let pooled = 0;
+
 /** Builds up bytes. */
 export class Writer {
   private data: Uint8Array;
@@ -246,10 +250,22 @@ export class Writer {
     return this.data.slice(0, this.length);
   }
 
+  /** The same, but the copy shares its buffer with others, which is far quicker. It must not be stored or kept for long. */
+  lend(): Uint8Array {
+    const { length } = this;
+    if (length > pool.length - pooled) [pool, pooled] = [new Uint8Array(POOL_BYTES + length), 0];
+    pool.set(this.data.subarray(0, length), pooled);
+    return pool.subarray(pooled, (pooled += length));
+  }
+
   number(n: number): this {
     this.reserve(8);
-    for (; n >= 128; n = Math.floor(n / 128)) this.data[this.length++] = (n % 128) | 128;
-    this.data[this.length++] = n;
+    const { data } = this;
+    let at = this.length;
+    for (; n > 0x7fffffff; n = Math.floor(n / 128)) data[at++] = n | 128;
+    for (; n >= 128; n >>= 7) data[at++] = n | 128;
+    data[at] = n;
+    this.length = at + 1;
     return this;
   }
 
@@ -266,14 +282,16 @@ export class Writer {
     if (text.length > LONG_TEXT) return this.bytes(encodeUtf8(text));
     const start = this.length;
     this.number(text.length).reserve(text.length);
+    const { data, length } = this;
     for (let i = 0; i < text.length; i++) {
       const code = text.charCodeAt(i);
       if (code >= 128) {
         this.length = start;
         return this.bytes(encodeUtf8(text));
       }
-      this.data[this.length++] = code;
+      data[length + i] = code;
     }
+    this.length += text.length;
     return this;
   }
 

@@ -26,7 +26,7 @@ export function encodeEdit({ time, ops }: { time: number; ops: readonly Op[] }):
   return writeCursor(bodyWriter.clear(), shared)
     .number(Math.max(0, time))
     .list(ops, (w, op) => writeOp(w, op, shared))
-    .finish();
+    .lend();
 }
 
 function writeOp(w: Writer, op: Op, shared: Cursor): void {

@@ -26,23 +26,34 @@ export interface Packed {
  */
 export function pack(data: Uint8Array, ends: readonly number[] = []): Packed {
   const size = data.length;
-  const deflated = size < MIN_PACK_BYTES ? data : deflate(data, ends);
+  const deflated = size < MIN_PACK_BYTES ? data : compressor.deflate(sections(data, ends));
   return deflated.length < size
     ? { codec: DEFLATE, size, data: deflated }
     : { codec: PLAIN, size, data };
 }
 
-function deflate(data: Uint8Array, ends: readonly number[]): Uint8Array {
+/** Node has a much quicker one, which its entry point puts here. */
+export const compressor = { deflate };
+
+/** Returns the sections that are worth a table of their own. */
+function sections(data: Uint8Array, ends: readonly number[]): Uint8Array[] {
+  const all: Uint8Array[] = [];
+  let start = 0;
+  for (const end of ends)
+    if (end - start >= MIN_PACK_BYTES && data.length - end >= MIN_PACK_BYTES)
+      all.push(data.subarray(start, (start = end)));
+  return [...all, data.subarray(start)];
+}
+
+function deflate(parts: Uint8Array[]): Uint8Array {
   const out = new Writer();
   // A stream would otherwise clear a hash table of two megabytes, however little it is given.
   const stream = new Deflate({ mem: 3 }, (chunk) => void out.raw(chunk));
-  let start = 0;
-  for (const end of ends) {
-    if (end - start < MIN_PACK_BYTES || data.length - end < MIN_PACK_BYTES) continue;
-    stream.push(data.subarray(start, (start = end)));
-    stream.flush();
-  }
-  stream.push(data.subarray(start), true);
+  parts.forEach((part, i) => {
+    const isLast = i === parts.length - 1;
+    stream.push(part, isLast);
+    if (!isLast) stream.flush();
+  });
   return out.finish();
 }
 

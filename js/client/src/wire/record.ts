@@ -29,7 +29,7 @@ export function encodeRecord(record: StoredRecord): Uint8Array {
     writeStamp(w, cells[start].stamp).number(end - start);
     for (let i = start; i < end; i++) writeCell(w, cells[i]);
   }
-  return w.finish();
+  return w.lend();
 }
 
 /** Without a body, it returns a missing record. The values of a `lazy` one are only for `encodeRecord`. */
@@ -37,9 +37,10 @@ export function decodeRecord(body: Uint8Array | undefined, lazy = false): Stored
   return body?.length ? readRecord(new Reader(body, 0, lazy)) : missingRecord();
 }
 
-export function readRecord(r: Reader): StoredRecord {
+/** With `slots`, it leaves out the cells of all others. */
+export function readRecord(r: Reader, slots?: ReadonlySet<Slot>): StoredRecord {
   const record = readHead(r);
-  record.cells = readCells(r);
+  record.cells = readCells(r, slots);
   return record;
 }
 
@@ -61,29 +62,19 @@ function readHead(r: Reader): StoredRecord {
   return record;
 }
 
-/** Returns what `text` would of the decoded record, and decodes no other value. */
-export function decodeText(body: Uint8Array, slot: Slot): string {
-  const r = new Reader(body);
-  readHead(r);
-  let found = "";
-  while (r.more) {
-    readStamp(r);
-    for (let n = r.number(); n > 0; n--) {
-      if (r.number() === slot) found = (r.value() as string | null) ?? "";
-      else r.skipValue();
-      r.skipText();
-    }
-  }
-  return found;
-}
-
 /** Reads all that is left. Consecutive cells of one op share their stamp. */
-export function readCells(r: Reader): Cell[] {
+export function readCells(r: Reader, slots?: ReadonlySet<Slot>): Cell[] {
   const cells: Cell[] = [];
   while (r.more) {
     const stamp = readStamp(r);
     for (let n = r.number(); n > 0; n--) {
-      const cell = makeCell(stamp, r.number(), r.value());
+      const slot = r.number();
+      if (slots && !slots.has(slot)) {
+        r.skipValue();
+        r.skipText();
+        continue;
+      }
+      const cell = makeCell(stamp, slot, r.value());
       const size = r.number();
       if (size > 0) r.fields(r.bytes(size), (tag, field) => readCellDetail(cell, tag, field));
       cells.push(cell);

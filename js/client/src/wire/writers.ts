@@ -79,5 +79,5 @@ export function listOp(record: StoredRecord, key: OpKey, op: Pick<LoggedOp, "key
   const w = listWriter.clear();
   for (const e of [...entries.values()].slice(0, MAX_ENTRIES))
     w.number(e.writer).number(e.seq).number(e.repeated);
-  record.writers = w.finish();
+  record.writers = w.lend();
 }

@@ -71,7 +71,7 @@ const replace = (from: string, to: string) => (file: Buffer) =>
 test.each<[string, (file: Buffer) => Buffer, number]>([
   ["a record with a flipped bit", replace("Valve 77.", "Valve 76."), PENDING],
   ["an edit with a flipped bit", replace("Pending 7.", "Pending 6."), PENDING - 1],
-  ["no row for the device", replace("lastDecided", "xastDecided"), PENDING],
+  ["no row for the device", replace("takeovers", "xakeovers"), PENDING],
   ["no header", (file) => file.fill(0, 0, 100), PENDING],
   ["no root page", (file) => file.fill(7, PAGE_BYTES, 2 * PAGE_BYTES), PENDING],
   ["nothing but noise", (file) => randomBytes(file.length), 0],

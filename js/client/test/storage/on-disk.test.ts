@@ -207,6 +207,58 @@ describe.each(ON_DEMAND)("%s", (_, make) => {
   });
 });
 
+test("a record is read without the rest of its chunk, and a lost piece costs only its own records", async () => {
+  const file = newFile();
+  await filled(sqlite(file));
+  let bytes = 0;
+  const counted = expoSqlite(async () => {
+    const db = answeringAtOnce(new Database(file));
+    const getAllSync = (text, values) => {
+      const rows = db.getAllSync(text, values);
+      for (const { value } of rows) bytes += value?.length ?? 0;
+      return rows;
+    };
+    return { ...db, getAllSync };
+  });
+  const { db, jobs } = await launch(1, { schema, storage: counted });
+  bytes = 0;
+  expect(jobs.get("700").notes).toBe(NOTES);
+  expect(bytes).toBeLessThan(4 * NOTES.length);
+  await db.close();
+
+  query(file, "DELETE FROM shapeshift_rows WHERE key = '0000000000000009 000020' RETURNING key");
+  const damaged = await launch(1, { schema, storage: sqlite(file) });
+  const lost = Array.from({ length: RECORDS }, (_, i) => damaged.jobs.get(`${i}`)).filter(
+    (r) => !r,
+  );
+  expect([1, 2]).toContain(lost.length);
+  await until(damaged.db, () => damaged.db.details.storage);
+});
+
+test("encrypted records are read in part or whole, and no segment can pass for another", async () => {
+  const [file, key] = [newFile(), new Uint8Array(32)];
+  await filled(encrypted(sqlite(file), key));
+  const whole = encrypted(
+    intercept(sqlite(file), (commit) => commit()),
+    key,
+  );
+  expect((await launch(1, { schema, storage: whole })).jobs.get("700").notes).toBe(NOTES);
+
+  const opened = await encrypted(sqlite(file), key).open();
+  const row = [`bodies ${SPACE}`, "0000000000000009"] as const;
+  const before = opened.read(...row).slice(3000, 9000);
+  expect(opened.readPart(...row, [3000, 9000])).toEqual(before);
+  const sibling = `SELECT value FROM shapeshift_rows s WHERE s.bucket = r.bucket AND s.key = substr(r.key, 1, 33) || '000003'`;
+  await opened.revision();
+  query(
+    file,
+    `UPDATE shapeshift_rows AS r SET value = (${sibling}) WHERE key GLOB '* 000002' RETURNING key`,
+  );
+  expect(opened.readPart(...row, [3000, 9000])).toBe(0);
+  expect(opened.readPart(...row, [3000, 7000])).toEqual(before.subarray(0, 4000));
+  await opened.close();
+});
+
 test("replaced records do not pile up in the file, and leave it with their space", async () => {
   const file = newFile();
   const storage = await filled(sqlite(file));

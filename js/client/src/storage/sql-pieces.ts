@@ -1,0 +1,75 @@
+// SQLite reads all of a value to give any part of it. So a large row of records is stored in pieces that each fit a page,
+// and one record can be read without its neighbours. The row itself is then empty.
+
+import { entry } from "../base/data.js";
+import type { SqlRow } from "./pages.js";
+import type { ByteRange, Row } from "./storage.js";
+
+/** With its key, a piece just fits a page of 4,096 bytes. */
+export const PIECE_BYTES = 3880;
+const DIGITS = 6;
+
+/** Comes before the name of the row's bucket. It sorts last, so that a load can stop short of the pieces. */
+const PIECES = "~";
+
+export const isOfPieces = (bucket: string) => `${bucket}`.startsWith(`${PIECES}bodies `);
+
+/** Selects or deletes the pieces that `piecesIn` names. */
+export const SOME_PIECES = "FROM shapeshift_rows WHERE bucket=? AND key BETWEEN ? AND ?";
+
+/** A row that is encrypted as a whole has no colon in the name of its bucket. */
+export const isInPieces = (bucket: string) => /^bodies .*:/.test(bucket);
+
+const keyAt = (key: string, offset: number) =>
+  `${key} ${String(Math.floor(offset / PIECE_BYTES)).padStart(DIGITS, "0")}`;
+
+/** Returns the parameters of `SOME_PIECES` for a part of a row, or else all of it. */
+export const piecesIn = (bucket: string, key: string, range?: ByteRange) => [
+  PIECES + bucket,
+  keyAt(key, range?.[0] ?? 0),
+  range ? keyAt(key, range[1] - 1) : `${key} ~`,
+];
+
+/** Returns what is stored for a row. */
+export function cutUp(bucket: string, key: string, bytes: Uint8Array) {
+  const rows: [string, string, Uint8Array][] = [[bucket, key, new Uint8Array()]];
+  for (let at = 0; at < bytes.length; at += PIECE_BYTES)
+    rows.push([PIECES + bucket, keyAt(key, at), bytes.subarray(at, at + PIECE_BYTES)]);
+  return rows;
+}
+
+/** Returns a part of a row, given the pieces that cover it. What is missing is zero, and the SDK's checksums find that. */
+export function joined(pieces: Omit<SqlRow, "bucket">[], range?: ByteRange): Uint8Array {
+  const placed = pieces
+    .map(({ key, value }) => ({
+      at: +key.slice(-DIGITS) * PIECE_BYTES,
+      value: value as Uint8Array,
+    }))
+    .filter(({ at, value }) => at >= 0 && ArrayBuffer.isView(value));
+  const last = Math.max(0, ...placed.map(({ at, value }) => at + value.length));
+  const start = range?.[0] ?? 0;
+  const end = Math.max(start, Math.min(range?.[1] ?? last, last));
+  const [only] = placed;
+  if (only?.at <= start && end <= only.at + only.value.length)
+    return only.value.subarray(start - only.at, end - only.at);
+  const bytes = new Uint8Array(end - start);
+  for (const { at, value } of placed)
+    bytes.set(value.subarray(Math.max(start - at, 0), end - at), Math.max(at - start, 0));
+  return bytes;
+}
+
+/** Returns some rows, with any pieces among them put together. */
+export function withoutPieces(rows: readonly Row[]): Row[] {
+  const pieces = new Map<string, Omit<SqlRow, "bucket">[]>();
+  for (const [bucket, key, value] of rows)
+    if (ArrayBuffer.isView(value) && isOfPieces(bucket))
+      entry(pieces, `${bucket} ${key.slice(0, -DIGITS - 1)}`, () => []).push({
+        key,
+        value: value as Uint8Array,
+      });
+  return rows.flatMap((row): Row[] => {
+    const [bucket, key] = row;
+    const own = pieces.get(`${PIECES}${bucket} ${key}`);
+    return isOfPieces(bucket) ? [] : [own ? [bucket, key, joined(own)] : row];
+  });
+}
