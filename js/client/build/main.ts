@@ -6,8 +6,7 @@ import { createRequire } from "node:module";
 import { join, relative, resolve } from "node:path";
 import { exportedConstants, inlineConstants } from "./constants.js";
 import { declareAsConstants } from "./expressions.js";
-import { INNER_FILES, shortInnerNames } from "./inner-names.js";
-import { namesIn, renameMembers, shortMemberNames } from "./member-names.js";
+import { renameMembers, shortMemberNames } from "./member-names.js";
 import { shortenPrivateNames } from "./private-names.js";
 
 /** The files whose classes apps see as they are, and not through an interface. */
@@ -35,18 +34,12 @@ const reserved = [
   ...inputs.filter((file) => DECLARATIONS.test(file)),
   ...sources.filter((file) => PUBLIC_CLASSES.test(file)).map((file) => output(file, "d.ts")),
 ];
-const taken = namesIn(reserved.map(read));
-const members = shortMemberNames(sources.map(read), taken);
-const inner = shortInnerNames(
-  sources.filter((file) => INNER_FILES.test(file)).map(read),
-  sources.filter((file) => !INNER_FILES.test(file)).map(read),
-  new Set([...taken, ...members.keys()]),
-);
+const members = shortMemberNames(sources.map(read), reserved.map(read));
 const constants = exportedConstants(sources.map((file) => read(output(file))));
 
 for (const file of sources) {
   const code = renameMembers(shortenPrivateNames(read(file), read(output(file))), members);
-  writeFileSync(output(file), declareAsConstants(inlineConstants(renameMembers(code, inner), constants)));
+  writeFileSync(output(file), declareAsConstants(inlineConstants(code, constants)));
 }
 for (const file of ["upgrade/frozen.js", "upgrade/frozen.d.ts"])
   copyFileSync(join(src, file), join(dist, file));

@@ -8,19 +8,14 @@ const LETTERS = "$_ZQJKXBWYVGMH";
 
 const DOC_COMMENTS = /^\s*\/\*\*[^]*?\*\//gm;
 
-/** Returns the names that some declarations have. */
-export function namesIn(declarations: string[]): Set<string> {
-  const types = declarations.map((text) => text.replace(DOC_COMMENTS, ""));
-  return new Set(types.flatMap((text) => text.match(/\b\w+(?=\??[(:<]| =)/g) ?? []));
-}
-
 /**
  * Returns a short name for each name that means nothing but a member of the classes in `sources`. So it is in no interface,
  * object or string there, and nowhere in `reserved`: the types of the platform and the libraries, and the classes that apps see.
  * All that is stored or sent has an interface, and so keeps its names. Names that share no class may get the same letter, which gzip likes.
  */
-export function shortMemberNames(sources: string[], reserved: Set<string>): Map<string, string> {
-  const taken = new Set(reserved);
+export function shortMemberNames(sources: string[], reserved: string[]): Map<string, string> {
+  const types = reserved.map((text) => text.replace(DOC_COMMENTS, ""));
+  const taken = new Set(types.flatMap((text) => text.match(/\b\w+(?=\??[(:<]| =)/g) ?? []));
   const nodes = sources.flatMap((source) => [...descendants(parseAst(source, { lang: "ts" }))]);
   for (const [node, { type }] of nodes)
     if (type !== "ClassBody" && type !== "ObjectPattern") taken.add(node.key?.name ?? node.value);
