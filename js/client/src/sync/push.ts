@@ -22,6 +22,8 @@ const WINDOWS_PER_PUSH = 16;
 const MAX_PUSH_BYTES = 256 << 10;
 /** A server takes more. But a push is built in one block of the main thread, and its verdicts are stored in another. */
 const MAX_PUSH_EDITS = 1024;
+/** The first of several is smaller, since the code that builds it has yet to be compiled. */
+const FIRST_PUSH_EDITS = 512;
 /** How often the size of a push is halved at most, which leaves a single part. */
 const MAX_LOSSES = 8;
 /** Where a run ends. It leaves room for a directory of columns. */
@@ -250,9 +252,11 @@ export class Pushes {
     if (this.resting || this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
-    const { runs, edits, passed, isLast } = cut(this.due(), after, limit);
-    const { unsent } = this.rows.backlog;
-    const left = isLast ? 0 : Math.max((unsent.get(this.user) ?? 0) - passed - edits, 1);
+    const unsent = this.rows.backlog.unsent.get(this.user) ?? 0;
+    const isCold = !last && this.decided.edits === 0 && unsent > MAX_PUSH_EDITS;
+    const most = isCold ? FIRST_PUSH_EDITS : MAX_PUSH_EDITS;
+    const { runs, edits, passed, isLast } = cut(this.due(), after, limit, most);
+    const left = isLast ? 0 : Math.max(unsent - passed - edits, 1);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
@@ -278,7 +282,12 @@ export class Pushes {
 }
 
 /** Takes the edits whose keys follow `after`, up to so many bytes but at least one, and counts those that it has passed. */
-function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number) {
+function cut(
+  queue: Iterable<[string, QueuedEdit]>,
+  after: string,
+  limit: number,
+  mostEdits: number,
+) {
   const runs: SentRun[] = [];
   let edits = 0;
   let passed = 0;
@@ -296,7 +305,7 @@ function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number
     const weight = size - repeatedBytes(edit, previous, size) * (1 - 1 / REPEAT_DISCOUNT);
     previous = edit;
     const joins = continues(runs.at(-1), edit) && runBytes + weight <= RUN_BYTES;
-    const full = edits === MAX_PUSH_EDITS || (!joins && runs.length === MAX_PUSH_RUNS);
+    const full = edits === mostEdits || (!joins && runs.length === MAX_PUSH_RUNS);
     if (full || (edits > 0 && bytes + size > limit)) return { runs, edits, passed, isLast: false };
     const { space, writer, seq, version, fingerprint } = edit;
     if (!joins) runs.push({ space, writer, seq, version, fingerprint, edits: [], keys: [] });
