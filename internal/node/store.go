@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,11 +17,16 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
+
+// The scratch file may be scratchPerMemo times as large as the marks. By default that is twice the machine's memory, and the kernel would
+// cache too little of a larger one.
+const scratchPerMemo = 8
 
 // openStore opens the state store. One that is damaged is set aside, if there are other nodes to
 // fill it again. It is not deleted, since their copies may be bad too.
@@ -30,6 +36,7 @@ func openStore(config Config, events *observer, shared *budget.Node) (*machine.S
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
 		CacheBytes: config.CacheBytes, EraseWithin: config.EraseWithin,
+		ScratchDir: config.Cluster.Dir, ScratchBytes: scratchPerMemo * int64(cmp.Or(config.MemoBytes, lead.DefaultMemoBytes)),
 		Reads:  slices.Concat(routing.Reads, files.Reads, erasure.Reads, check.Reads, presence.Reads, scrub.Reads, reads.All()),
 		Budget: shared, Observer: events, Logger: logger,
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
@@ -38,6 +39,9 @@ type Config struct {
 	LogBytes, HistoryBytes int64
 	// CacheBytes is the size of the cache of disk blocks. As much again holds unpacked pages and tails.
 	CacheBytes int64
+	// ScratchDir, unless it is empty, is where the scratch file goes, which has at most ScratchBytes. That does not go through FS.
+	ScratchDir   string
+	ScratchBytes int64
 	// EraseWithin is how soon after an erasure the store's files must be rid of the values.
 	EraseWithin time.Duration
 	// Reads are the named reads that other nodes may ask for.
@@ -130,7 +134,21 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	if config.ScratchDir != "" {
+		s.options.Cache.Unpacked = space.NewUnpacked(config.ScratchDir, config.ScratchBytes)
+		s.background.Go(s.tidyUnpacked)
+	}
 	return s, nil
+}
+
+// Unpacked returns the pages in the scratch file, or nil if there is none.
+func (s *Store) Unpacked() *space.Unpacked { return s.options.Cache.Unpacked }
+
+func (s *Store) tidyUnpacked() {
+	defer s.Unpacked().Close()
+	for pause.For(s.ctx, time.Second) {
+		s.Unpacked().Tidy(time.Now())
+	}
 }
 
 // Machine returns the state machine of a shard, not yet opened.

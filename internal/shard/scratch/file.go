@@ -93,18 +93,18 @@ func (f *File) Bytes() int64 {
 	return int64(f.volume.blocks) * blockBytes
 }
 
-// HasRoom reports whether a list of about so many bytes would fit now.
-func (f *File) HasRoom(bytes int) bool {
+// Room returns how many bytes could be written now, and how many if nothing else were in the file.
+func (f *File) Room() (room, bound int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return blocksFor(bytes) <= f.room()
+	return int64(f.room()) * blockBytes, int64(f.maxBlocks) * blockBytes
 }
 
 func blocksFor(bytes int) int { return (bytes + blockBytes - 1) / blockBytes }
 
 // room returns how many blocks can be given out. The caller holds f.mu.
 func (f *File) room() int {
-	if f.volume == nil {
+	if f.volume == nil || f.maxBlocks == 0 {
 		return f.maxBlocks
 	}
 	return len(f.volume.free) + max(f.maxBlocks-f.volume.blocks, 0)
@@ -120,6 +120,7 @@ func (f *File) allocate(count int) (*volume, []uint32, error) {
 	if f.volume == nil {
 		file, err := createNameless(f.dir)
 		if err != nil {
+			f.maxBlocks = 0
 			return nil, nil, err
 		}
 		f.volume = &volume{File: file}
@@ -131,6 +132,13 @@ func (f *File) allocate(count int) (*volume, []uint32, error) {
 		blocks = append(blocks, uint32(v.blocks))
 	}
 	return v, blocks, nil
+}
+
+// refuseWrites leaves the file no room until the next call of [File.Fit], so that a disk which fails is not asked again and again.
+func (f *File) refuseWrites() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.maxBlocks = 0
 }
 
 func createNameless(dir string) (*os.File, error) {

@@ -63,6 +63,7 @@ func (f *File) Write(key *Key, count int, appendString func(b []byte, index int)
 	}
 	if err := l.transfer(b, 0, l.volume.WriteAt); err != nil {
 		l.Free()
+		f.refuseWrites()
 		return nil, err
 	}
 	return l, nil

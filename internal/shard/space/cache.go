@@ -12,6 +12,9 @@ import (
 // A Cache keeps the pages and tails that readers have lately unpacked. Each is a fact about the past, so nothing in it is ever
 // wrong: it only falls out of use.
 type Cache struct {
+	// Unpacked, unless it is nil, has the pages whose records are read one at a time.
+	Unpacked *Unpacked
+
 	mu     sync.Mutex
 	room   int       // bytes
 	order  list.List // of *cacheItem, the last used first
@@ -103,6 +106,9 @@ func (v *View) keep(name cacheKey, value any, bytes int) {
 
 // Forget drops all that the cache has of a space, as an erasure must.
 func (c *Cache) Forget(space string) {
+	if c.Unpacked != nil {
+		c.Unpacked.forget(space)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for name, e := range c.byName {

@@ -60,7 +60,7 @@ type expectedWrite struct {
 func (s *Space) Forecast(stamp lens.Stamp, bodies wire.Reader, now, rejected uint64) {
 	var edit wire.Edit
 	simple := map[fieldOf]bool{}
-	for bodies.More() && s.tx.Err() == nil {
+	for bodies.More() && s.source.Err() == nil {
 		body := bodies.Text()
 		stamp.Position, stamp.Op.Seq = stamp.Position+1, stamp.Op.Seq+1
 		if len(body) <= wire.MaxEditBytes && edit.Decode(body) == nil && s.mayNeedHead(edit.Ops, stamp.Version) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // grow adds to the size of a record, and of those whose lists it is in. If it was deleted or restored, it first counts all of itself again.
@@ -22,7 +23,7 @@ func (s *Space) grow(n uint32, bytes int, isToggled bool) {
 }
 
 // Holder returns the record whose lists an op's record is in, through any number of others, or else that record itself.
-// If that is another, it reads the pages of the op's table, so that every item there counts towards its holder's size.
+// It reads the tables of the holder's lists, so that every item there counts towards its size.
 func (s *Space) Holder(op *lens.Op) lens.Key {
 	n := s.find(op.Key)
 	for i := range op.Writes {
@@ -33,11 +34,21 @@ func (s *Space) Holder(op *lens.Op) lens.Key {
 	for depth := 0; depth < maxDepth && s.records[s.read(n)].flags&inList != 0; depth++ {
 		n = s.records[n].parent
 	}
-	holder := s.keyOf(n)
-	if holder != op.Key {
-		s.indexTable(op.Table)
+	s.indexLists(s.records[n].table)
+	return s.keyOf(n)
+}
+
+// indexLists reads the items of a table's lists, and those of their lists.
+func (s *Space) indexLists(table schema.Slot) {
+	tables := append(make([]schema.Slot, 0, maxDepth), table)
+	for i := 0; i < len(tables); i++ {
+		for _, link := range s.layout.lists[tables[i]] {
+			s.indexTable(link.Table)
+			if !slices.Contains(tables, link.Table) {
+				tables = append(tables, link.Table)
+			}
+		}
 	}
-	return holder
 }
 
 // Holds reports whether the values of a record, with those of the live items in its lists, take at least so many bytes.

@@ -146,9 +146,9 @@ func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string
 
 // dropFolded drops the steps that every page holds.
 func (s *Space) dropFolded() {
-	s.updateHeads(s.tx.Folded())
+	s.updateHeads(s.source.Folded())
 	old := s.tail
-	s.tail, s.folded = tail{}, s.tx.Folded()
+	s.tail, s.folded = tail{}, s.source.Folded()
 	var step lens.Step
 	for i := range s.records {
 		r := &s.records[i]
