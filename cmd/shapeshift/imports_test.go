@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/shard/files"},
 	{"internal/shard/move"},
 	{"internal/shard/decide", "internal/shard/census"},
-	{"internal/shard/query", "internal/shard/program", "internal/shard/undo"},
+	{"internal/shard/query", "internal/shard/program", "internal/shard/undo", "internal/shard/warm"},
 	{"internal/shard/upkeep"},
 	{"internal/shard/machine"},
 	{"internal/shard/shardtest"},

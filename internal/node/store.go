@@ -24,10 +24,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// The scratch file may be scratchPerMemo times as large as the marks. By default that is twice the machine's memory, and the kernel would
-// cache too little of a larger one.
-const scratchPerMemo = 8
-
 // openStore opens the state store. One that is damaged is set aside, if there are other nodes to
 // fill it again. It is not deleted, since their copies may be bad too.
 func openStore(config Config, events *observer, shared *budget.Node) (*machine.Store, error) {

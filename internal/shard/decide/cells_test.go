@@ -23,7 +23,7 @@ func TestRulesAreShownTheCellsOfTheFullSteps(t *testing.T) {
 
 func (h *history) checkCells() {
 	h.Do(crew, func(tx *lead.Tx) {
-		m := marks.Of(tx, marks.NewLayout(tx.Facts().Resolver))
+		m := marks.Of(tx, marks.NewLayout(tx.Facts().Resolver), nil)
 		defer m.Done()
 		for key, whole := range h.full.records {
 			pruned := func(r *lens.Record) []byte {

@@ -131,7 +131,6 @@ func (p *Page) fetch(k lens.Key, withLedger bool) (_ storedRecord, ok bool) {
 // content returns the page's part of the scratch file, for one read. It is nil if there is none.
 func (p *Page) content() *unpackedContent {
 	s := p.unpacked.space
-	s.all.reads.Add(1)
 	s.lastRead.Store(s.all.now.Load())
 	if p.unpacked.content.Load() == nil {
 		s.all.misses.Add(1)

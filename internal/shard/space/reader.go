@@ -130,7 +130,7 @@ func (r *Reader) Applied() uint64 { return r.pinned().Applied() }
 // SpacesSince returns, in order, names that include every space whose log has grown since some
 // replica of the shard gave this index. It is not ok if this replica was loaded after that.
 func (r *Reader) SpacesSince(applied uint64) (names []string, ok bool) {
-	return r.replica.spacesSince(applied)
+	return r.replica.SpacesSince(applied)
 }
 
 // Covers returns ErrMoved unless the shard answers for every hash of its range before end.

@@ -44,7 +44,7 @@ type Unpacked struct {
 	maxBytes int64
 	// indexBytes is the memory of all that it knows, and now the time of the last call of Tidy, in Unix seconds.
 	indexBytes, now atomic.Int64
-	reads, misses   atomic.Uint64
+	misses          atomic.Uint64
 
 	mu     sync.RWMutex
 	spaces map[unpackedName]*unpackedSpace
@@ -92,8 +92,8 @@ func NewUnpacked(dir string, maxBytes int64) *Unpacked {
 // FileBytes returns the size of the scratch file.
 func (u *Unpacked) FileBytes() int64 { return u.file.Bytes() }
 
-// Counts returns how many times the scratch file has been asked for a record, and how many of those it had to unpack a page for.
-func (u *Unpacked) Counts() (reads, misses uint64) { return u.reads.Load(), u.misses.Load() }
+// Misses returns how many times a record has been asked for whose page the file lacked.
+func (u *Unpacked) Misses() uint64 { return u.misses.Load() }
 
 // Close drops everything.
 func (u *Unpacked) Close() {

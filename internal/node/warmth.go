@@ -1,0 +1,30 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+)
+
+const (
+	// The scratch file may be scratchPerMemo times as large as the leaders' marks. By default that is twice the machine's memory, and the
+	// kernel would cache too little of a larger one.
+	scratchPerMemo = 8
+	// The marks of spaces that the node may lead next may take one part in standbyShare as much as the leaders' own.
+	standbyShare = 2
+)
+
+func warmthMetrics(unpacked *space.Unpacked, standbys *marks.Standbys) []prometheus.Collector {
+	return []prometheus.Collector{
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "shapeshift_standby_bytes", Help: "Memory in which the node remembers the spaces that it may lead next."},
+			func() float64 { return float64(standbys.Bytes()) }),
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "shapeshift_scratch_bytes", Help: "Disk taken by the scratch file, from which leaders read single records."},
+			func() float64 { return float64(unpacked.FileBytes()) }),
+		prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "shapeshift_scratch_misses_total", Help: "Reads of one record for which the scratch file lacked the page."},
+			func() float64 { return float64(unpacked.Misses()) }),
+	}
+}

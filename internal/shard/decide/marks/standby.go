@@ -1,0 +1,119 @@
+package marks
+
+import (
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+)
+
+// Standbys are the marks of spaces that a node may soon lead. Marks depend only on the pages and the log, so any replica can keep them.
+// Its first transaction as the leader then has little of the tail left to read. It is safe for concurrent use, and a nil one keeps nothing.
+type Standbys struct {
+	maxBytes int
+
+	mu     sync.Mutex
+	all    map[standbyName]standby
+	bytes  int
+	layout *Layout // the last that was needed
+}
+
+type standbyName struct {
+	loading uint64 // of the replica
+	space   string
+}
+
+// A standby is right for as long as its space has the same resolver and the same past.
+type standby struct {
+	*Space
+	past  uint64
+	bytes int
+}
+
+// NewStandbys returns standbys that take about so many bytes at most.
+func NewStandbys(maxBytes int) *Standbys {
+	return &Standbys{maxBytes: maxBytes, all: map[standbyName]standby{}}
+}
+
+// Follow brings a space's marks up to date with a view of what is committed. It does nothing if there is no room for them.
+func (all *Standbys) Follow(v *space.View) {
+	s := all.take(v)
+	if all.Bytes() >= all.maxBytes {
+		return
+	}
+	s.begin(v, all.layoutOf(v.Facts().Resolver), new(time.Duration))
+	for _, table := range s.layout.children { // the first create or delete of any parent needs all of them
+		s.indexTable(table)
+	}
+	s.Done()
+	if v.Err() == nil {
+		all.put(standbyName{v.Facts().Loading, strings.Clone(v.Name())}, standby{s, v.Past(), s.Bytes()})
+	}
+}
+
+func (all *Standbys) layoutOf(resolver *resolve.Resolver) *Layout {
+	all.mu.Lock()
+	layout := all.layout
+	all.mu.Unlock()
+	if layout != nil && layout.resolver == resolver {
+		return layout
+	}
+	layout = NewLayout(resolver)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.layout = layout
+	return layout
+}
+
+func (all *Standbys) put(name standbyName, s standby) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.bytes += s.bytes - all.all[name].bytes
+	all.all[name] = s
+}
+
+// take gives up the marks that it has of a view's space, if they can catch up with that. Otherwise it returns empty ones.
+func (all *Standbys) take(v *space.View) *Space {
+	s := all.remove(standbyName{v.Facts().Loading, v.Name()})
+	if s.Space == nil || s.layout.resolver != v.Facts().Resolver || s.past != v.Past() || s.last > v.Head() || s.folded > v.Folded() {
+		return newSpace(v.Folded())
+	}
+	return s.Space
+}
+
+func (all *Standbys) remove(name standbyName) standby {
+	if all == nil {
+		return standby{}
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s := all.all[name]
+	delete(all.all, name)
+	all.bytes -= s.bytes
+	return s
+}
+
+// Forget drops the marks of one space of a replica, which has this [space.Facts.Loading].
+func (all *Standbys) Forget(loading uint64, name string) { all.remove(standbyName{loading, name}) }
+
+// ForgetReplica drops those of all its spaces.
+func (all *Standbys) ForgetReplica(loading uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.all, func(name standbyName, s standby) bool {
+		if name.loading == loading {
+			all.bytes -= s.bytes
+		}
+		return name.loading == loading
+	})
+}
+
+// Bytes returns about how much memory they hold.
+func (all *Standbys) Bytes() int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.bytes
+}
