@@ -87,3 +87,35 @@ func TestOnlyABusyShardWaitsToGoBackToANodeThatHasReturned(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWaitsForAColdHeirUnlessItMustStop(t *testing.T) {
+	const warmAt = 20
+	for _, c := range []struct{ leaving, stopping, waits bool }{{waits: true}, {leaving: true, waits: true}, {stopping: true}} {
+		r, orderedAt := candidate(20), 0
+		r.plan().Leader = "b"
+		hear := func(kind raftpb.MessageType) {
+			r.core.Synced(r.core.Take().Batch)
+			r.receive("b", &Message{Kind: kindRaft, From: 2, To: r.ID, Raft: raftpb.Message{Type: kind, Term: 3, Index: r.log.last.Index}})
+		}
+		hear(raftpb.MsgPreVoteResp)
+		hear(raftpb.MsgVoteResp)
+		r.core.SetConditions(Conditions{Closed: c.stopping})
+		for i := range r.plan().Members {
+			r.plan().Members[i].Leaving = c.leaving && r.plan().Members[i].ID == r.ID
+		}
+		for orderedAt == 0 && r.core.now <= 2*warmAt {
+			hear(raftpb.MsgAppResp)
+			pulse := Pulse{From: 2, To: r.ID, Term: 3, Current: true}
+			if r.core.now < warmAt {
+				pulse.Vouched = coldMember
+			}
+			r.core.Receive("b", &Message{Kind: kindBeat, Beat: &Beat{Process: 2, Ready: true, Pulses: []Pulse{pulse}}})
+			if r.core.Tick(); r.tenure.ordered {
+				orderedAt = r.core.now
+			}
+		}
+		if orderedAt == 0 || orderedAt >= warmAt != c.waits {
+			t.Errorf("%+v: leadership is passed on at tick %d", c, orderedAt)
+		}
+	}
+}

@@ -147,7 +147,7 @@ func (s *Store) Unpacked() *space.Unpacked { return s.options.Cache.Unpacked }
 func (s *Store) tidyUnpacked() {
 	defer s.Unpacked().Close()
 	for pause.For(s.ctx, time.Second) {
-		s.Unpacked().Tidy(time.Now())
+		s.Unpacked().Tidy(time.Second)
 	}
 }
 

@@ -2,6 +2,7 @@ package space
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scratch"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -38,6 +39,7 @@ func (v *View) addSpace() *unpackedSpace {
 	}
 	if key, err := scratch.NewKey(); err == nil {
 		v.unpacked = &unpackedSpace{all: u, loading: v.facts.Loading, past: v.layout.past, key: key}
+		v.unpacked.lastRead.Store(math.MinInt64)
 		u.replace(unpackedName{v.replica, v.name}, v.unpacked)
 	}
 	return v.unpacked

@@ -42,7 +42,7 @@ func shortHash(k lens.Key) uint16 { return uint16(maphash.String(hashSeed, k.ID)
 type Unpacked struct {
 	file     *scratch.File
 	maxBytes int64
-	// indexBytes is the memory of all that it knows, and now the time of the last call of Tidy, in Unix seconds.
+	// indexBytes is the memory of all that it knows, and now is how much time Tidy has been told of.
 	indexBytes, now atomic.Int64
 	misses          atomic.Uint64
 
@@ -85,7 +85,7 @@ type unpackedContent struct {
 // NewUnpacked returns an empty set, whose file is in a directory and has at most so many bytes.
 func NewUnpacked(dir string, maxBytes int64) *Unpacked {
 	u := &Unpacked{file: scratch.New(dir), maxBytes: maxBytes, spaces: map[unpackedName]*unpackedSpace{}}
-	u.Tidy(time.Now())
+	u.Tidy(0)
 	return u
 }
 
@@ -101,9 +101,10 @@ func (u *Unpacked) Close() {
 	u.file.Close()
 }
 
-// Tidy drops the spaces that the node no longer has, and makes room if that is short. Call it every second or so.
-func (u *Unpacked) Tidy(now time.Time) {
-	u.now.Store(now.Unix())
+// Tidy drops the spaces that the node no longer has, and makes room if that is short. Call it every second or so, with the time
+// since the last call.
+func (u *Unpacked) Tidy(elapsed time.Duration) {
+	now := u.now.Add(int64(elapsed))
 	isEmptied := u.file.Fit(u.maxBytes)
 	u.drop(func(name unpackedName, s *unpackedSpace) bool {
 		facts := name.replica.Facts()
@@ -112,7 +113,7 @@ func (u *Unpacked) Tidy(now time.Time) {
 	if u.hasSpare(2 * spareShare) {
 		return
 	}
-	for _, name := range u.idleSince(now.Add(-idleTime)) {
+	for _, name := range u.idleSince(now - int64(idleTime)) {
 		if u.hasSpare(2 * spareShare) {
 			return
 		}
@@ -129,12 +130,12 @@ func (u *Unpacked) hasSpare(share int64) bool {
 
 func (u *Unpacked) hasMemory() bool { return u.indexBytes.Load() < u.maxBytes/indexShare }
 
-// idleSince returns the spaces that have not been read since a time, the longest idle first.
-func (u *Unpacked) idleSince(since time.Time) (names []unpackedName) {
+// idleSince returns the spaces that have not been read since a time, the longest idle first. Those that never were come first.
+func (u *Unpacked) idleSince(since int64) (names []unpackedName) {
 	lastReads := map[unpackedName]int64{}
 	u.mu.RLock()
 	for name, s := range u.spaces {
-		if last := s.lastRead.Load(); last <= since.Unix() {
+		if last := s.lastRead.Load(); last <= since {
 			names, lastReads[name] = append(names, name), last
 		}
 	}

@@ -1,0 +1,107 @@
+package decide_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// withStandbys gives the rig a decider that has some, and returns what has a replica warm up.
+func (r *rig) withStandbys() (standbys *marks.Standbys, warm func(replica int)) {
+	standbys = marks.NewStandbys(1 << 30)
+	r.decider = decide.New(decide.Config{Leader: r.Leader, Standbys: standbys, Lower: lowerJSON})
+	return standbys, func(replica int) {
+		must.Do(r.T, r.Node(replica).View(crew, func(v *space.View) {
+			standbys.Follow(v)
+			v.UnpackAhead(func() bool { return true })
+		}))
+	}
+}
+
+// Two replicas take turns to lead, and each now and then follows the log meanwhile.
+func TestADeputysMarksGiveTheResultsOfTheFullSteps(t *testing.T) {
+	taken := 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			h := newHistory(t, seed)
+			standbys, warm := h.withStandbys()
+			bytes := 0
+			h.afterRun = func() {
+				if standbys.Bytes() < bytes {
+					taken++
+				}
+				if h.oneIn(2) {
+					warm(h.dice(2))
+				}
+				if h.oneIn(4) {
+					h.Lead(h.dice(2))
+				}
+				if h.oneIn(8) {
+					h.Fold(crew)
+				}
+				bytes = standbys.Bytes()
+			}
+			h.play()
+		})
+	}
+	if !t.Failed() && taken < int(*seedCount) {
+		t.Errorf("a leader went on from its standby only %d times", taken)
+	}
+}
+
+func TestANewLeaderReadsOnlyTheRecordThatIsEdited(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	for i := range 200 {
+		ana.push(ana.edit(create(fmt.Sprint("j", i), `"title": "Pump"`)))
+	}
+	r.Fold(crew)
+	for i := range 200 {
+		ana.push(ana.edit(update(fmt.Sprint("j", i), `"title": "Valve"`)))
+	}
+	r.Lead(1)
+	ana.push(ana.edit(update("j7", `"risk": 3`)))
+	r.expect(r.Leading().Store.Unpacked().Misses(), uint64(1))
+	r.expect(r.field("j7", "title"), "Valve")
+}
+
+func TestAStandbyIsNotUsedOnceTheLogHasBeenRewritten(t *testing.T) {
+	r := newRig(t, quota.Default)
+	_, warm := r.withStandbys()
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", `"title": "secret"`)))
+	warm(1)
+	r.Do(crew, (*lead.Tx).Seal)
+	r.Do(crew, func(tx *lead.Tx) {
+		tx.RewriteLog(0, 1<<20, func(c *wire.Change, _ *space.Notes) bool {
+			must.Do(t, c.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+				c.Edits = wire.MakeEdits(strings.Replace(e.Body, "secret", "------", 1))
+				return nil
+			}))
+			return true
+		})
+	})
+	r.Lead(1)
+	ana.push(ana.edit(update("j", `"risk": 1`)))
+	r.Do(crew, func(tx *lead.Tx) {
+		m := marks.Of(tx, marks.NewLayout(tx.Facts().Resolver), nil)
+		defer m.Done()
+		r.expect(strings.Contains(string(wire.AppendRecord(nil, m.Cells(r.key("j")))), "------"), true)
+	})
+}
+
+func TestANewLeaderCountsTheItemsOfARecordThatIsItselfEdited(t *testing.T) {
+	r := newRig(t, quota.Quotas{Record: 4 << 10})
+	ana, long := r.tablet("ana"), strings.Repeat("x", 2<<10)
+	r.expect(ana.push(ana.edit(create("j", ``)), ana.edit(photo("p", "j", long)), ana.edit(photo("q", "j", long))), "1 2 3")
+	r.Lead(1)
+	r.expect(ana.push(ana.edit(update("j", `"title": "more"`))), "4:quota_exceeded")
+}

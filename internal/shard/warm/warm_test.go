@@ -1,0 +1,117 @@
+package warm_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/warm"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+const crew = "north:crew"
+
+// A rig is a shard whose second replica has a warmer, and what that one's node says of itself.
+type rig struct {
+	*testing.T
+	*shardtest.Shard
+	warmer    *warm.Warmer
+	standbys  *marks.Standbys
+	keys      []lens.Key
+	led, next []uint32
+	lag       error
+}
+
+func (r *rig) Duties() (led, next []uint32) { return r.led, r.next }
+func (r *rig) Current(uint32) bool          { return r.lag == nil }
+func (r *rig) Ready() error                 { return r.lag }
+
+func newRig(t *testing.T) *rig {
+	catalog := must.Get(migration.Catalog("../../../examples/fernhollow/migrations"))
+	config := shardtest.Config{Replicas: 2, Store: machine.Config{PageBytes: 512, SegmentBytes: 256}}
+	r := &rig{T: t, Shard: shardtest.New(t, catalog, config), standbys: marks.NewStandbys(1 << 30), next: []uint32{shardtest.ID}}
+	r.warmer = warm.New(r.Node(1).Store.Replica, r.standbys)
+	r.create(100)
+	r.Fold(crew)
+	r.create(20)
+	return r
+}
+
+func (r *rig) create(count int) {
+	for range count {
+		r.Do(crew, func(tx *lead.Tx) {
+			table := tx.Translator().Catalog().Version(1).Table("inspections")
+			title := lens.Write{Set: lens.Set{Slot: table.Field("title").Slot, Value: lens.True}}
+			op := lens.Op{Address: lens.Address{Key: lens.Key{Table: table.Slot, ID: fmt.Sprint(tx.Head())}}, Create: true, Writes: []lens.Write{title}}
+			edit := wire.Edit{Ops: []lens.Op{op}}
+			tx.Append(&wire.Change{Author: "ana", Writer: 1, Seq: tx.Head() + 1, Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+			r.keys = append(r.keys, op.Key)
+		})
+	}
+}
+
+func (r *rig) pass() bool { return r.warmer.Pass(r.Context(), r) }
+
+// misses reads every record at the second replica, and returns how many pages that has had to unpack for a read.
+func (r *rig) misses() uint64 {
+	must.Do(r.T, r.Node(1).View(crew, func(v *space.View) {
+		for _, key := range r.keys {
+			v.PageToKeep(key).Body(key)
+		}
+	}))
+	return r.Node(1).Store.Unpacked().Misses()
+}
+
+func TestANodeIsColdAndUnreadyUntilItHasCaughtUpAndReadItsShards(t *testing.T) {
+	r := newRig(t)
+	r.lag = errors.New("catching up")
+	if r.pass() || !r.warmer.IsCold(shardtest.ID) || r.warmer.Ready() == nil {
+		t.Fatal("it is warm before it has caught up")
+	}
+	r.lag = nil
+	if !r.pass() || r.warmer.IsCold(shardtest.ID) || r.warmer.Ready() != nil {
+		t.Fatal("it is cold after a pass")
+	}
+	if r.misses() != 0 || r.standbys.Bytes() == 0 {
+		t.Errorf("it misses %d pages, and has %d bytes of marks", r.misses(), r.standbys.Bytes())
+	}
+}
+
+func TestADeputyFollowsAFoldThatComesLongAfterTheLastEdit(t *testing.T) {
+	r := newRig(t)
+	r.pass()
+	r.Fold(crew)
+	for range 10 {
+		r.pass()
+	}
+	if r.misses() != 0 {
+		t.Errorf("it misses %d pages", r.misses())
+	}
+}
+
+func TestStandbysLastUntilTheLeaderHasUsedThemOrTheShardHasGone(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"used": func(r *rig) { r.create(20) },
+		"gone": func(r *rig) { r.led = nil },
+	} {
+		r := newRig(t)
+		r.pass()
+		r.create(20)
+		r.led, r.next = r.next, nil
+		if r.pass(); r.standbys.Bytes() == 0 {
+			t.Fatal("a new leader has lost its standby")
+		}
+		end(r)
+		if r.pass(); r.standbys.Bytes() != 0 {
+			t.Errorf("%s: it keeps %d bytes", name, r.standbys.Bytes())
+		}
+	}
+}
