@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -101,9 +102,10 @@ func TestARevisedPageIsNotReadFromTheScratchFile(t *testing.T) {
 func TestOnlyAnIdleSpaceGivesWayInTheScratchFile(t *testing.T) {
 	_, pages := foldedWorld(t, shardtest.Config{Store: tiny})
 	config := tiny
-	config.ScratchBytes = int64(pages) * 44 << 10 // whose share of memory is short for two such spaces
+	config.ScratchBytes = 64 * int64(1200+360*pages) * 3 / 2 // whose share of memory is enough for one such space and a half
 	w, _ := foldedWorld(t, shardtest.Config{Store: config})
 	node, other := w.Leading(), w.in(crew+"0")
+	other.rand = rand.New(rand.NewPCG(1, 1))
 	for range 100 {
 		other.edit(2)
 	}

@@ -152,6 +152,9 @@ func (v *View) PageToKeep(k lens.Key) *Page {
 	if s != nil && p.Count > 0 {
 		p.unpacked = s.note(v.layout.version, p.pageHead)
 	}
+	if p.unpacked == nil && p.Count > 0 && v.mayUseUnpacked() {
+		v.replica.Cache.Unpacked.misses.Add(1)
+	}
 	return p
 }
 
