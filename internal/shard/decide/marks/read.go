@@ -41,6 +41,7 @@ func (s *Space) takeStored(n uint32, body, ledger string, asOf uint64) {
 		whole = resolve.Record{}
 	}
 	s.reset(n, &whole.Record, whole.LastChange())
+	s.summarize(n, &whole.Record)
 	s.cells = whole.Cells
 	if body != "" && s.layout.amended != 0 {
 		s.records[n].flags |= suspect

@@ -1,0 +1,83 @@
+package marks
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// summaries has what the rules read of each record that they have judged, so that its next edit need not read it.
+type summaries struct {
+	book *rules.Book // nil until one is needed
+	// bytes has each summary as a string. A place in it is 1 more than an offset. The bytes never change once they are written.
+	bytes []byte
+}
+
+// Summary returns what [rules.Book.Summarize] would for a record. The book must be that of the space's catalog.
+func (s *Space) Summary(book *rules.Book, key lens.Key) rules.Summary {
+	s.summaries.book = book
+	n := s.find(key)
+	if s.records[n].summary == 0 {
+		s.summarize(n, s.Cells(key))
+	}
+	return s.summaries.at(s.records[n].summary)
+}
+
+// summarize keeps the summary of a record that has these cells, if it has one.
+func (s *Space) summarize(n uint32, record *lens.Record) {
+	if s.summaries.book == nil {
+		return
+	}
+	if summary := s.summaries.book.Summarize(s.keyOf(n), record); summary != "" {
+		s.records[n].summary, s.records[n].summaryRoom = s.summaries.add(summary), int32(rules.MaxSummarizedBytes-valueBytes(record.Cells))
+	}
+}
+
+func valueBytes(cells []lens.Cell) (bytes int) {
+	for i := range cells {
+		bytes += len(cells[i].Value)
+	}
+	return bytes
+}
+
+func (all *summaries) add(summary rules.Summary) (place uint32) {
+	place = uint32(len(all.bytes) + 1)
+	all.bytes = wire.AppendString(all.bytes, string(summary))
+	return place
+}
+
+func (all *summaries) at(place uint32) rules.Summary {
+	if place == 0 {
+		return ""
+	}
+	r := wire.NewReader(wire.Freeze(all.bytes[place-1:]))
+	return rules.Summary(r.Text())
+}
+
+// outdateSummary drops a record's summary, unless that surely holds after a step.
+func (s *Space) outdateSummary(r *record, step *lens.Step) {
+	if r.summary == 0 {
+		return
+	}
+	s.cells = step.AppendCells(s.cells[:0])
+	r.summaryRoom -= int32(min(valueBytes(s.cells), rules.MaxSummarizedBytes+1))
+	isUpdate := resolve.IsOrdinary(step.Op, "") && (step.Effect == nil || step.Effect.Kind == lens.Resolve)
+	outdates := func(c lens.Cell) bool { return s.summaries.book.Outdates(r.table, &c) }
+	if !isUpdate || r.summaryRoom < 0 || slices.ContainsFunc(s.cells, outdates) {
+		r.summary = 0
+	}
+}
+
+// compactSummaries frees the bytes of those that have been dropped.
+func (s *Space) compactSummaries() {
+	old := s.summaries
+	s.summaries.bytes = nil
+	for i := range s.records {
+		if r := &s.records[i]; r.summary != 0 {
+			r.summary = s.summaries.add(old.at(r.summary))
+		}
+	}
+}
