@@ -91,11 +91,13 @@ func TestAStandbyIsNotUsedOnceTheLogHasBeenRewritten(t *testing.T) {
 	})
 	r.Lead(1)
 	ana.push(ana.edit(update("j", `"risk": 1`)))
+	var body []byte
 	r.Do(crew, func(tx *lead.Tx) {
 		m := marks.Of(tx, marks.NewLayout(tx.Facts().Resolver), nil)
 		defer m.Done()
-		r.expect(strings.Contains(string(wire.AppendRecord(nil, m.Cells(r.key("j")))), "------"), true)
+		body = wire.AppendRecord(nil, m.Cells(r.key("j")))
 	})
+	r.expect(strings.Contains(string(body), "------"), true)
 }
 
 func TestANewLeaderCountsTheItemsOfARecordThatIsItselfEdited(t *testing.T) {
