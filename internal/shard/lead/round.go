@@ -197,6 +197,7 @@ func (l *Leader) begin(r *round, j *job, q *queue) error {
 	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading || wasRuledOut {
 		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
 	}
+	begun.UseRowCache(&q.memos.rows)
 	q.stagedHead, q.tx = 0, &Tx{Tx: begun, memos: &q.memos, isAwaited: q.worked >= awaitedAfter}
 	return nil
 }

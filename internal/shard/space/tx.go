@@ -68,6 +68,9 @@ func (tx *Tx) Delete(kind Kind, key string) {
 func (tx *Tx) write(row command.Row) {
 	tx.size += len(row.Key) + len(row.Value)
 	tx.written.Write(row)
+	if tx.rowCache != nil {
+		tx.rowCache.noteWrite(row.Key, cachedRow{row.Value, !row.Deleted})
+	}
 }
 
 // SetQuarantined sets the space aside, or releases it.
