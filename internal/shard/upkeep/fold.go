@@ -15,14 +15,14 @@ import (
 
 const (
 	// A space is folded each time that its log has grown by one part in foldShare of its pages, both unpacked. That
-	// bounds both what a fold costs for each edit, and how much of the log a download has to carry.
-	foldShare = 4
+	// bounds both what a fold costs for each edit, and how much of the log a download has to carry. See journal/fold-interval.md.
+	foldShare = 2
 	// A small space waits for a tail of minFoldBytes, and a large one for no more than maxFoldBytes.
 	minFoldBytes = 64 << 10
 	maxFoldBytes = 16 << 20
-	// stormFoldBytes replaces minFoldBytes in a storm. It is about the interval of a space of 5,000 records, so a smaller space's
-	// tail then costs a reader no more than that one's does, and its pages are packed once for many backlogs.
-	stormFoldBytes = 512 << 10
+	// stormFoldBytes replaces minFoldBytes in a storm, which then lets a tail reach 1 MB. That costs a reader no more than the usual tail
+	// of a space of 5,000 records, and a small space's pages are packed once for many backlogs.
+	stormFoldBytes = (1 << 20) * 2 / 3
 	// rewriteBytes is about how much of a fold one transaction carries. The shard's other proposals wait behind that much.
 	rewriteBytes = 512 << 10
 )

@@ -12,7 +12,7 @@ const (
 	// A storm begins when a node applies more than stormEditsPerCore each second, and ends at half of that, so that a lull does not
 	// start every fold. A fold meanwhile waits until the tail is stormTail intervals long.
 	stormEditsPerCore = 8000
-	stormTail         = 2
+	stormTail         = 1.5
 
 	// People are at work while more than busyChangesPerCore small changes are applied each second.
 	busyChangesPerCore = 50
@@ -22,7 +22,7 @@ const (
 	// Folds lag when the tails that wait for one are more than easyTail intervals long on average. A tail
 	// counts for no more than longTail, and the average is over at least fewTails, so that a few
 	// spaces cannot slow down everybody's backlogs.
-	easyTail, longTail = 2 * stormTail, 16
+	easyTail, longTail = stormTail + 1, 16
 	fewTails           = 32
 )
 

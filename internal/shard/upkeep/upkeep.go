@@ -5,7 +5,7 @@
 // Folds yield to edits in three ways:
 //
 //   - In a storm, a fold waits for a longer tail. So a short storm pays for its folds afterwards, and a long one
-//     needs half as many, or fewer still for small spaces.
+//     needs a third fewer, or far fewer for small spaces.
 //   - While live edits are arriving, a worker pauses after each fold. The pause is longer if the node is short of
 //     CPU, and shorter if the tail was long. So as edits come faster, tails grow, each edit costs less to fold, and
 //     folds get more of the CPU, up to half.
@@ -176,7 +176,7 @@ func (u *Upkeep) work(ctx context.Context, leader *lead.Leader) {
 // restAfter returns how long a worker rests after folding a tail of so many intervals. Half of the cores have
 // a worker, so folds take a fourteenth of the CPU while tails are short, and half once they lag.
 func restAfter(took time.Duration, tail float64) time.Duration {
-	return min(time.Duration(float64(took)*2*max(easyTail-tail, 0)), maxRest)
+	return min(time.Duration(float64(took)*4*max(easyTail-tail, 0)), maxRest)
 }
 
 // Step does one piece of the work that is due, in place of [Upkeep.Run], and reports whether there was any.
