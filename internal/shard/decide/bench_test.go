@@ -12,10 +12,12 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
@@ -24,6 +26,7 @@ var (
 	fullOnly  = flag.Bool("full", false, "turn the shortcuts off, to time that or to tell whose fault a difference is")
 	awaited   = flag.Bool("awaited", false, "resolve every run ahead, as a leader does while others wait for the space")
 	coldStart = flag.Bool("cold", false, "benchmark a leader that has just taken over")
+	wasDeputy = flag.Bool("deputy", false, "with -cold, have it warm up first, as a deputy does")
 )
 
 // BenchmarkLeader times a leader from a request's bytes to its proposal's, without the replicas. Run it with -cpu 1 -benchtime 1x, so that
@@ -56,7 +59,8 @@ func BenchmarkLeader(b *testing.B) {
 // A bench is one shard, whose cache is too small to keep a space's pages from one backlog to the next.
 type bench struct {
 	*shardtest.Shard
-	decider *decide.Decider
+	decider  *decide.Decider
+	standbys *marks.Standbys
 }
 
 func newBench(b *testing.B, load *load) bench {
@@ -65,7 +69,20 @@ func newBench(b *testing.B, load *load) bench {
 		config.CacheBytes = int64(*crewCount) * store.DefaultCacheBytes / 1700
 	}
 	s := shardtest.New(b, load.catalog(), shardtest.Config{Store: config})
-	return bench{s, decide.New(decide.Config{Leader: s.Leader, Quotas: quota.Default})}
+	standbys := marks.NewStandbys(1 << 30)
+	return bench{s, decide.New(decide.Config{Leader: s.Leader, Quotas: quota.Default, Standbys: standbys}), standbys}
+}
+
+// takeOver leaves the leader as a new one would be for a space.
+func (b bench) takeOver(name string) {
+	b.Do(name, (*lead.Tx).DropMemos)
+	b.Leading().Store.Replica(shardtest.ID).Cache.Forget(name)
+	if *wasDeputy {
+		b.View(name, func(v *space.View) {
+			b.standbys.Follow(v)
+			v.UnpackAhead(func() bool { return true })
+		})
+	}
 }
 
 func (b bench) call(request []byte) {
@@ -89,9 +106,9 @@ func (l *load) measure(b *testing.B, crews int) {
 		timed.decider.AlwaysForecast()
 	}
 	for i := 0; *coldStart && i < crews; i++ {
-		timed.Do(crewName(i), (*lead.Tx).DropMemos)
+		timed.takeOver(crewName(i))
 	}
-	var replicas, leader, live time.Duration
+	var replicas, leader, live, first time.Duration
 	var edits, lives, proposed int
 	timed.Intercept = func(proposal []byte) (result []byte, err error) {
 		began := time.Now()
@@ -99,6 +116,7 @@ func (l *load) measure(b *testing.B, crews int) {
 		replicas, proposed = replicas+time.Since(began), proposed+len(proposal)
 		return result, err
 	}
+	begun := map[string]bool{}
 	shortcuts, _ := timed.decider.Applied()
 	runtime.GC()
 	pprof.Do(context.Background(), pprof.Labels("phase", "timed"), func(context.Context) {
@@ -109,6 +127,9 @@ func (l *load) measure(b *testing.B, crews int) {
 			if leader, edits = leader+took, edits+p.edits; p.edits == 1 {
 				live, lives = live+took, lives+1
 			}
+			if !begun[p.space] {
+				begun[p.space], first = true, first+took
+			}
 		}
 	})
 	after, _ := timed.decider.Applied()
@@ -116,6 +137,7 @@ func (l *load) measure(b *testing.B, crews int) {
 	b.ReportMetric(leader.Seconds()*1e6/float64(edits), "µs/edit")
 	b.ReportMetric(live.Seconds()*1e6/float64(max(lives, 1)), "µs/live")
 	b.ReportMetric((leader-live).Seconds()*1e6/float64(max(edits-lives, 1)), "µs/backlog")
+	b.ReportMetric(first.Seconds()*1e6/float64(crews), "µs/first")
 	b.ReportMetric(100-100*float64(after-shortcuts)/float64(edits), "%read")
 	b.ReportMetric(float64(proposed)/float64(edits), "B/edit")
 	b.ReportMetric(float64(timed.Leader.MemoBytes())/1024/float64(crews), "KB/space")

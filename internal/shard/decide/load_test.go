@@ -58,6 +58,7 @@ func (l *load) catalog() *schema.Catalog {
 }
 
 type push struct {
+	space   string
 	at      float64
 	edits   int
 	request []byte
@@ -93,7 +94,7 @@ func (l *load) play(b *testing.B, timed bench, number int) (pushes []push) {
 	defer func() { scratch.clean() }()
 	c := &crewPlay{load: l, Rand: rand.New(rand.NewPCG(uint64(number), 2)), name: crewName(number), t: must.Get(lens.New(l.catalog())), past: map[string][]pastRecord{}}
 	copied := shardtest.New(scratch, l.catalog(), shardtest.Config{})
-	c.shards = []bench{{copied, decide.New(decide.Config{Leader: copied.Leader})}, timed}
+	c.shards = []bench{{Shard: copied, decider: decide.New(decide.Config{Leader: copied.Leader})}, timed}
 	for rank, total := 1, 0.0; rank <= crewRecords; rank++ {
 		total += 1 / float64(rank)
 		c.popularity = append(c.popularity, total)
@@ -147,7 +148,7 @@ func (l *load) play(b *testing.B, timed bench, number int) (pushes []push) {
 	slices.SortFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	for _, e := range events {
 		if e.edits == 1 {
-			pushes = append(pushes, push{e.at, 1, live(e.by)})
+			pushes = append(pushes, push{c.name, e.at, 1, live(e.by)})
 			continue
 		}
 		bodies := make([]string, e.edits)
@@ -155,7 +156,7 @@ func (l *load) play(b *testing.B, timed bench, number int) (pushes []push) {
 		for i := range bodies {
 			bodies[i] = c.edit(e.by, i)
 		}
-		pushes, e.by.cursor = append(pushes, push{e.at, e.edits, c.send(e.by, bodies...)}), c.head
+		pushes, e.by.cursor = append(pushes, push{c.name, e.at, e.edits, c.send(e.by, bodies...)}), c.head
 	}
 	return pushes
 }
