@@ -31,7 +31,7 @@ We packed 400 of that slice's pages again in small blocks, without their ledgers
 | S2 with a dictionary for each page | 518; 0.6 | 507; 2.3 | 500; 4.4 | 491; 9.0 | 0.4 to 0.6 |
 | zstd's fastest | 575; 3.4 | 437; 8.0 | 410; 11 | 383; 15 | 0.9 to 1.4 |
 
-## The options
+## The first options, by reasoning
 
 | | What it would give, by reasoning from those figures |
 |---|---|
@@ -47,21 +47,51 @@ We packed 400 of that slice's pages again in small blocks, without their ledgers
 - We expected small blocks to pack nearly as well as a page. Most of a page's gain comes from words and numbers that repeat far apart.
 - We suspected that the spaces of a shard were decided one after another. Each has its own goroutine.
 
-## Also in the profile
+## A stored format, or a file of the node's own
 
-With rules, each push that creates a record searches the store for held edits, although there nearly never are any. That was 1.4% of the real storm's CPU, and 4% of the slice's.
+We first planned the last option above. But a node of the whole fleet leads 11 GB of unpacked records, so half of its reads would still have missed.
+That left two designs. A stored format whose records can be read alone would leave no new leader cold. A scratch file changes nothing that is stored or sent.
 
-## The plan
+We expected the stored format to win, and timed both on 2,000 pages of the national slice, on one core of a busy machine. The rows were in Pebble, with a cache of 32 MB.
+The program is in the commit "Add a scratch file, and compare it with stored formats for reading one record". All but the reads are for each record.
 
-**None of this is built.** A bug that gives a wrong answer was still open, and that comes before any work on speed. We would take the last option.
+| | Bytes | µs to read one | µs to write at a fold | µs to download |
+|---|---|---|---|---|
+| Pages of 128 KB, as they are | 277 | 207 | 7 to 10 | 0.1 |
+| Rows of 4 KB in zstd | 360 | 19 | 8.7 | 0.4, and 30% more bytes |
+| Rows of 2 KB, with a dictionary | 340 | 22 | 19 | 9, to pack them again for devices |
+| One record to a row, with a dictionary | 398 | 19 | 36 | 17 |
+| Plain rows of 4 KB | 621 | 12 | 3.0 | 8.6, or else pages are stored too |
+| **Pages, and a scratch file** | 277, and 674 at the leader | **3.0** | 0.8 more, and 1 to unpack | 0.1 |
 
-1. **Keep blocks in `space.Directory`,** which is part of a leader's marks and is already emptied whenever pages are rewritten. The first read of a page packs its bodies and ledgers into S2 blocks, with an index and no pointers.
-   `Page.Whole`, `Page.WithoutConflicts` and the marks' `Cells` then unpack one block. They get the page's own bytes, so no verdict can change. A body or a ledger over 8 KB is left out, and is read as it is today.
-2. **Give blocks only the memory that marks leave.** Over the bound, drop the oldest space's blocks before any marks. Near the bound, build no more until some space has been quiet for a minute, since to replace blocks would make each miss dearer.
-   Count the spaces that are at work too. Today they are not counted: on the overloaded node `shapeshift_marks_bytes` showed 0.2 GB, while the heap had about 2 GB of marks.
-3. **Remember that a space holds no edits,** from one push to the next, until one is held.
+**The store itself is the cost.** Even a plain row takes 12 µs to find, and 21 when write buffers had taken the cache. A storm's edit may spend about 3 µs on reading.
+Every stored format also makes each replica pay, in its log and its compactions, for what only the leader reads. Nor would one have warmed a new leader, who must still read the tail.
 
-Those three nodes would need about 6.5 GB for marks and blocks, within their bound of 8 GB. A node of the whole fleet leads twice as many records, so about half of its reads would still miss.
-It needs a larger bound, or blocks without the large cells that neither a rule nor a delicate field uses.
+## What we built
 
-This would not meet the storm's target by itself. Pages and their garbage are at most half of the real profile.
+- **The scratch file** (`internal/shard/scratch`) has a page's records end to end. Memory has a 16-bit hash and an offset for each, so a record takes one `pread`, and a missing one nearly always none.
+- **Each record is sealed with AES-GCM,** under a key that its space has only in memory. That one library call is the checksum, the guard against reading a block that has been given to another page,
+  and erasure: without the key nothing on the disk can be read, even after a crash. So reads take no lock against eviction, and the file needs no scrubbing.
+- **Any failure falls back to the page.** The file takes at most a third of the free disk, and is emptied once it is larger than what is left. A space gives way only after a minute without a read.
+- **It belongs to the node, and not to the marks.** So it outlasts a failed proposal, a new catalog and a change of leader, and a fold costs only the pages that it has replaced. Reads over HTTP use it too.
+- **Marks are made one record at a time.** A tail's steps are filed without reading their records, which take them when they are first needed. Only a table of children is read whole, when a parent needs them.
+- **Marks keep the values that rules read of every update,** in about 30 bytes.
+- **The leader remembers small rows,** and which kinds have none (`space.RowCache`). Each push asked the store for about ten, such as its receipts and whether any edit is held.
+
+| µs an edit in `BenchmarkLeader`, with rules, on a busy machine | Live | Of a backlog |
+|---|---|---|
+| Before | 145 | 31 |
+| The scratch file, and marks by the record | 51 | 24 |
+| Those, with the rules' values and the small rows | 34 to 41 | 16 |
+
+SLICE
+
+## What it costs, and what we did not measure
+
+- A leader and its [deputy](warm-leaders.md) each need about 700 bytes of disk for each record of a busy space.
+- The slice does not limit the kernel's cache. A read that misses it took 60 µs of CPU, so a backlog whose records had all been evicted would cost about as much as to unpack its pages.
+  To have the kernel read a page's whole extent at its first miss is the next thing to try.
+- To map the file would save about 2 µs of each read. We did not, since a fault holds one of Go's cores while the disk works, and a failed read would be a signal.
+- A record whose marks are made after a fold knows only its last change, so more of its writes count as contested than if the leader had watched them.
+
+One result changed on purpose. A record's quota used to count only those of its items whose pages happened to have been read, unless the edit was to an item. It now counts them all.

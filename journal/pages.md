@@ -52,7 +52,7 @@ a second row for each writer, to say which of its edits a checkpoint holds. So t
 
 ## When to fold
 
-A fold rewrites nearly every page, since ids are random. So it must be rare: once the log has grown by a quarter of the pages, both as stored. That one number bounds both the cost of
+A fold rewrites nearly every page, since ids are random. So it must be rare: once the log has grown by a quarter of the pages, both as stored ([later, by half](fold-interval.md)). That one number bounds both the cost of
 folding for each edit and the tail that a download carries.
 
 No clock comes into it. Checkpoints lie at fixed multiples of the log's length. At first all replicas stopped at the same ones, but now [followers skip two in three](storm-cost.md#followers-fold-less-often),

@@ -23,8 +23,9 @@ func newStage(name, frames string) stage { return stage{name, regexp.MustCompile
 var stages = []stage{
 	newStage("collector", `runtime\.(gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge|sweepone|gcStart|wbBufFlush)`),
 	newStage("fold", `upkeep\.\(\*Upkeep\)\.(Fold|tend|work)|space\.\(\*Tx\)\.(Install|Seal|Trim)`),
-	newStage("first reading of a space", `marks\.\(\*Space\)\.(index|CatchUp|dropFolded)$`),
-	newStage("reading records", `space\.\(\*Page\)\.|space\.\(\*Directory\)\.|marks\.\(\*Space\)\.Cells`),
+	newStage("keeping warm", `shard/warm\.`),
+	newStage("first reading of a space", `marks\.\(\*Space\)\.(indexTable|CatchUp|dropFolded)$`),
+	newStage("reading records", `space\.\(\*Page\)\.|marks\.\(\*Space\)\.(Cells|read)$`),
 	newStage("rules", `model/rules\.`),
 	newStage("resolve: arrays", `resolve/array\.|model/items\.`),
 	newStage("resolve: other", `decideOnHeads|resolve\.\(\*Resolver\)\.|marks\.\(\*heads\)|marks\.\(\*forecast|Forecast`),

@@ -1,0 +1,33 @@
+# How often a space is folded
+
+## The problem
+
+On the national slice, an edit cost 63 to 92 µs to fold afterwards, on all replicas. The target is 35.
+
+In a profile, the fold itself was about 34 µs: 18 to pack pages and ledgers, 6 for checkpoints of claims, 4 to read the tail, and the rest to install steps. To ship and store the pages took 15, the collector 22, and idle connections most of the rest.
+Ids are random, so a fold rewrites every page although it changes only a quarter of the records. **About two thirds of its cost is for the pages, whatever the tail holds.**
+
+## The options
+
+| | |
+|---|---|
+| zstd's fastest level | It saves a third of the packing, and [makes every download 12% larger](pages.md#the-format) |
+| Reuse the packed bytes of unchanged records | They lie between the changed ones, in an order that devices rely on. It would take an encoder of our own |
+| Leave alone the pages that have few changes | The tail can be dropped only once every page holds it |
+| **Fold at half of a space's size, and not a quarter** | Chosen |
+
+| `BenchmarkFolds`, two runs each on a busy machine | µs an edit | Bytes shipped an edit |
+|---|---|---|
+| The first 30,000 edits, at a quarter | 11.4, 11.7 | 148 |
+| At half | 7.1, 8.3 | 89 |
+| 200,000 edits, at a quarter | 15.4, 18.4 | 307 |
+| At half | 12.0, 12.3 | 203 |
+
+SLICE
+
+## What it costs
+
+By reasoning, a whole download is 7% larger on average, and carries twice as many edits of the tail. A leader and its deputy each keep twice as much of the tail in memory, which is about 0.8 MB for a space of 5,000 records.
+
+A storm used to put folds off until twice the usual tail, which is now the usual tail itself. If it stopped there, a third of all spaces would fall due during a storm of two minutes. So it waits for three quarters of the size.
+Backlogs are slowed once the tails that wait are one and a quarter times the size, where it was once.
