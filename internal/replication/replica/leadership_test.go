@@ -57,19 +57,26 @@ func TestALeaderAnswersManyRejectionsForOneReasonOnce(t *testing.T) {
 	}
 }
 
+// standIn returns a leader whose group the map gives to member 2, and what has it hear from that one.
+func standIn() (r *Replica, hear func(raftpb.MessageType)) {
+	r = candidate(20)
+	r.plan().Leader = "b"
+	hear = func(kind raftpb.MessageType) {
+		r.core.Synced(r.core.Take().Batch)
+		r.receive("b", &Message{Kind: kindRaft, From: 2, To: r.ID, Raft: raftpb.Message{Type: kind, Term: 3, Index: r.log.last.Index}})
+	}
+	hear(raftpb.MsgPreVoteResp)
+	hear(raftpb.MsgVoteResp)
+	return r, hear
+}
+
 func TestOnlyABusyShardWaitsToGoBackToANodeThatHasReturned(t *testing.T) {
 	for _, c := range []struct {
 		commands        int // in each tick
 		stopping, waits bool
 	}{{0, false, false}, {busyEntries, false, true}, {busyEntries, true, false}} {
-		r, orderedAt := candidate(20), 0
-		r.plan().Leader = "b"
-		hear := func(kind raftpb.MessageType) {
-			r.core.Synced(r.core.Take().Batch)
-			r.receive("b", &Message{Kind: kindRaft, From: 2, To: r.ID, Raft: raftpb.Message{Type: kind, Term: 3, Index: r.log.last.Index}})
-		}
-		hear(raftpb.MsgPreVoteResp)
-		hear(raftpb.MsgVoteResp)
+		r, hear := standIn()
+		orderedAt := 0
 		r.core.SetConditions(Conditions{Closed: c.stopping})
 		for orderedAt == 0 && r.core.now <= returnTicks+recentTicks {
 			for range c.commands {
@@ -91,14 +98,8 @@ func TestOnlyABusyShardWaitsToGoBackToANodeThatHasReturned(t *testing.T) {
 func TestALeaderWaitsForAColdHeirUnlessItMustStop(t *testing.T) {
 	const warmAt = 20
 	for _, c := range []struct{ leaving, stopping, waits bool }{{waits: true}, {leaving: true, waits: true}, {stopping: true}} {
-		r, orderedAt := candidate(20), 0
-		r.plan().Leader = "b"
-		hear := func(kind raftpb.MessageType) {
-			r.core.Synced(r.core.Take().Batch)
-			r.receive("b", &Message{Kind: kindRaft, From: 2, To: r.ID, Raft: raftpb.Message{Type: kind, Term: 3, Index: r.log.last.Index}})
-		}
-		hear(raftpb.MsgPreVoteResp)
-		hear(raftpb.MsgVoteResp)
+		r, hear := standIn()
+		orderedAt := 0
 		r.core.SetConditions(Conditions{Closed: c.stopping})
 		for i := range r.plan().Members {
 			r.plan().Members[i].Leaving = c.leaving && r.plan().Members[i].ID == r.ID

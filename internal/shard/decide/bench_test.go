@@ -80,7 +80,7 @@ func (b bench) takeOver(name string) {
 	if *wasDeputy {
 		b.View(name, func(v *space.View) {
 			b.standbys.Follow(v)
-			v.UnpackAhead(func() bool { return true })
+			v.UnpackAhead(func(int) bool { return true })
 		})
 	}
 }

@@ -21,7 +21,7 @@ func (r *rig) withStandbys() (standbys *marks.Standbys, warm func(replica int)) 
 	return standbys, func(replica int) {
 		must.Do(r.T, r.Node(replica).View(crew, func(v *space.View) {
 			standbys.Follow(v)
-			v.UnpackAhead(func() bool { return true })
+			v.UnpackAhead(func(int) bool { return true })
 		}))
 	}
 }

@@ -44,7 +44,7 @@ func TestSingleRecordsAreThoseOfThePagesWhateverBecomesOfTheScratchFile(t *testi
 			case 0, 1:
 				misses += w.readSingly(node)
 			case 2:
-				w.expect("the error of a read", node.View(crew, func(v *space.View) { v.UnpackAhead(func() bool { return !w.oneIn(9) }) }), nil)
+				w.expect("the error of a read", node.View(crew, func(v *space.View) { v.UnpackAhead(func(int) bool { return !w.oneIn(9) }) }), nil)
 			case 3:
 				node.Store.Unpacked().Tidy(time.Hour)
 			}

@@ -168,28 +168,40 @@ func (v *View) knownPage(k lens.Key) *Page {
 	return nil
 }
 
-// UnpackAhead writes the pages to the scratch file, as far as that has room to spare. It calls goOn before each that the file lacks.
-func (v *View) UnpackAhead(goOn func() bool) {
+// UnpackAhead writes the pages to the scratch file, as far as that has room to spare. It first asks goOn about each, with its size.
+func (v *View) UnpackAhead(goOn func(bytes int) bool) {
 	u := v.replica.Cache.Unpacked
 	if !v.mayUseUnpacked() || !u.hasSpare(spareShare) {
 		return
 	}
-	s, next := v.addSpace(), Successor(lens.Key{})
-	for s != nil {
-		known := s.page(v.layout.version, next)
-		if known == nil || known.content.Load() == nil {
-			break
-		} else if known.Through == wire.LastKey {
+	s := v.addSpace()
+	if s == nil {
+		return
+	}
+	first, lacksAny := s.firstLacking(v.layout.version)
+	if !lacksAny {
+		return
+	}
+	for p := range v.Pages(first) {
+		known := s.note(v.layout.version, p.pageHead)
+		if known == nil || known.content.Load() != nil {
+			continue
+		} else if !u.hasSpare(spareShare) || !goOn(p.size) {
 			return
+		}
+		known.fill(p)
+	}
+}
+
+// firstLacking returns the first key whose page, in a version of the layout, is not known to be in the file.
+func (s *unpackedSpace) firstLacking(version uint64) (_ lens.Key, ok bool) {
+	for next := Successor(lens.Key{}); ; {
+		known := s.page(version, next)
+		if known == nil || known.content.Load() == nil && known.size <= maxUnpackedPageBytes {
+			return next, true
+		} else if known.Through == wire.LastKey {
+			return lens.Key{}, false
 		}
 		next = Successor(known.Through)
-	}
-	for p := range v.Pages(next) {
-		if s == nil || !u.hasSpare(spareShare) || !goOn() {
-			return
-		}
-		if known := s.note(v.layout.version, p.pageHead); known != nil && known.content.Load() == nil {
-			known.fill(p)
-		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
@@ -25,6 +26,8 @@ const (
 	passEvery, coldPassEvery = 500 * time.Millisecond, 20 * time.Millisecond
 	// Every sweepPasses passes it looks at all the spaces that it has warmed, since a fold or an erasure may come long after an edit.
 	sweepPasses = 10
+	// It writes at most bytesPerSecond to the scratch file, whose disk also has the log that every edit waits for.
+	bytesPerSecond, burstBytes = 512 << 20, 16 << 20
 	// maxColdTime is the longest that a node puts off being ready, or leading a shard, in order to warm up.
 	maxColdTime = time.Minute
 )
@@ -42,6 +45,7 @@ type Warmer struct {
 	replica  func(shard uint32) *space.Replica
 	standbys *marks.Standbys
 	began    time.Time
+	writes   *rate.Limiter
 
 	mu     sync.Mutex
 	shards map[uint32]*shard
@@ -65,7 +69,10 @@ type shard struct {
 
 // New returns a warmer, for which every shard is cold until it runs.
 func New(replica func(shard uint32) *space.Replica, standbys *marks.Standbys) *Warmer {
-	return &Warmer{replica: replica, standbys: standbys, began: time.Now(), looked: time.Now(), shards: map[uint32]*shard{}}
+	return &Warmer{
+		replica: replica, standbys: standbys, began: time.Now(), writes: rate.NewLimiter(bytesPerSecond, burstBytes),
+		looked: time.Now(), shards: map[uint32]*shard{},
+	}
 }
 
 // IsCold reports whether the node had better not be handed a shard yet.
@@ -121,10 +128,13 @@ func (w *Warmer) Pass(ctx context.Context, cluster Cluster) (isWarm bool) {
 	for _, id := range next {
 		isWarm = isWarm && (!shards[id].isCold() || !cluster.Current(id)) // a replica that is being copied has yet to vote
 	}
+	isWarm = isWarm || time.Since(w.began) > maxColdTime
 	w.isDone = w.isDone || isWarm
 	w.mu.Unlock()
-	warmAll(led, true)
-	return isWarm || time.Since(w.began) > maxColdTime
+	if isWarm {
+		warmAll(led, true)
+	}
+	return isWarm
 }
 
 // keepOnly forgets all but some shards, and returns those.
@@ -164,7 +174,10 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 		w.restart(s, facts)
 	}
 	var yielder pause.Yielder
-	goOn := func() bool { yielder.Yield(); return ctx.Err() == nil }
+	goOn := func(bytes int) bool {
+		yielder.Yield()
+		return w.writes.WaitN(ctx, min(bytes, burstBytes)) == nil
+	}
 	applied := replica.Shard.Applied()
 	if s.passes++; s.passes%sweepPasses == 0 {
 		s.applied = 0
@@ -175,7 +188,7 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 		header, err := replica.Shard.Header(name)
 		if last, isKnown := s.layouts[name]; err != nil || isKnown && last == header.Layout {
 			continue
-		} else if !goOn() {
+		} else if !goOn(0) {
 			return
 		}
 		s.layouts[name] = header.Layout

@@ -115,3 +115,14 @@ func TestStandbysLastUntilTheLeaderHasUsedThemOrTheShardHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStandbyIsMadeThatWouldSoonHaveToGo(t *testing.T) {
+	r := newRig(t)
+	var tailBytes int
+	r.View(crew, func(v *space.View) { tailBytes = int(v.TailBytes()) })
+	r.standbys = marks.NewStandbys(tailBytes + 1)
+	r.warmer = warm.New(r.Node(1).Store.Replica, r.standbys)
+	if !r.pass() || r.standbys.Bytes() != 0 {
+		t.Errorf("it is cold, or has %d bytes of marks", r.standbys.Bytes())
+	}
+}

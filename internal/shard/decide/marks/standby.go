@@ -38,15 +38,22 @@ func NewStandbys(maxBytes int) *Standbys {
 	return &Standbys{maxBytes: maxBytes, all: map[standbyName]standby{}}
 }
 
-// Follow brings a space's marks up to date with a view of what is committed. It does nothing if there is no room for them.
+// A record's marks take about recordBytes.
+const recordBytes = 200
+
+// Follow brings a space's marks up to date with a view of what is committed. It drops them if there is no room.
 func (all *Standbys) Follow(v *space.View) {
 	s := all.take(v)
-	if all.Bytes() >= all.maxBytes {
+	// New work leaves a quarter of the room for growth. Otherwise each standby that was made would push out another.
+	spare := all.maxBytes/4*3 - all.Bytes()
+	if isNew := s.layout == nil; all.Bytes() >= all.maxBytes || isNew && int(v.TailBytes()) > spare {
 		return
 	}
 	s.begin(v, all.layoutOf(v.Facts().Resolver), new(time.Duration))
 	for _, table := range s.layout.children { // the first create or delete of any parent needs all of them
-		s.indexTable(table)
+		if int(v.Layout().Records)*recordBytes <= spare {
+			s.indexTable(table)
+		}
 	}
 	s.Done()
 	if v.Err() == nil {
