@@ -32,22 +32,22 @@ func (s *Space) read(n uint32) uint32 {
 
 // takeStored makes the marks of an unread record, from what its page has as of a position.
 func (s *Space) takeStored(n uint32, body, ledger string, asOf uint64) {
-	whole := resolve.Record{Record: lens.Record{Cells: s.cells}}
+	whole := &s.scratch.record
+	*whole = resolve.Record{Record: lens.Record{Cells: whole.Cells[:0]}}
 	if body != "" {
 		s.source.Unreadable(wire.DecodeRecord(body, &whole.Record))
 		s.source.Unreadable(whole.Reopen(ledger, nil))
 	}
 	if s.source.Err() != nil {
-		whole = resolve.Record{}
+		*whole = resolve.Record{}
 	}
 	s.reset(n, &whole.Record, whole.LastChange())
 	s.summarize(n, &whole.Record)
-	s.cells = whole.Cells
 	if body != "" && s.layout.amended != 0 {
 		s.records[n].flags |= suspect
 	}
-	step := lens.Step{Key: s.keyOf(n)}
 	for _, place := range s.tail.after(asOf, s.records[n].lastStep) {
+		step := lens.Step{Key: s.keyOf(n)}
 		revision, _ := s.tail.read(place, &step)
 		s.takeLogged(n, &step, &logged, revision)
 	}

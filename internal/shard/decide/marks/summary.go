@@ -62,11 +62,12 @@ func (s *Space) outdateSummary(r *record, step *lens.Step) {
 	if r.summary == 0 {
 		return
 	}
-	s.cells = step.AppendCells(s.cells[:0])
-	r.summaryRoom -= int32(min(valueBytes(s.cells), rules.MaxSummarizedBytes+1))
+	cells := step.AppendCells(s.scratch.cells[:0])
+	s.scratch.cells = cells
+	r.summaryRoom -= int32(min(valueBytes(cells), rules.MaxSummarizedBytes+1))
 	isUpdate := resolve.IsOrdinary(step.Op, "") && (step.Effect == nil || step.Effect.Kind == lens.Resolve)
 	outdates := func(c lens.Cell) bool { return s.summaries.book.Outdates(r.table, &c) }
-	if !isUpdate || r.summaryRoom < 0 || slices.ContainsFunc(s.cells, outdates) {
+	if !isUpdate || r.summaryRoom < 0 || slices.ContainsFunc(cells, outdates) {
 		r.summary = 0
 	}
 }
