@@ -84,7 +84,16 @@ Every stored format also makes each replica pay, in its log and its compactions,
 | The scratch file, and marks by the record | 51 | 24 |
 | Those, with the rules' values and the small rows | 34 to 41 | 16 |
 
-SLICE
+These are single runs of `lab/bench/slice.sh` on a busy machine, with every edit checked and no violation. Each row adds to the one before. The stages are µs of a storm's edit, from profiles.
+
+| | A storm's edit | A live edit | Outage p99 | Memory | Reading records | Rules | Small rows | Collector |
+|---|---|---|---|---|---|---|---|---|
+| Before | 293 µs | 943 µs | 73 s | 3.2 GB | 92 | 12 | 7.1 | 40 |
+| The scratch file, marks by the record, and warm deputies | 169 µs | 715 µs | 27 s | 2.2 GB | 11 | 12 | 5.8 | 22 |
+| The rules' values, and the small rows | 143 µs | 727 µs | 18 s | 2.0 GB | 7.1 | 5.2 | 2.0 | 20 |
+
+**Reading misses its 3 µs.** Nearly half of a storm's edits are the first to touch their record, and on that machine each step of a first touch misses the processor's caches.
+Of the 7 µs, the system call takes 1.4, finding the page and the record 1.3, opening the seal 0.7, decoding 0.8 and the rules' values 1.2. The rest is records that are read again, for a head or after a write that the rules read.
 
 ## What it costs, and what we did not measure
 

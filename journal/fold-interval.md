@@ -23,7 +23,10 @@ Ids are random, so a fold rewrites every page although it changes only a quarter
 | 200,000 edits, at a quarter | 15.4, 18.4 | 307 |
 | At half | 12.0, 12.3 | 203 |
 
-SLICE
+On the slice, in one run each, the same change took an edit's folding from 84 to 62 µs, **which misses the target.** The fold itself went from 33 to 20 µs, and shipping and storing from 15 to 7.
+The figure divides all of the nodes' CPU, while they fold, by the edits that waited. So it includes the collector, 12,500 idle connections, and the pages that deputies unpack.
+
+LONG
 
 ## What it costs
 

@@ -42,8 +42,8 @@ ZONES
 
 ## What it costs
 
-In the national slice's storm, to follow the log cost the deputies 3 µs an edit, of which half is to unpack and decode it. We kept that on in a storm, since that is when a failure costs most.
-After a fold, both the leader and the deputy unpack the new pages, at about 2 µs a record.
+In the national slice's storm, to follow the log cost the deputies 2.5 to 3.3 µs an edit, of which a third is to unpack and decode it. We kept that on in a storm, since that is when a failure costs most.
+After a fold, both the leader and the deputy unpack the new pages, at about 2 µs a record. The warmer writes at most 512 MB a second, since the write-ahead log shares its disk.
 
 The third replica is not kept warm. It leads only if the deputy fails before the node that came back is ready, and then pays the cold price above.
 A space that nobody has edited since the node started is not warmed either. Its first edit reads its tail, which takes about 1 µs for each edit there.
