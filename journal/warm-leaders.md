@@ -38,7 +38,14 @@ The spaces have 5,000 records and a tail of 3,000 edits. These are single runs o
 | A deputy | 0.12 ms | 33 µs |
 | The old leader | 0.10 ms | 34 to 41 µs |
 
-ZONES
+These are single runs of `lab/bench/zones`, with 2,000 records in each space, on a busy machine. None had a violation. Warm leaders were not run without the quicker dialling.
+
+| p99; slowest, in seconds | A zone killed | A zone frozen | Every node restarted in turn |
+|---|---|---|---|
+| Before | 1.5; 1.9 | 5.0; 5.5 | 7.1; 9.5 |
+| Quicker dialling | 1.4; 2.0 | 1.9; 2.1 | 3.8; 5.9 |
+| That, the scratch file and warm leaders | 0.9; 1.0 | 1.7; 2.5 | 1.2; 1.5 |
+| The same, with a quarter of each core taken away | 1.1; 1.4 | 1.8; 2.3 | 2.0; 2.9 |
 
 ## What it costs
 
