@@ -1,19 +1,23 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
-const (
-	// The scratch file may be scratchPerMemo times as large as the leaders' marks. By default that is twice the machine's memory, and the
-	// kernel would cache too little of a larger one.
-	scratchPerMemo = 8
-	// The marks of spaces that the node may lead next may take one part in standbyShare as much as the leaders' own.
-	standbyShare = 2
-)
+// The scratch file may be scratchPerMemo times as large as the leaders' marks. By default that is twice the machine's memory, and the
+// kernel would cache too little of a larger one.
+const scratchPerMemo = 8
+
+// newStandbys gives them as much memory as package upkeep lets a leader's tails have.
+func newStandbys(config *Config) *marks.Standbys {
+	return marks.NewStandbys(cmp.Or(config.MemoBytes, lead.DefaultMemoBytes) / 3 * 2)
+}
 
 func warmthMetrics(unpacked *space.Unpacked, standbys *marks.Standbys) []prometheus.Collector {
 	return []prometheus.Collector{

@@ -40,7 +40,19 @@ func (u *Upkeep) interval(l *space.Layout, least uint64) uint64 {
 
 // tailIntervals returns how long a space's tail is, in intervals of at least so many bytes. A fold falls due at about 1.
 func (u *Upkeep) tailIntervals(s *spaceState, least uint64) float64 {
-	return float64(s.header.End-min(s.layout.FoldedEnd, s.header.End)) / float64(u.interval(&s.layout, least))
+	return float64(s.tailBytes()) / float64(u.interval(&s.layout, least))
+}
+
+func (s *spaceState) tailBytes() uint64 { return s.header.End - min(s.layout.FoldedEnd, s.header.End) }
+
+// measureTails adds up those of the spaces that the node leads. The caller holds u.mu.
+func (u *Upkeep) measureTails() {
+	u.tailBytes = 0
+	for _, s := range u.spaces {
+		if u.mayWorkOn(s) {
+			u.tailBytes += s.tailBytes()
+		}
+	}
 }
 
 // hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces
@@ -51,7 +63,8 @@ func (u *Upkeep) hasDebt(s *spaceState) bool {
 }
 
 func (u *Upkeep) foldIsDue(s *spaceState) bool {
-	return u.hasDebt(s) && (!u.Load().Storm || u.tailIntervals(s, stormFoldBytes) >= stormTail)
+	mayWait := u.Load().Storm && u.tailBytes <= u.maxTailBytes && u.tailIntervals(s, stormFoldBytes) < stormTail
+	return u.hasDebt(s) && !mayWait
 }
 
 func (u *Upkeep) trimIsDue(s *spaceState) bool {

@@ -5,7 +5,7 @@
 // Folds yield to edits in three ways:
 //
 //   - In a storm, a fold waits for a longer tail. So a short storm pays for its folds afterwards, and a long one
-//     needs a third fewer, or far fewer for small spaces.
+//     needs a third fewer, or far fewer for small spaces. That stops while the tails are short of memory.
 //   - While live edits are arriving, a worker pauses after each fold. The pause is longer if the node is short of
 //     CPU, and shorter if the tail was long. So as edits come faster, tails grow, each edit costs less to fold, and
 //     folds get more of the CPU, up to half.
@@ -65,14 +65,16 @@ type Upkeep struct {
 	gauge  gauge
 	load   atomic.Pointer[Load]
 
-	mu           sync.Mutex
-	spaces       map[spaceID]*spaceState
-	leads        func(shard uint32) bool
-	sweep        []*spaceState // those that are due, in order of key
-	reviewed     time.Time
-	history      uint64 // the stored bytes of all logs
-	historyShare uint64 // what the trims that are due will leave of each
-	edits, small tally  // all that are applied, and the changes that are too small to be backlogs
+	mu       sync.Mutex
+	spaces   map[spaceID]*spaceState
+	leads    func(shard uint32) bool
+	sweep    []*spaceState // those that are due, in order of key
+	reviewed time.Time
+	// A leader keeps its spaces' tails in memory. tailBytes is their size as it was last measured, and maxTailBytes their share of that.
+	tailBytes, maxTailBytes uint64
+	history                 uint64 // the stored bytes of all logs
+	historyShare            uint64 // what the trims that are due will leave of each
+	edits, small            tally  // all that are applied, and the changes that are too small to be backlogs
 }
 
 type spaceID struct {
@@ -154,7 +156,7 @@ func (u *Upkeep) Run(ctx context.Context, leader *lead.Leader) {
 func (u *Upkeep) follow(leader *lead.Leader) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.leads = leader.Leads
+	u.leads, u.maxTailBytes = leader.Leads, uint64(leader.MaxMemoBytes())/3*2
 }
 
 func (u *Upkeep) work(ctx context.Context, leader *lead.Leader) {

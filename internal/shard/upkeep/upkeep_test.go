@@ -66,6 +66,19 @@ func TestAStormPutsFoldsOffButNotForEver(t *testing.T) {
 	expect("after the storm", 144, false)
 }
 
+func TestAStormPutsNoFoldOffWhileTheTailsAreShortOfMemory(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
+	store := s.Leading().Store
+	s.Settle()
+	for _, isFolded := range []bool{false, true} {
+		grow(s, crew, 3*interval)
+		store.Measure(time.Nanosecond)
+		if s.Settle(); layoutOf(s, crew).Folded > 0 != isFolded || !store.Load().Storm {
+			t.Errorf("it has %+v, under the load %+v", layoutOf(s, crew), store.Load())
+		}
+	}
+}
+
 func TestAStormEndsAtHalfTheRateThatBeganIt(t *testing.T) {
 	s := shardtest.New(t, nil, shardtest.Config{})
 	store := s.Leading().Store
