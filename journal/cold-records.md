@@ -75,7 +75,7 @@ Every stored format also makes each replica pay, in its log and its compactions,
 - **Any failure falls back to the page.** The file takes at most a third of the free disk, and is emptied once it is larger than what is left. A space gives way only after a minute without a read.
 - **It belongs to the node, and not to the marks.** So it outlasts a failed proposal, a new catalog and a change of leader, and a fold costs only the pages that it has replaced. Reads over HTTP use it too.
 - **Marks are made one record at a time.** A tail's steps are filed without reading their records, which take them when they are first needed. Only a table of children is read whole, when a parent needs them.
-- **Marks keep the values that rules read of every update,** in about 30 bytes.
+- **Marks keep the cells that rules read of every update,** in about 30 bytes.
 - **The leader remembers small rows,** and which kinds have none (`space.RowCache`). Each push asked the store for about ten, such as its receipts and whether any edit is held.
 
 | µs an edit in `BenchmarkLeader`, with rules, on a busy machine | Live | Of a backlog |

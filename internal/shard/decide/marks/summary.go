@@ -44,6 +44,9 @@ func valueBytes(cells []lens.Cell) (bytes int) {
 }
 
 func (all *summaries) add(summary rules.Summary) (place uint32) {
+	if summary == "" {
+		return 0
+	}
 	place = uint32(len(all.bytes) + 1)
 	all.bytes = wire.AppendString(all.bytes, string(summary))
 	return place
@@ -57,18 +60,20 @@ func (all *summaries) at(place uint32) rules.Summary {
 	return rules.Summary(r.Text())
 }
 
-// outdateSummary drops a record's summary, unless that surely holds after a step.
-func (s *Space) outdateSummary(r *record, step *lens.Step) {
+// advanceSummary brings a record's summary up to date with a step, or else drops it.
+func (s *Space) advanceSummary(r *record, step *lens.Step) {
 	if r.summary == 0 {
 		return
 	}
-	cells := step.AppendCells(s.scratch.cells[:0])
+	all, cells := &s.summaries, step.AppendCells(s.scratch.cells[:0])
 	s.scratch.cells = cells
 	r.summaryRoom -= int32(min(valueBytes(cells), rules.MaxSummarizedBytes+1))
 	isUpdate := resolve.IsOrdinary(step.Op, "") && (step.Effect == nil || step.Effect.Kind == lens.Resolve)
-	outdates := func(c lens.Cell) bool { return s.summaries.book.Outdates(r.table, &c) }
-	if !isUpdate || r.summaryRoom < 0 || slices.ContainsFunc(cells, outdates) {
+	switch {
+	case !isUpdate || r.summaryRoom < 0:
 		r.summary = 0
+	case slices.ContainsFunc(cells, func(c lens.Cell) bool { return all.book.Outdates(r.table, &c) }):
+		r.summary = all.add(all.book.Advance(r.table, all.at(r.summary), cells))
 	}
 }
 
