@@ -45,14 +45,23 @@ func (u *Upkeep) tailIntervals(s *spaceState, least uint64) float64 {
 
 func (s *spaceState) tailBytes() uint64 { return s.header.End - min(s.layout.FoldedEnd, s.header.End) }
 
-// measureTails adds up those of the spaces that the node leads. The caller holds u.mu.
-func (u *Upkeep) measureTails() {
-	u.tailBytes = 0
+// measureShortage returns 0 while the tails that the node leads are within their share of its memory. Beyond that it returns by how many
+// intervals each is to count as longer, as far as folds that are due could help. The caller holds u.mu.
+func (u *Upkeep) measureShortage() float64 {
+	const intervalsPerShare = 12 // so that folds no longer rest once the tails are an eighth over
+	var all, due uint64
 	for _, s := range u.spaces {
-		if u.mayWorkOn(s) {
-			u.tailBytes += s.tailBytes()
+		if !u.mayWorkOn(s) {
+			continue
+		}
+		if all += s.tailBytes(); u.hasDebt(s) {
+			due += s.tailBytes()
 		}
 	}
+	if all <= u.maxTailBytes {
+		return 0
+	}
+	return min(intervalsPerShare*float64(min(all-u.maxTailBytes, due))/float64(u.maxTailBytes), easyTail)
 }
 
 // hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces
@@ -63,7 +72,7 @@ func (u *Upkeep) hasDebt(s *spaceState) bool {
 }
 
 func (u *Upkeep) foldIsDue(s *spaceState) bool {
-	mayWait := u.Load().Storm && u.tailBytes <= u.maxTailBytes && u.tailIntervals(s, stormFoldBytes) < stormTail
+	mayWait := u.Load().Storm && u.shortage == 0 && u.tailIntervals(s, stormFoldBytes) < stormTail
 	return u.hasDebt(s) && !mayWait
 }
 

@@ -5,11 +5,13 @@
 // Folds yield to edits in three ways:
 //
 //   - In a storm, a fold waits for a longer tail. So a short storm pays for its folds afterwards, and a long one
-//     needs a third fewer, or far fewer for small spaces. That stops while the tails are short of memory.
+//     needs a third fewer, or far fewer for small spaces.
 //   - While live edits are arriving, a worker pauses after each fold. The pause is longer if the node is short of
 //     CPU, and shorter if the tail was long. So as edits come faster, tails grow, each edit costs less to fold, and
 //     folds get more of the CPU, up to half.
 //   - If folds still fall behind, [Load.FoldLag] has the gateway slow backlogs down.
+//
+// While the tails are short of memory, a storm puts no fold off, and the tails count as longer than they are.
 //
 // journal/overload.md has the measurements.
 package upkeep
@@ -70,11 +72,12 @@ type Upkeep struct {
 	leads    func(shard uint32) bool
 	sweep    []*spaceState // those that are due, in order of key
 	reviewed time.Time
-	// A leader keeps its spaces' tails in memory. tailBytes is their size as it was last measured, and maxTailBytes their share of that.
-	tailBytes, maxTailBytes uint64
-	history                 uint64 // the stored bytes of all logs
-	historyShare            uint64 // what the trims that are due will leave of each
-	edits, small            tally  // all that are applied, and the changes that are too small to be backlogs
+	// A leader keeps its spaces' tails in memory. maxTailBytes is their share of that, and shortage is the last result of measureShortage.
+	maxTailBytes uint64
+	shortage     float64
+	history      uint64 // the stored bytes of all logs
+	historyShare uint64 // what the trims that are due will leave of each
+	edits, small tally  // all that are applied, and the changes that are too small to be backlogs
 }
 
 type spaceID struct {
@@ -213,7 +216,7 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 	}
 	s := u.sweep[0]
 	u.sweep = u.sweep[1:]
-	return s, u.tailIntervals(s, stormFoldBytes)
+	return s, u.tailIntervals(s, stormFoldBytes) + u.shortage
 }
 
 func (u *Upkeep) mayWorkOn(s *spaceState) bool { return !s.layout.Quarantined && u.leads(s.shard) }

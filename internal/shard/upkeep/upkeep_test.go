@@ -79,6 +79,20 @@ func TestAStormPutsNoFoldOffWhileTheTailsAreShortOfMemory(t *testing.T) {
 	}
 }
 
+func TestTailsThatAreShortOfMemorySlowBacklogsOnlyIfFoldsCanHelp(t *testing.T) {
+	for bytes, lags := range map[int]bool{interval / 2: false, 2 * interval: true} {
+		s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
+		s.Settle()
+		for i := range 40 {
+			grow(s, fmt.Sprint("south:", i), bytes)
+		}
+		store := s.Leading().Store
+		if store.Measure(time.Hour); store.Load().FoldLag > 0 != lags {
+			t.Errorf("tails of %d bytes give a lag of %v", bytes, store.Load().FoldLag)
+		}
+	}
+}
+
 func TestAStormEndsAtHalfTheRateThatBeganIt(t *testing.T) {
 	s := shardtest.New(t, nil, shardtest.Config{})
 	store := s.Leading().Store

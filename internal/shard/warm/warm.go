@@ -186,7 +186,7 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 	for _, name := range names {
 		// A layout changes with each fold, and with every 32 KB of the log.
 		header, err := replica.Shard.Header(name)
-		if last, isKnown := s.layouts[name]; err != nil || isKnown && last == header.Layout {
+		if last, isKnown := s.layouts[name]; err != nil || isKnown && last == header.Layout || replica.IsStaged(name) {
 			continue
 		} else if !goOn(0) {
 			return
