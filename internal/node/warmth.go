@@ -14,7 +14,7 @@ import (
 // kernel would cache too little of a larger one.
 const scratchPerMemo = 8
 
-// newStandbys gives them as much memory as package upkeep lets a leader's tails have.
+// newStandbys gives them two thirds as much memory as the leaders' marks, of which the tails are about that much.
 func newStandbys(config *Config) *marks.Standbys {
 	return marks.NewStandbys(cmp.Or(config.MemoBytes, lead.DefaultMemoBytes) / 3 * 2)
 }

@@ -45,23 +45,20 @@ func (u *Upkeep) tailIntervals(s *spaceState, least uint64) float64 {
 
 func (s *spaceState) tailBytes() uint64 { return s.header.End - min(s.layout.FoldedEnd, s.header.End) }
 
-// measureShortage returns 0 while the tails that the node leads are within their share of its memory. Beyond that it returns by how many
-// intervals each is to count as longer, as far as folds that are due could help. The caller holds u.mu.
-func (u *Upkeep) measureShortage() float64 {
-	const intervalsPerShare = 12 // so that folds no longer rest once the tails are an eighth over
-	var all, due uint64
+// measureShortage returns 0 while the leader's busy spaces take under three quarters of its memory. Beyond that it returns by how many
+// intervals each tail is to count as longer, as far as the folds that are due could free memory. The caller holds u.mu.
+func (u *Upkeep) measureShortage(used, bound int) float64 {
+	const intervalsPerBound = 16 // so that folds no longer rest at about five sixths, and backlogs then slow down
+	if used <= bound/4*3 {
+		return 0
+	}
+	var due uint64
 	for _, s := range u.spaces {
-		if !u.mayWorkOn(s) {
-			continue
-		}
-		if all += s.tailBytes(); u.hasDebt(s) {
+		if u.hasDebt(s) && u.mayWorkOn(s) {
 			due += s.tailBytes()
 		}
 	}
-	if all <= u.maxTailBytes {
-		return 0
-	}
-	return min(intervalsPerShare*float64(min(all-u.maxTailBytes, due))/float64(u.maxTailBytes), easyTail)
+	return intervalsPerBound * float64(min(uint64(min(used, bound)-bound/4*3), due)) / float64(bound)
 }
 
 // hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces

@@ -60,7 +60,7 @@ func (u *Upkeep) Load() Load { return *u.load.Load() }
 func (u *Upkeep) measureLoad(elapsed time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.shortage = u.measureShortage()
+	u.shortage = u.measureShortage(u.memory())
 	var tails, intervals float64
 	for _, s := range u.spaces {
 		if u.foldIsDue(s) && u.mayWorkOn(s) {

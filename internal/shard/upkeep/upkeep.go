@@ -11,7 +11,7 @@
 //     folds get more of the CPU, up to half.
 //   - If folds still fall behind, [Load.FoldLag] has the gateway slow backlogs down.
 //
-// While the tails are short of memory, a storm puts no fold off, and the tails count as longer than they are.
+// While the leader is short of memory, a storm puts no fold off, and the tails count as longer than they are.
 //
 // journal/overload.md has the measurements.
 package upkeep
@@ -67,17 +67,16 @@ type Upkeep struct {
 	gauge  gauge
 	load   atomic.Pointer[Load]
 
-	mu       sync.Mutex
-	spaces   map[spaceID]*spaceState
-	leads    func(shard uint32) bool
-	sweep    []*spaceState // those that are due, in order of key
-	reviewed time.Time
-	// A leader keeps its spaces' tails in memory. maxTailBytes is their share of that, and shortage is the last result of measureShortage.
-	maxTailBytes uint64
-	shortage     float64
-	history      uint64 // the stored bytes of all logs
-	historyShare uint64 // what the trims that are due will leave of each
-	edits, small tally  // all that are applied, and the changes that are too small to be backlogs
+	mu           sync.Mutex
+	spaces       map[spaceID]*spaceState
+	leads        func(shard uint32) bool
+	sweep        []*spaceState // those that are due, in order of key
+	reviewed     time.Time
+	memory       func() (used, bound int) // of the leader's busy spaces, whose tails are in it
+	shortage     float64                  // see measureShortage
+	history      uint64                   // the stored bytes of all logs
+	historyShare uint64                   // what the trims that are due will leave of each
+	edits, small tally                    // all that are applied, and the changes that are too small to be backlogs
 }
 
 type spaceID struct {
@@ -102,6 +101,7 @@ func New(config Config) *Upkeep {
 	config.RewriteBytes, config.Logger = cmp.Or(config.RewriteBytes, rewriteBytes), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.LedgerBytes = cmp.Or(config.LedgerBytes, ledgerBytes)
 	u := &Upkeep{config: config, spaces: map[spaceID]*spaceState{}, historyShare: math.MaxUint64, leads: func(uint32) bool { return false }}
+	u.memory = func() (int, int) { return 0, 0 }
 	u.load.Store(new(Load))
 	return u
 }
@@ -159,7 +159,7 @@ func (u *Upkeep) Run(ctx context.Context, leader *lead.Leader) {
 func (u *Upkeep) follow(leader *lead.Leader) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.leads, u.maxTailBytes = leader.Leads, uint64(leader.MaxMemoBytes())/3*2
+	u.leads, u.memory = leader.Leads, leader.BusyMemoBytes
 }
 
 func (u *Upkeep) work(ctx context.Context, leader *lead.Leader) {

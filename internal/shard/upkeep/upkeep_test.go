@@ -66,11 +66,22 @@ func TestAStormPutsFoldsOffButNotForEver(t *testing.T) {
 	expect("after the storm", 144, false)
 }
 
-func TestAStormPutsNoFoldOffWhileTheTailsAreShortOfMemory(t *testing.T) {
+// A memo takes so many bytes.
+type memo int
+
+func (m *memo) Bytes() int { return int(*m) }
+
+func remember(s *shardtest.Shard, bytes int) {
+	s.Do(crew, func(tx *lead.Tx) { *lead.Memo(tx, func() *memo { return new(memo) }) = memo(bytes) })
+	s.Do(crew, func(*lead.Tx) {}) // the leader counts a memo after it has answered
+}
+
+func TestAStormPutsNoFoldOffWhileTheLeaderIsShortOfMemory(t *testing.T) {
 	s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
 	store := s.Leading().Store
 	s.Settle()
 	for _, isFolded := range []bool{false, true} {
+		remember(s, map[bool]int{false: 4 * interval, true: 5 * interval}[isFolded])
 		grow(s, crew, 3*interval)
 		store.Measure(time.Nanosecond)
 		if s.Settle(); layoutOf(s, crew).Folded > 0 != isFolded || !store.Load().Storm {
@@ -79,10 +90,11 @@ func TestAStormPutsNoFoldOffWhileTheTailsAreShortOfMemory(t *testing.T) {
 	}
 }
 
-func TestTailsThatAreShortOfMemorySlowBacklogsOnlyIfFoldsCanHelp(t *testing.T) {
+func TestALeaderThatIsShortOfMemorySlowsBacklogsOnlyIfFoldsCanHelp(t *testing.T) {
 	for bytes, lags := range map[int]bool{interval / 2: false, 2 * interval: true} {
 		s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
 		s.Settle()
+		remember(s, 11*interval/2+interval/4)
 		for i := range 40 {
 			grow(s, fmt.Sprint("south:", i), bytes)
 		}
