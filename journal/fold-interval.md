@@ -26,8 +26,6 @@ Ids are random, so a fold rewrites every page although it changes only a quarter
 On the slice, in one run each, the same change took an edit's folding from 84 to 62 µs, **which misses the target.** The fold itself went from 33 to 20 µs, and shipping and storing from 15 to 7.
 The figure divides all of the nodes' CPU, while they fold, by the edits that waited. So it includes the collector, 12,500 idle connections, and the pages that deputies unpack.
 
-LONG
-
 ## What it costs
 
 By reasoning, a whole download is 7% larger on average, and carries twice as many edits of the tail. A leader and its deputy each keep twice as much of the tail in memory, which is about 0.8 MB for a space of 5,000 records.
