@@ -47,6 +47,9 @@ type Result struct {
 func Run(seed uint64, real bool, trace io.Writer) (result Result) {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	config := Config{Seed: seed, Real: real, Trace: trace, Shards: 1 + dice.IntN(2), KeepBytes: 1 << (9 + dice.IntN(8))}
+	if seed%2 == 0 {
+		config.AbsenceBytes = 16 * config.KeepBytes
+	}
 	config.Replicas = []int{3, 3, 3, 3, 3, 4, 5, 5}[dice.IntN(8)]
 	if seed >= firstWideSeed && seed < firstPoisonSeed {
 		config.Replicas = []int{5, 5, 6, 7, 7}[dice.IntN(5)]

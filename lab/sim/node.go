@@ -187,7 +187,11 @@ func (p *process) tick() {
 	}
 	p.core.SetConditions(p.conditions)
 	p.core.Tick()
-	for _, expired := range p.log.Expire(p.world.KeepBytes) {
+	var shelved uint64
+	if p.core.AwaitsAbsentee() {
+		shelved = p.world.AbsenceBytes
+	}
+	for _, expired := range p.log.Expire(p.world.KeepBytes, shelved) {
 		if r := p.core.Replica(expired.Group); r != nil {
 			r.Trim(expired.Index)
 		}

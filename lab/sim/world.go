@@ -37,8 +37,8 @@ type Config struct {
 	Single bool
 	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
-	// KeepBytes is how much of its log a node keeps.
-	KeepBytes uint64
+	// KeepBytes is how much of its log a node keeps, and AbsenceBytes how much it may while a replica is away.
+	KeepBytes, AbsenceBytes uint64
 	// Large spreads the nodes over three zones, and leaves out the checks that would take too long with a thousand.
 	Large bool
 	// Zones spreads the nodes over three zones.

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"context"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
@@ -22,25 +23,46 @@ type compacted struct {
 	rewrites map[string]uint64
 }
 
-// Compact rids this node's tables and its cache of the values that erasures have replaced, until ctx ends.
+// Compact rids this node's tables and its cache of the values that erasures have replaced, until ctx ends. It also tells
+// the cluster for how long there has been no erasure, since the write-ahead log of that time may be kept.
 func (e *Eraser) Compact(ctx context.Context) {
-	for done := map[uint32]compacted{}; pause.For(ctx, max(e.Within/compactShare, rest)); {
-		for shard := range uint32(e.Shards.Count()) {
-			replica := e.Leader.Replica(shard)
-			facts := replica.Facts()
-			if facts == nil || facts.Importing {
-				continue
-			} else if done[shard].loading != facts.Loading || done[shard].rewrites == nil {
-				done[shard] = compacted{facts.Loading, map[string]uint64{}}
-			}
-			if err := compact(ctx, replica, done[shard].rewrites); err != nil && ctx.Err() == nil {
-				e.Logger.Warn("erased values stay in the store's files until the next try", "shard", shard, "error", err)
-			}
+	var quietSince time.Time
+	for done, shards := map[uint32]compacted{}, 0; pause.For(ctx, max(e.Within/compactShare, rest)); {
+		began := time.Now()
+		isQuiet := e.Shards.Count() == shards // a split takes spaces to where this node may not see their erasures
+		shards = e.Shards.Count()
+		for shard := range uint32(shards) {
+			isQuiet = e.compactShard(ctx, shard, done) && isQuiet
 		}
+		if !isQuiet {
+			quietSince = time.Now()
+		}
+		e.Cluster.VouchForLog(quietSince, began)
 	}
 }
 
-func compact(ctx context.Context, replica *space.Replica, done map[string]uint64) error {
+// compactShard reports whether the node's replica, if it has one, is known to have had no erasure since the last call.
+func (e *Eraser) compactShard(ctx context.Context, shard uint32, done map[uint32]compacted) (isQuiet bool) {
+	replica := e.Leader.Replica(shard)
+	facts := replica.Facts()
+	last, wasHere := done[shard]
+	if facts == nil || facts.Importing {
+		delete(done, shard)
+		return facts == nil && !wasHere
+	}
+	isSame := wasHere && last.loading == facts.Loading
+	if !isSame {
+		done[shard] = compacted{facts.Loading, map[string]uint64{}}
+	}
+	spaces, err := compact(ctx, replica, done[shard].rewrites)
+	if err != nil && ctx.Err() == nil {
+		e.Logger.Warn("erased values stay in the store's files until the next try", "shard", shard, "error", err)
+	}
+	return isSame && spaces == 0 && err == nil
+}
+
+// compact returns how many spaces have had erased values replaced.
+func compact(ctx context.Context, replica *space.Replica, done map[string]uint64) (spaces int, _ error) {
 	due := map[string]uint64{}
 	err := replica.Read(func(r *space.Reader) error {
 		for name := range r.SpacesWith(erase.StateRows) {
@@ -61,5 +83,5 @@ func compact(ctx context.Context, replica *space.Replica, done map[string]uint64
 			done[name] = rewrites
 		}
 	}
-	return err
+	return len(due), err
 }

@@ -27,8 +27,9 @@ const DiskFormat = 19
 // DatedFormat is the format of the core in which leaders decide, and epochs are named by their times.
 const DatedFormat = 20
 
-// What the data directory holds, beside the Machines' own "state".
+// What the data directory holds.
 const (
+	stateDir      = "state"         // the Machines' own
 	labelFile     = "NODE"          // whose directory this is
 	mirrorFile    = "LISTS"         // the mirror of the directory's lists
 	lockFile      = "LOCK"          // held while a node runs
@@ -243,6 +244,7 @@ func (n *Node) measureRoom() {
 	if err != nil {
 		return // not every file system can tell
 	}
+	n.noteRoom(usage.AvailBytes)
 	room := int32(roomy)
 	if reserve := min(reserveBytes, usage.TotalBytes/reserveShare); usage.AvailBytes < reserve/2 {
 		room = full

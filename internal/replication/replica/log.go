@@ -99,8 +99,9 @@ type LogReader interface {
 
 // A log is one replica's log as it will be once all its records are synced. It implements [raft.Storage].
 type log struct {
-	group  uint64
-	reader LogReader
+	group   uint64
+	reader  LogReader
+	mayRead func() bool // see [Config.MayRead]
 
 	base    Base
 	last    Position
@@ -195,7 +196,7 @@ func (l *log) trim(base Base) {
 
 // reset drops every entry, and begins again after base.
 func (l *log) reset(base Base) {
-	*l = log{group: l.group, reader: l.reader, base: base, last: base.Position}
+	*l = log{group: l.group, reader: l.reader, mayRead: l.mayRead, base: base, last: base.Position}
 }
 
 // evict drops from memory the durable entries up to an index, and more if there are too many.
@@ -242,7 +243,9 @@ func (l *log) Term(index uint64) (uint64, error) {
 }
 
 func (l *log) Entries(low, high, maxBytes uint64) ([]Entry, error) {
-	if low > l.base.Index {
+	if low+uint64(len(l.cache)) <= l.last.Index && l.mayRead != nil && !l.mayRead() {
+		return nil, raft.ErrCompacted // Raft then sends nothing, and tries again at the follower's next word
+	} else if low > l.base.Index {
 		if entries := l.read(low, high, int(min(maxBytes, maxAppendBytes))); len(entries) > 0 {
 			return entries, nil
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -75,7 +74,7 @@ func (l *Log) nextIndex(records []replica.Record) uint64 {
 		}
 	}
 	if g := l.groups[last.Group]; g != nil {
-		return g.next()
+		return g.next
 	}
 	return 1
 }
@@ -139,15 +138,12 @@ func (l *Log) indexRecord(r *wire.Reader, frame []byte) {
 	if flags&flagBase != 0 {
 		g.base = replica.ReadBase(r)
 	}
-	switch next := r.Uint(); {
-	case next == 0 || next > g.next() && !unknown:
+	if next := r.Uint(); next == 0 || next > g.next && !unknown {
 		r.Fail()
-	case next <= g.first || unknown: // any before that were in a file that has been deleted
-		g.first, g.slots, g.changes = next, nil, nil
-	case next < g.next():
-		g.slots = g.slots[:next-g.first]
-		g.changes = slices.DeleteFunc(g.changes, func(e replica.Entry) bool { return e.Index >= next })
+	} else {
+		g.continueAt(next) // if the group is unknown, any before that were in a file that has been deleted
 	}
+	last := &l.segments[len(l.segments)-1]
 	for range r.Count() {
 		term, size := r.Uint(), len(r.Text())
 		rest := *r
@@ -158,16 +154,15 @@ func (l *Log) indexRecord(r *wire.Reader, frame []byte) {
 		}
 		stored := frame[at : at+size]
 		if raftpb.EntryType(stored[0]) == replica.EntryMembers {
-			if g.changes = append(g.changes, entryOf(term, g.next(), stored)); !replica.Valid(&g.changes[len(g.changes)-1]) {
+			if g.changes = append(g.changes, entryOf(term, g.next, stored)); !replica.Valid(&g.changes[len(g.changes)-1]) {
 				r.Fail()
 			}
 		}
-		g.slots = append(g.slots, slot{term, l.end + uint64(at), uint32(size), crc32.Checksum(stored, castagnoli)})
+		g.append(last.start, term, slot{l.end + uint64(at), uint32(size), crc32.Checksum(stored, castagnoli)})
+		last.entries++
 	}
-	if flags&flagBase != 0 && g.base.Index >= g.first {
-		trimmed := min(g.base.Index+1-g.first, uint64(len(g.slots)))
-		g.first, g.slots = g.first+trimmed, g.slots[trimmed:]
-		g.changes = slices.DeleteFunc(g.changes, func(e replica.Entry) bool { return e.Index < g.first })
+	if flags&flagBase != 0 {
+		g.beginAt(g.base.Index + 1)
 	}
 	if head.ID == 0 {
 		delete(l.groups, id)

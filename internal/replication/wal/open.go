@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -53,12 +52,15 @@ func (l *Log) load() error {
 	// Only the newest unbroken run of files is used. Any before it have been deleted and have come back, as
 	// they may after a loss of power, or else some group will be found to lack its entries.
 	for i, start := range starts {
-		if err := l.loadSegment(start, starts[i+1:]); err != nil {
+		// The last file may have been begun and no more, so the one before it is read too.
+		if i+2 < len(starts) && l.loadShelved(start, starts[i+1]) {
+			continue
+		} else if err := l.loadSegment(start, starts[i+1:]); err != nil {
 			return err
 		}
 	}
 	for id, g := range l.groups {
-		if g.first != g.base.Index+1 || g.head.Commit >= g.next() {
+		if g.first != g.base.Index+1 || g.head.Commit >= g.next {
 			return fmt.Errorf("%w: group %d lacks entry %d", ErrDamaged, id, g.base.Index+1)
 		}
 	}
@@ -101,11 +103,7 @@ func (l *Log) loadSegment(start uint64, later []uint64) error {
 		clear(l.values)
 		l.end = start
 	}
-	var ended time.Time // if that is not known, the file counts as ended when the next begins
-	if info, err := file.Stat(); err == nil && info.ModTime().Before(time.Now()) {
-		ended = info.ModTime()
-	}
-	for l.segments = append(l.segments, segment{start, file, ended}); frame != nil; {
+	for l.segments = append(l.segments, segment{start: start, file: file, ended: endedAt(info)}); frame != nil; {
 		if err := l.index(frame); err != nil {
 			return err
 		}

@@ -51,11 +51,13 @@ type writer struct {
 	log *Log
 	// states are what the log has held after each write. The last may not have succeeded.
 	states []content
+	// shelved is what the log is told to keep for a replica that is away.
+	shelved uint64
 }
 
 func newWriter(seed uint64, files vfs.FS) (*writer, error) {
 	log, err := Open(files, dir, segmentBytes)
-	return &writer{rand.New(rand.NewPCG(seed, 0)), log, []content{emptyContent()}}, err
+	return &writer{rand.New(rand.NewPCG(seed, 0)), log, []content{emptyContent()}, 0}, err
 }
 
 // step writes one frame. Group 0 is seldom trimmed, as if it had no quorum.
@@ -102,7 +104,7 @@ func (w *writer) step() error {
 		values = []Value{{"v", []byte(c.Value)}}
 	}
 	w.states = append(w.states, c)
-	w.log.Expire(keepBytes)
+	w.log.Expire(keepBytes, w.shelved)
 	return w.log.Write(records, values...)
 }
 
@@ -126,7 +128,7 @@ func written(t testing.TB, seed uint64, steps int) (*writer, *vfs.MemFS) {
 }
 
 func TestPowerCanBeLostAtAnyOperation(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(6) {
 		disk := vfs.NewCrashableMem()
 		var w *writer
 		files := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -147,6 +149,9 @@ func TestPowerCanBeLostAtAnyOperation(t *testing.T) {
 		}))
 		w = must.Get(newWriter(seed, files))
 		for step := range 200 {
+			if w.shelved = 0; seed >= 3 && step%70 < 55 {
+				w.shelved = 4 * keepBytes
+			}
 			if must.Do(t, w.step()); w.age(contentOf(w.log)) != 0 {
 				t.Fatalf("seed %d: after write %d the log holds %+v", seed, step, contentOf(w.log))
 			}
@@ -243,7 +248,7 @@ func TestAGroupThatCannotBeTrimmedDoesNotKeepWhatOthersWrite(t *testing.T) {
 	write(0, 1)
 	for index := uint64(1); index <= 1000; index++ {
 		write(1, index)
-		for _, expired := range log.Expire(keepBytes) {
+		for _, expired := range log.Expire(keepBytes, 0) {
 			if expired.Group == 1 {
 				base := &replica.Base{Position: replica.Position{Term: 1, Index: expired.Index}}
 				must.Do(t, log.Write([]replica.Record{{Group: 1, Head: replica.Head{ID: 1}, Base: base}}))

@@ -16,6 +16,8 @@ import (
 const (
 	// trimBytes is so little that a replica which misses a few seconds needs a snapshot.
 	trimBytes = 256 << 10
+	// absenceBytes is a little more than all of a node's replicas keep, so that files of the log are shelved too.
+	absenceBytes = 3 << 19
 	// cacheBytes is so little that reads reach the disk, and that many nodes fit on one machine.
 	cacheBytes = 8 << 20
 	// threads keeps a node's idle threads from spinning on cores that other nodes need.
@@ -27,7 +29,7 @@ func main() {
 	os.Exit(cli.Main(func(config *node.Config) {
 		r := rig.Start(config.Cluster.Dir, die)
 		config.Cluster.FS, config.Cluster.Dial = r.Disk, r.Dial
-		config.Cluster.TrimBytes, config.CacheBytes = trimBytes, cacheBytes
+		config.Cluster.TrimBytes, config.Cluster.AbsenceBytes, config.CacheBytes = trimBytes, absenceBytes, cacheBytes
 	}))
 }
 
