@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,7 @@ type model struct {
 	frozen    string // a node that accepts connections, and does nothing more
 	mute      string // a node that opens WebSockets, and then says nothing
 	onPing    func()
+	requests  atomic.Int64
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -79,6 +81,7 @@ type visit struct {
 }
 
 func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	m.requests.Add(1)
 	socket, err := websocket.Accept(w, r, nil)
 	if err != nil {
 		return
@@ -330,6 +333,8 @@ func (j job) sync(t *testing.T, shape link.Link, seed uint64) (took time.Duratio
 		took, traffic = time.Since(began), line.Traffic()
 		stop()
 		time.Sleep(time.Hour) // for what is still on the link
+		// A device that has no measure of its link may begin a second handshake of TCP. That counts only if it sends anything on it.
+		traffic.Connections = m.requests.Load()
 		close(m.accepted)
 	})
 	return took, traffic

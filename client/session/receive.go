@@ -45,6 +45,7 @@ func (c *connection) receive() error {
 		}
 		if c.countBytes(size); !c.waiting() {
 			c.inbox.Settled()
+			c.route.quiet = 0
 			if c.owesReport() {
 				c.Wake()
 			}
@@ -124,6 +125,9 @@ func (c *connection) handle(f wire.Frame) error {
 		return c.echo(f)
 	case *wire.Ping, *wire.Pong, *wire.Holding:
 		return c.steer(f)
+	case *wire.Pace:
+		c.pace(f)
+		return nil
 	case *wire.Behind:
 		c.noteBehind(f)
 		return nil

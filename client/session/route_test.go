@@ -14,8 +14,8 @@ func TestAMoveNeverGivesUpTLS(t *testing.T) {
 	} {
 		r := route{Network: Network{URLs: c[:1], Home: "north:crew-12"}}
 		r.ended(true, true, &wire.Close{Cause: wire.Moved, URL: c[1]})
-		if r.url(0) != c[2] || r.home() != "" {
-			t.Errorf("sent from %s to %s, it goes to %s with the home %q", c[0], c[1], r.url(0), r.home())
+		if r.url() != c[2] || r.home() != "" {
+			t.Errorf("sent from %s to %s, it goes to %s with the home %q", c[0], c[1], r.url(), r.home())
 		}
 	}
 }
@@ -35,8 +35,8 @@ func TestADeviceIsMovedOnAndOnlyIfItWouldOffer(t *testing.T) {
 		{false, new(wire.Close), "http://own", ""},
 		{true, to("http://a"), "http://own", ""},
 	} {
-		if r.ended(step.welcomed, false, step.closed); r.url(0) != step.url || r.home() != step.home {
-			t.Errorf("after step %d it goes to %s with the home %q", i, r.url(0), r.home())
+		if r.ended(step.welcomed, false, step.closed); r.url() != step.url || r.home() != step.home {
+			t.Errorf("after step %d it goes to %s with the home %q", i, r.url(), r.home())
 		}
 	}
 }

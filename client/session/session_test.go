@@ -109,10 +109,11 @@ func start(t *testing.T, network Network) (*probe, *Session) {
 	return p, s
 }
 
-func (p *probe) Hello(*wire.Hello)           {}
-func (p *probe) Follow(f *wire.Follow)       { f.Cursor = p.cursor }
-func (p *probe) Fill(*Batch)                 {}
-func (p *probe) Welcome(*wire.Welcome) error { return nil }
+func (p *probe) Hello(*wire.Hello)             {}
+func (p *probe) Follow(f *wire.Follow)         { f.Cursor = p.cursor }
+func (p *probe) Fill(*Batch)                   {}
+func (p *probe) Welcome(*wire.Welcome) error   { return nil }
+func (p *probe) CaughtUp(*wire.CaughtUp) error { return nil }
 
 func (p *probe) Change(c *wire.Change) error {
 	var bodies []string

@@ -77,6 +77,7 @@ const (
 	kindClose
 	kindEcho
 	kindShortChange
+	kindPace
 	kindSegment = 80
 )
 
@@ -101,6 +102,7 @@ var frames = map[uint64]func() Frame{
 	kindBehind:      func() Frame { return new(Behind) },
 	kindEcho:        func() Frame { return new(Echo) },
 	kindShortChange: func() Frame { return new(ShortChange) },
+	kindPace:        func() Frame { return new(Pace) },
 	kindWelcome:     func() Frame { return new(Welcome) },
 	kindCatalog:     func() Frame { return new(Catalog) },
 	kindChange:      func() Frame { return new(Change) },

@@ -26,6 +26,18 @@ func (*Pong) kind() byte               { return kindPong }
 func (f *Pong) append(b []byte) []byte { return AppendUint(b, f.At) }
 func (f *Pong) read(r *Reader)         { f.At = r.Uint() }
 
+// Pace tells a device how to spare a busy cluster. Each replaces the last, and both are in milliseconds.
+type Pace struct {
+	// Quiet is for how long the node may be silent before the device pings it or tries another. It holds until the node owes no answer.
+	Quiet uint64
+	// Spread bounds the random time for which the device stays away, if it has nothing to do when the connection ends.
+	Spread uint64
+}
+
+func (*Pace) kind() byte               { return kindPace }
+func (f *Pace) append(b []byte) []byte { return AppendUint(AppendUint(b, f.Quiet), f.Spread) }
+func (f *Pace) read(r *Reader)         { f.Quiet, f.Spread = r.Uint(), r.Uint() }
+
 // A Name identifies a frame by its content. The sender chooses how to work out the first 12 bytes. The last four
 // are the frame's CRC-32, with which the receiver checks that it has joined the right parts.
 type Name [16]byte

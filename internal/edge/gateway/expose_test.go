@@ -76,3 +76,6 @@ func (g *Gateway) LeaveOneLivePlace(space string) {
 		g.admission.lanesOf(g.Shards.Of(space)).live.join([]string{"", ""})
 	}
 }
+
+// FeignCrowd has the gateway count a million more connections than it has.
+func (g *Gateway) FeignCrowd() { g.crowd.Add(1 << 20) }

@@ -96,6 +96,7 @@ func (c *conn) steerLink(frame wire.Frame) error {
 	case *wire.Ping:
 		if pong := encode(&wire.Pong{At: uint64(time.Since(c.opened).Milliseconds())}); c.admit(pong) {
 			c.out.Control(pong)
+			c.adviseQuiet()
 			c.writeAfterReading()
 		}
 	case *wire.Pong:

@@ -169,6 +169,9 @@ func (d *device) nextWhole() wire.Frame {
 func (d *device) next() wire.Frame {
 	d.t.Helper()
 	frame := d.nextWhole()
+	if _, ok := frame.(*wire.Pace); ok { // any node may send one on a busy machine
+		return d.next()
+	}
 	if echo, ok := frame.(*wire.Echo); ok {
 		change, kept := d.inbox.Echoed(echo)
 		if frame = &change; !kept {

@@ -1,0 +1,172 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A row is some nodes on the test's own clock. The first few never answer, not even to TCP's handshake.
+type row struct {
+	*model
+	silent int
+	lines  chan *script
+
+	mu    sync.Mutex
+	dials []time.Time
+}
+
+func inRow(t *testing.T, silent int, test func(r *row, network Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &row{model: &model{t: t, accepted: make(chan net.Conn)}, silent: silent, lines: make(chan *script, 100)}
+		go http.Serve(r.model, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if socket, err := websocket.Accept(w, request, nil); err == nil {
+				r.lines <- &script{t: t, socket: socket}
+			}
+		}))
+		t.Cleanup(func() {
+			time.Sleep(time.Hour) // for the sockets to close
+			close(r.accepted)
+		})
+		network := Network{Dial: r.dial}
+		for i := range maxCandidates {
+			network.URLs = append(network.URLs, fmt.Sprint("http://", i))
+		}
+		test(r, network)
+	})
+}
+
+func (r *row) dial(ctx context.Context, kind, address string) (net.Conn, error) {
+	r.mu.Lock()
+	r.dials = append(r.dials, time.Now())
+	isSilent := int(address[0]-'0') < r.silent
+	r.mu.Unlock()
+	if isSilent {
+		<-ctx.Done()
+		return nil, errors.New("no answer")
+	}
+	return r.model.dial(ctx, kind, address)
+}
+
+func (r *row) dialled() []time.Time {
+	synctest.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.dials)
+}
+
+func (r *row) silence(nodes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silent = nodes
+}
+
+// greeted returns the next connection once it has been welcomed. It goes on reading, and answers nothing.
+func (r *row) greeted(frames ...wire.Frame) *script {
+	line := <-r.lines
+	welcome(line)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, _, err = line.socket.Read(context.Background())
+		}
+	}()
+	if len(frames) > 0 {
+		line.send(frames...)
+	}
+	synctest.Wait()
+	return line
+}
+
+func TestEachSilentNodeCostsHalfASecondEvenAtALaunch(t *testing.T) {
+	for silent := range maxCandidates {
+		inRow(t, silent, func(r *row, network Network) {
+			began := time.Now()
+			start(r.t, network)
+			r.greeted()
+			if took := time.Since(began); took != time.Duration(silent)*minDoubt {
+				t.Errorf("%d silent nodes took %v", silent, took)
+			}
+		})
+	}
+}
+
+func TestADeviceThatIsMovedToASilentNodeGoesOnToItsOwn(t *testing.T) {
+	inRow(t, 1, func(r *row, network Network) {
+		network.URLs, network.Home = network.URLs[1:], space
+		start(r.t, network)
+		began := time.Now()
+		r.greeted(&wire.Close{Cause: wire.Moved, URL: "http://0"})
+		if r.greeted(); time.Since(began) != minDoubt {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestADeviceLeavesASilentZoneForTheNodeThatAnswered(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		start(r.t, network)
+		r.greeted()
+		r.silence(3)
+		began := time.Now()
+		<-r.lines // which only tests the link
+		if r.greeted(); time.Since(began) > 5*minDoubt || len(r.dialled()) != 5 {
+			t.Errorf("it took %v and %d dials", time.Since(began), len(r.dialled()))
+		}
+	})
+}
+
+func TestADeviceIsQuietForAsLongAsABusyNodeAsks(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		start(r.t, network)
+		r.greeted(&wire.Pace{Quiet: 4000})
+		if time.Sleep(4*time.Second - time.Millisecond); len(r.dialled()) != 1 {
+			t.Error("it has dialled again")
+		}
+		if time.Sleep(5 * time.Second); len(r.dialled()) == 1 {
+			t.Error("it never doubts the node")
+		}
+	})
+}
+
+func TestOnlyIdleDevicesSpreadTheirReturn(t *testing.T) {
+	const devices, spread = 30, 8 * time.Second
+	for _, work := range []string{"none", "unfinished", "new"} {
+		inRow(t, 0, func(r *row, network Network) {
+			network.URLs = network.URLs[:1]
+			var sessions []*Session
+			var lines []*script
+			for range devices {
+				_, s := start(r.t, network)
+				sessions, lines = append(sessions, s), append(lines, r.greeted(&wire.Pace{Spread: uint64(spread.Milliseconds())}))
+			}
+			for i, line := range lines {
+				if work != "unfinished" {
+					line.send(&wire.CaughtUp{Space: space, Cursor: 2})
+				}
+				synctest.Wait()
+				line.socket.CloseNow()
+				if synctest.Wait(); work == "new" {
+					sessions[i].Follow("north:other")
+				}
+			}
+			time.Sleep(firstBackoff)
+			if back := len(r.dialled()) - devices; (back == devices) == (work == "none") {
+				t.Errorf("with %s work, %d of %d are back at once", work, back, devices)
+			}
+			if time.Sleep(spread); len(r.dialled()) < 2*devices {
+				t.Errorf("with %s work, some have stayed away", work)
+			}
+		})
+	}
+}
