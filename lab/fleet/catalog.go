@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,14 +13,20 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
+
+// rollbackPoll is how often each node is asked whether it has heard of a rollback.
+const rollbackPoll = 25 * time.Millisecond
 
 // catalogs is the catalog as the run finds it, and as its events will leave it. Every worker works
 // out the second for itself, and so can build apps for versions that are not published yet.
@@ -137,19 +144,53 @@ func (r *run) changeCatalog(ctx context.Context) {
 		if r.Worker != 0 || e.revision == 0 || !r.sleepUntil(ctx, e.At) {
 			continue
 		}
-		if err := e.send(ctx, r.api); err != nil {
+		note := func(err error) error {
+			if err == nil {
+				r.meter.update(func(p *report.Report) { p.Events[i].Nodes = cmp.Or(p.Events[i].Nodes, millis(r.now()-e.At)) })
+			}
+			return err
+		}
+		sending, ctx := errgroup.WithContext(ctx)
+		sending.Go(func() error { return note(r.enact(ctx, &e)) })
+		if e.Rollback != 0 && e.file != nil {
+			sending.Go(func() error { return note(r.awaitRollback(ctx, &e)) })
+		}
+		if err := sending.Wait(); err != nil {
 			r.meter.fail("P10", "%s: %v", e.name, err)
 			return
 		}
-		_ = each(ctx, r.servers.nodes, len(r.URLs), func(ctx context.Context, n *node) error {
-			// A node that is down has no answer to be wrong.
-			if shown, err := n.api.Catalog(ctx); err == nil && shown.Revision < e.revision {
-				r.meter.fail("P10", "%s has returned, and %s shows revision %d", e.name, n.url, shown.Revision)
-			}
-			return nil
-		})
-		r.meter.update(func(p *report.Report) { p.Events[i].Nodes = millis(r.now() - e.At) })
 	}
+}
+
+// enact makes a change, and checks that every node shows it once the command has returned.
+func (r *run) enact(ctx context.Context, e *event) error {
+	if err := e.send(ctx, r.api); err != nil {
+		return err
+	}
+	return each(ctx, r.servers.nodes, len(r.URLs), func(ctx context.Context, n *node) error {
+		// A node that is down has no answer to be wrong.
+		if shown, err := n.api.Catalog(ctx); err == nil && shown.Revision < e.revision {
+			r.meter.fail("P10", "%s has returned, and %s shows revision %d", e.name, n.url, shown.Revision)
+		}
+		return nil
+	})
+}
+
+// awaitRollback returns once a rollback is in force everywhere. With an amendment, its command goes on to wait for merged values to be repaired.
+func (r *run) awaitRollback(ctx context.Context, e *event) error {
+	err := each(ctx, r.servers.nodes, len(r.URLs), func(ctx context.Context, n *node) error {
+		for pause.For(ctx, rollbackPoll) {
+			text, err := n.api.Metrics(ctx)
+			if revision, _ := metric(text, "shapeshift_catalog_revision"); err != nil || uint64(revision) >= e.revision {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+	if err == nil {
+		_, err = r.api.Rollback(ctx, e.Rollback, nil) // which changes nothing by now, and returns once every shard has the entry
+	}
+	return err
 }
 
 func (e *event) send(ctx context.Context, api *admin.Client) (err error) {
