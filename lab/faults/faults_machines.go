@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -31,6 +32,25 @@ func (n *nemesis) place(node *local.Node, zone string) {
 	if zone != "" {
 		n.zones[node], node.Args = zone, append(node.Args, "--zone", zone)
 	}
+	for placed := range n.zones {
+		if n.config.Apart > 0 {
+			n.impose(placed, n.conditions[placed])
+		}
+	}
+}
+
+// withDistances adds the delay of the links from a node to other zones.
+func (n *nemesis) withDistances(from *local.Node, c rig.Conditions) rig.Conditions {
+	links := map[string]rig.Link{}
+	maps.Copy(links, c.Links)
+	for to, zone := range n.zones {
+		if link := links[to.Peer]; zone != n.zones[from] && link.Delay < n.config.Apart/2 {
+			link.Delay = n.config.Apart / 2
+			links[to.Peer] = link
+		}
+	}
+	c.Links = links
+	return c
 }
 
 // zone returns a leader and the other members in its zone, once they hold only a minority of each shard.

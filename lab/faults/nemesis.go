@@ -201,7 +201,7 @@ func (n *nemesis) repair() {
 
 func (n *nemesis) impose(node *local.Node, c rig.Conditions) {
 	n.conditions[node] = c
-	n.must(c.Impose(node.Dir))
+	n.must(n.withDistances(node, c).Impose(node.Dir))
 }
 
 // strike notes that nodes are the fault's victims, and does something to each, all at once.

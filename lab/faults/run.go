@@ -79,6 +79,8 @@ type Config struct {
 	Replicas int
 	// Zones is how many zones the nodes are dealt into. The default is none.
 	Zones int
+	// Apart is the round trip between those zones.
+	Apart time.Duration
 	// Faults is how many faults the nodes suffer. Devices have their own on top.
 	Faults int
 	// Kinds are the kinds of fault to draw from. The default is those of [Kinds] that need not be named.

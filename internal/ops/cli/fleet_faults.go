@@ -48,6 +48,7 @@ func newFleetFaultsCommand() *cobra.Command {
 	flags.IntVar(&suite.Nodes, "nodes", 0, "nodes in each cluster (default: 3, 4 or 5, by the seed)")
 	flags.IntVar(&suite.Replicas, "replicas", 3, "replicas of each shard; more than 3 adds faults that take several disks at once")
 	flags.IntVar(&suite.Zones, "zones", 0, "deal the nodes into this many zones, and add faults that strike a whole zone")
+	flags.DurationVar(&suite.Apart, "apart", 0, "the round trip between those zones")
 	flags.DurationVar(&suite.Lasting, "lasting", faults.DefaultLasting, "how long each of the long faults lasts")
 	flags.IntVar(&suite.Faults, "faults", 25, "faults on nodes in each run")
 	flags.StringSliceVar(&suite.Kinds, "kinds", nil, "the kinds of fault (default: all that need not be named)")

@@ -1,11 +1,14 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // wires is a network in memory. Addresses outlive processes, and any node can be cut off.
@@ -16,6 +19,8 @@ type wires struct {
 	// refuses makes a node that is down refuse connections, as if only its process had died. Otherwise
 	// its machine is gone too, and its followers have to wait for an election timeout.
 	refuses atomic.Bool
+	// delay is how long bytes take each way, on connections that are made from now on.
+	delay atomic.Int64
 }
 
 type socket struct {
@@ -67,12 +72,17 @@ func (w *wires) dialer(from string) func(context.Context, string) (net.Conn, err
 		w.mu.Unlock()
 		if s != nil {
 			near, far := net.Pipe()
+			if delay := time.Duration(w.delay.Load()); delay > 0 {
+				near, far = delayed(near, delay), delayed(far, delay)
+			}
 			select {
 			case s.conns <- &wire{Conn: far, wires: w, ends: [2]string{from, to}}:
 				return &wire{Conn: near, wires: w, ends: [2]string{from, to}}, nil
 			case <-s.closed:
 			case <-ctx.Done():
-				return nil, ctx.Err()
+			}
+			if err := errors.Join(near.Close(), far.Close(), ctx.Err()); err != nil {
+				return nil, err
 			}
 		}
 		if !w.refuses.Load() {
@@ -101,4 +111,48 @@ func (c *wire) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return c.Conn.Write(p)
+}
+
+// A farConn delivers what is written to it after a delay.
+type farConn struct {
+	net.Conn
+	queue  chan func()
+	delay  time.Duration
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func delayed(conn net.Conn, delay time.Duration) net.Conn {
+	c := &farConn{Conn: conn, queue: make(chan func(), 4096), delay: delay}
+	c.closed, c.close = context.WithCancel(context.Background())
+	go func() {
+		for {
+			select {
+			case deliver := <-c.queue:
+				deliver()
+			case <-c.closed.Done():
+				return
+			}
+		}
+	}()
+	return c
+}
+
+func (c *farConn) Write(p []byte) (int, error) {
+	sent, due := bytes.Clone(p), time.Now().Add(c.delay)
+	deliver := func() {
+		time.Sleep(time.Until(due))
+		_, _ = c.Conn.Write(sent) // the reader finds that it is closed
+	}
+	select {
+	case c.queue <- deliver:
+		return len(p), nil
+	case <-c.closed.Done():
+		return 0, net.ErrClosed
+	}
+}
+
+func (c *farConn) Close() error {
+	c.close()
+	return c.Conn.Close()
 }
