@@ -132,3 +132,38 @@ func TestHarmToAShelvedFileGivesNoWrongEntryAndIsMetOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkStart opens a log of 256 MiB with entries of 400 bytes, as live edits make.
+func BenchmarkStart(b *testing.B) {
+	for name, shelved := range map[string]uint64{"read": 0, "shelved": 1 << 40} {
+		path := b.TempDir()
+		log := must.Get(Open(vfs.Default, path, 16<<20))
+		log.Expire(1<<30, shelved)
+		for index := uint64(1); log.Size() < 256<<20; index += 4 {
+			records := make([]replica.Record, 20)
+			for group := range records {
+				records[group] = replica.Record{Group: uint64(group), Head: replica.Head{ID: 1}}
+				for i := range uint64(4) {
+					records[group].Entries = append(records[group].Entries, replica.Entry{Term: 1, Index: index + i, Type: replica.EntryCommand, Data: make([]byte, 400)})
+				}
+			}
+			must.Do(b, log.Write(records))
+		}
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				must.Do(b, must.Get(Open(vfs.Default, path, 16<<20)).Close())
+			}
+		})
+		b.Run(name+"/catch-up", func(b *testing.B) {
+			last := log.Stored()[0].Last
+			b.SetBytes(int64(last * 400))
+			for b.Loop() {
+				for next := uint64(1); next <= last; {
+					next += uint64(len(log.Entries(0, next, last+1, 1<<20)))
+				}
+			}
+		})
+		must.Do(b, errors.Join(log.Close(), vfs.Default.RemoveAll(path)))
+	}
+}
