@@ -21,4 +21,6 @@ The trial judged whole seconds, two in a row, and held its verdict for 15 s. It 
 - **On a host that starves every node,** the first to notice would give its shards to others that are no better off, and the last would get them all. So a node now asks its peers every 5 s, and steps back only while most of them are fed.
 - **Under a quota, a node that has given its shards away is no longer late.** It would take them back after 15 s, and stall them again, for ever. So the wait doubles after each relapse, up to 8 minutes.
 
+The first version asked its peers only once it was starved, and a starved node is slow to ask anything. On slower cores it then took 2.4 s to step back. It now asks when it is 300 ms behind.
+
 Devices that may move are sent after their shards at once, even in the middle of a push. The others leave once they have waited for 3 s, as at any slow node.

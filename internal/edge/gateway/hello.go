@@ -91,7 +91,9 @@ func (c *conn) greet(hello *wire.Hello) error {
 	c.noteHome(hello.Home)
 	c.welcome(grant)
 	c.advise(g.quiet(0), g.spread())
-	c.evolveLocked()
+	if c.evolveLocked(); g.Cluster.IsStarved() {
+		c.leaveStarved(g.leaderURL)
+	}
 	return nil
 }
 

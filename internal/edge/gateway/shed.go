@@ -78,15 +78,14 @@ func (g *Gateway) sendAfterShards(ctx context.Context) {
 		for g.Cluster.IsStarved() && pause.For(ctx, starvedSweep) {
 			leaderURL := g.leaderURLs()
 			for _, c := range g.all() {
-				c.guard(func() { c.leaveStarved(leaderURL) })
+				c.guard(func() { c.locked(func() { c.leaveStarved(leaderURL) }) })
 			}
 		}
 	}
 }
 
+// leaveStarved is called with c.mu held.
 func (c *conn) leaveStarved(leaderURL func(shard uint32) string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.hasHome && leaderURL(c.home) != "" {
 		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "this node is starved of CPU", URL: leaderURL(c.home)})
 	}
