@@ -136,6 +136,9 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Losing and restarting nodes in a storm](failing-over.md) | Where did the slowest devices wait, and what does a new leader pay? |
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
 | [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? *Partly replaced.* |
+| [Finding a live node, and sparing a busy one](dialling.md) | Why did a frozen zone cost 5 s, and who tells a device to wait? |
+| [A replica that is away for an hour](long-absences.md) | How is the log kept for it, without slowing a start or keeping erased values? |
+| [Distant zones, and 100 nodes](distant-zones.md) | What does a round trip of 60 ms between zones cost, and does an edit cost more in a large cluster? |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
 | [A node that is starved of CPU](starved-nodes.md) | How does a node that still sends heartbeats come to give up its shards? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |

@@ -81,3 +81,11 @@ read as 3.9000000000000004`.
 - Each record was read from one node, not from all three.
 - The reference shares the compiled schema and the expression evaluator with the server.
 - No node failed, and the network was loopback.
+
+## The five seconds that were not the rollback's
+
+A later run on the second core reported 5 s until the rollback was on every node. We expected to find it queued behind backlogs. But a rollback with an amendment now waits for up to half of `--http-wait`, which is 5 s, for merged values to be repaired, and the report timed the command.
+It now times until every node's own catalog has the entry, and a repeat of the rollback has found it in every shard. Nodes are also [told of a new entry at once](serving-without-the-directory.md), where they used to ask each second.
+
+With 900 devices and 750,000 edits under version 6, on three saturated cores of a busy machine, two runs took 163 and 324 ms to reach every node, and 70 and 137 ms to reach every connected device.
+The returns after it had a p99 of 14 and 19 s, against 0.4 s before it. About half of the leaders' time then went on replaying the histories of records that late edits touch.
