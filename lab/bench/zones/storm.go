@@ -57,7 +57,7 @@ func (s *site) generate(verb string, more ...string) *exec.Cmd {
 		args = append(args, "--set="+setting)
 	}
 	core := *firstCore + *nodes
-	cmd := pinned(s.ctx, fmt.Sprint(core, "-", core+1), append(args, more...)...)
+	cmd := pinned(s.ctx, fmt.Sprint(core, "-", core+*generatorCores-1), append(args, more...)...)
 	cmd.Env = append(os.Environ(), "SHAPESHIFT_CA="+s.authority(), "GOMEMLIMIT=8GiB", "GOGC=400")
 	cmd.Stdout = must(os.Create(s.path("fleet.log")))
 	cmd.Stderr = cmd.Stdout
