@@ -145,8 +145,10 @@ func awaitLeaders(cmd *cobra.Command, client *admin.Client) error {
 	return errors.New("the cluster has acted on the command, but some shards still have no leader")
 }
 
+// allLed needs a directory that has applied its log, since that may have the beginning of a split.
 func allLed(status cluster.Status) bool {
-	return status.Directory.Leader != "" && !slices.ContainsFunc(status.Placement, func(s cluster.ShardStatus) bool { return s.Leader == "" })
+	hasApplied := func(r cluster.ReplicaStatus) bool { return r.Address == status.Directory.Leader && r.Current }
+	return slices.ContainsFunc(status.Directory.Replicas, hasApplied) && !slices.ContainsFunc(status.Placement, func(s cluster.ShardStatus) bool { return s.Leader == "" })
 }
 
 func waitSettled(ctx context.Context, client *admin.Client) error {

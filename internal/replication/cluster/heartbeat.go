@@ -65,7 +65,13 @@ type digestVersion struct{ Term, Number uint64 }
 
 type leadership struct{ ID, Term uint64 }
 
-func (n *Node) answerState(context.Context, struct{}) (state, error) { return n.state(), nil }
+// answerState names the newest map that the node's replica of the directory had when it was described, so that a status lacks no shard.
+func (n *Node) answerState(context.Context, struct{}) (state, error) {
+	s := n.state()
+	n.adopt(n.coordinator.applied.Load())
+	s.MapRevision = n.layout.Load().Revision
+	return s, nil
+}
 
 func (n *Node) state() state {
 	s := state{
