@@ -120,3 +120,30 @@ func TestALeaderWaitsForAColdHeirUnlessItMustStop(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderGivesUpItsShardOnlyWhileItsDiskIsStalled(t *testing.T) {
+	for _, hasRecovered := range []bool{false, true} {
+		r := candidate(20)
+		r.plan().Leader = r.core.config.Address
+		hear := func(kind raftpb.MessageType) {
+			r.receive("b", &Message{Kind: kindRaft, From: 2, To: r.ID, Raft: raftpb.Message{Type: kind, Term: 3, Index: r.log.last.Index}})
+		}
+		pass := func(ticks int, isPeerWell bool) {
+			for range ticks {
+				r.core.Receive("b", &Message{Kind: kindBeat, Beat: &Beat{Process: 2, Ready: true, Pulses: []Pulse{{From: 2, To: r.ID, Term: 3, Current: isPeerWell}}}})
+				r.core.Tick()
+			}
+		}
+		hear(raftpb.MsgPreVoteResp)
+		r.core.Synced(r.core.Take().Batch)
+		hear(raftpb.MsgVoteResp)
+		batch := r.core.Take().Batch
+		if pass(stalledTicks+2, false); hasRecovered {
+			r.core.Synced(batch)
+		}
+		hear(raftpb.MsgAppResp)
+		if pass(1, true); r.tenure.ordered == hasRecovered {
+			t.Errorf("its disk has recovered: %v; it passes leadership on: %v", hasRecovered, r.tenure.ordered)
+		}
+	}
+}
