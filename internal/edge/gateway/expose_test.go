@@ -43,6 +43,18 @@ func (g *Gateway) Inspect() (pushes int, hasOutput bool) {
 	return len(c.pushes), c.out.Bytes() > 0
 }
 
+// PushesOf returns how many pushes of a subject have no verdicts.
+func (g *Gateway) PushesOf(subject string) (count int) {
+	for _, c := range g.all() {
+		c.mu.Lock()
+		if len(c.pushes) > 0 && c.pushes[0].Subject == subject {
+			count += len(c.pushes)
+		}
+		c.mu.Unlock()
+	}
+	return count
+}
+
 // WithholdNews keeps a gateway's one connection from hearing of a space's changes, unless it pulls them.
 func (g *Gateway) WithholdNews(space string) {
 	c := g.all()[0]

@@ -93,7 +93,7 @@ func TestLiveEditsPassThoseThatWaitForAnotherSpace(t *testing.T) {
 	for seq := range uint64(10) { // so that some come after the late edit has its place
 		bo.push(run(crew, seq+1, 1, create("b", "here")))
 	}
-	if pushes, _ := s.Gateway.Inspect(); pushes == 0 {
+	if s.Gateway.PushesOf("ana") == 0 {
 		t.Error("an edit that needs nothing of that space has waited until the late one was given up")
 	}
 }
