@@ -51,6 +51,8 @@ A stop then leaves exactly the front of the queue decided. A test plays random h
 A joined change is not the run that the device sent, so it comes back whole and not as an echo. That was still fewer bytes than an echo for each run: 17 kB against 26. Runs of over 8 KB are left as they came.
 Compressing the joined edits was a quarter of the time for which a push held its depot, until it moved out of the transaction.
 
+A subject's budget still charged each run as a commit. With 30,000 edits in turn, that slowed the return to 1.7 times the plain one. A run that will be joined now costs what an edit does, and the ratio is 1.3.
+
 A forbidden run never shares a pass with another group. Otherwise any token could keep a stranger's space waiting for heavy work in its own.
 
 ## Who goes next
