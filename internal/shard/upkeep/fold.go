@@ -45,31 +45,15 @@ func (u *Upkeep) tailIntervals(s *spaceState, least uint64) float64 {
 
 func (s *spaceState) tailBytes() uint64 { return s.header.End - min(s.layout.FoldedEnd, s.header.End) }
 
-// measureShortage returns 0 while the leader's busy spaces take under three quarters of its memory. Beyond that it returns by how many
-// intervals each tail is to count as longer, as far as the folds that are due could free memory. The caller holds u.mu.
-func (u *Upkeep) measureShortage(used, bound int) float64 {
-	const intervalsPerBound = 16 // so that folds no longer rest at about five sixths, and backlogs then slow down
-	if used <= bound/4*3 {
-		return 0
-	}
-	var due uint64
-	for _, s := range u.spaces {
-		if u.hasDebt(s) && u.mayWorkOn(s) {
-			due += s.tailBytes()
-		}
-	}
-	return intervalsPerBound * float64(min(uint64(min(used, bound)-bound/4*3), due)) / float64(bound)
-}
-
 // hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces
 // that were filled together would all be folded together.
 func (u *Upkeep) hasDebt(s *spaceState) bool {
 	share := 0.75 + 0.5*float64(xxh3.HashStringSeed(s.name, s.layout.Folded))/math.MaxUint64
-	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s, minFoldBytes) >= share
+	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s, minFoldBytes) >= share*u.shortage.dueAt()
 }
 
 func (u *Upkeep) foldIsDue(s *spaceState) bool {
-	mayWait := u.Load().Storm && u.shortage == 0 && u.tailIntervals(s, stormFoldBytes) < stormTail
+	mayWait := u.Load().Storm && u.shortage.lag == 0 && u.tailIntervals(s, stormFoldBytes) < stormTail
 	return u.hasDebt(s) && !mayWait
 }
 

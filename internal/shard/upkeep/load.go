@@ -60,7 +60,7 @@ func (u *Upkeep) Load() Load { return *u.load.Load() }
 func (u *Upkeep) measureLoad(elapsed time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.shortage = u.measureShortage(u.memory())
+	u.measureShortage(u.memory())
 	var tails, intervals float64
 	for _, s := range u.spaces {
 		if u.foldIsDue(s) && u.mayWorkOn(s) {
@@ -77,7 +77,7 @@ func (u *Upkeep) measureLoad(elapsed time.Duration) {
 		Storm:    u.edits.measure(elapsed) > stormRate,
 		Busy:     changesPerCore > busyChangesPerCore,
 		Crowding: min(max(changesPerCore-calmChangesPerCore, 0)/(crowdedChangesPerCore-calmChangesPerCore), 1),
-		FoldLag:  max(intervals/max(tails, fewTails)+u.shortage-easyTail, 0),
+		FoldLag:  max(intervals/max(tails, fewTails)+u.shortage.lag-easyTail, 0),
 	}
 	if load.Busy {
 		load.Pressure = u.gauge.pressure()

@@ -11,7 +11,7 @@
 //     folds get more of the CPU, up to half.
 //   - If folds still fall behind, [Load.FoldLag] has the gateway slow backlogs down.
 //
-// While the leader is short of memory, a storm puts no fold off, and the tails count as longer than they are.
+// They yield less while the leader is short of memory: see shortage.go.
 //
 // journal/overload.md has the measurements.
 package upkeep
@@ -73,10 +73,10 @@ type Upkeep struct {
 	sweep        []*spaceState // those that are due, in order of key
 	reviewed     time.Time
 	memory       func() (used, bound int) // of the leader's busy spaces, whose tails are in it
-	shortage     float64                  // see measureShortage
-	history      uint64                   // the stored bytes of all logs
-	historyShare uint64                   // what the trims that are due will leave of each
-	edits, small tally                    // all that are applied, and the changes that are too small to be backlogs
+	shortage     shortage
+	history      uint64 // the stored bytes of all logs
+	historyShare uint64 // what the trims that are due will leave of each
+	edits, small tally  // all that are applied, and the changes that are too small to be backlogs
 }
 
 type spaceID struct {
@@ -216,7 +216,7 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 	}
 	s := u.sweep[0]
 	u.sweep = u.sweep[1:]
-	return s, u.tailIntervals(s, stormFoldBytes) + u.shortage
+	return s, u.tailIntervals(s, stormFoldBytes) + u.shortage.lag
 }
 
 func (u *Upkeep) mayWorkOn(s *spaceState) bool { return !s.layout.Quarantined && u.leads(s.shard) }

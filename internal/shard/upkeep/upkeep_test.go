@@ -91,7 +91,7 @@ func TestAStormPutsNoFoldOffWhileTheLeaderIsShortOfMemory(t *testing.T) {
 }
 
 func TestALeaderThatIsShortOfMemorySlowsBacklogsOnlyIfFoldsCanHelp(t *testing.T) {
-	for bytes, lags := range map[int]bool{interval / 2: false, 2 * interval: true} {
+	for bytes, lags := range map[int]bool{interval / 4: false, 2 * interval: true} {
 		s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
 		s.Settle()
 		remember(s, 11*interval/2+interval/4)
@@ -101,6 +101,19 @@ func TestALeaderThatIsShortOfMemorySlowsBacklogsOnlyIfFoldsCanHelp(t *testing.T)
 		store := s.Leading().Store
 		if store.Measure(time.Hour); store.Load().FoldLag > 0 != lags {
 			t.Errorf("tails of %d bytes give a lag of %v", bytes, store.Load().FoldLag)
+		}
+	}
+}
+
+func TestALeaderThatIsShortOfMemoryFoldsSooner(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
+	grow(s, crew, interval*5/8)
+	for _, bytes := range []int{4 * interval, 6 * interval} {
+		s.Settle()
+		remember(s, bytes)
+		s.Leading().Store.Measure(time.Hour)
+		if s.Settle(); layoutOf(s, crew).Folded > 0 != (bytes == 6*interval) {
+			t.Errorf("with %d bytes in use it has %+v", bytes, layoutOf(s, crew))
 		}
 	}
 }
