@@ -90,10 +90,11 @@ These are single runs of `lab/bench/slice.sh` on a busy machine, with every edit
 |---|---|---|---|---|---|---|---|---|
 | Before | 293 µs | 943 µs | 73 s | 3.2 GB | 92 | 12 | 7.1 | 40 |
 | The scratch file, marks by the record, and warm deputies | 169 µs | 715 µs | 27 s | 2.2 GB | 11 | 12 | 5.8 | 22 |
-| The rules' values, and the small rows | 143 µs | 727 µs | 18 s | 2.0 GB | 7.1 | 5.2 | 2.0 | 20 |
+| The rules' values, the small rows, and [rarer folds](fold-interval.md) | 143 µs | 727 µs | 18 s | 2.0 GB | 7.1 | 5.2 | 2.0 | 20 |
+| With other work: [the node's fixed costs](fixed-costs.md), and shared Raft entries | 104 µs | 500 µs | 6.4 s | 2.4 GB | 4.8 | 4.7 | 0.6 | 6.1 |
 
-**Reading misses its 3 µs.** Nearly half of a storm's edits are the first to touch their record, and on that machine each step of a first touch misses the processor's caches.
-Of the 7 µs, the system call takes 1.4, finding the page and the record 1.3, opening the seal 0.7, decoding 0.8 and the rules' values 1.2. The rest is records that are read again, for a head or after a write that the rules read.
+**Reading misses its 3 µs.** Many of a storm's edits are the first to touch their record, and on that machine each step of a first touch misses the processor's caches.
+Of the 4.8 µs, the system call takes 1.2, finding the page and the record 0.9, opening the seal 0.5 and decoding 0.5. The rest is making marks, and the records that rules still read whole.
 
 ## What it costs, and what we did not measure
 

@@ -4,8 +4,8 @@
 
 On the national slice, an edit cost 63 to 92 µs to fold afterwards, on all replicas. The target is 35.
 
-In a profile, the fold itself was about 34 µs: 18 to pack pages and ledgers, 6 for checkpoints of claims, 4 to read the tail, and the rest to install steps. To ship and store the pages took 15, the collector 22, and idle connections most of the rest.
-Ids are random, so a fold rewrites every page although it changes only a quarter of the records. **About two thirds of its cost is for the pages, whatever the tail holds.**
+By the shares in one profile, of 84 µs, the fold itself was 30: 16 to pack pages and ledgers, 5 for checkpoints of claims, 3 to read the tail, and the rest to install steps. To ship and store the pages took 14, the collector 20, and idle connections most of the rest.
+Ids are random, so a fold rewrites every page although it changes only a quarter of the records. **Well over half of its cost is for the pages, whatever the tail holds.**
 
 ## The options
 
@@ -23,8 +23,8 @@ Ids are random, so a fold rewrites every page although it changes only a quarter
 | 200,000 edits, at a quarter | 15.4, 18.4 | 307 |
 | At half | 12.0, 12.3 | 203 |
 
-On the slice, in one run each, the same change took an edit's folding from 84 to 62 µs, **which misses the target.** The fold itself went from 33 to 20 µs, and shipping and storing from 15 to 7.
-The figure divides all of the nodes' CPU, while they fold, by the edits that waited. So it includes the collector, 12,500 idle connections, and the pages that deputies unpack.
+On the slice, in one run each, the same change took an edit's folding from 84 to 62 µs, **which misses the target.** The fold itself went from 30 to 25 µs, and shipping and storing from 14 to 8.
+The figure divides all of the nodes' CPU, while they fold, by the edits that waited. In a later run it was 63, of which the fold was 25, shipping and storing 7, the collector 7, and unpacking the new pages 3. The other 21 were 12,500 idle connections and the profiler.
 
 ## What it costs
 
