@@ -18,6 +18,9 @@ import (
 // noAccess begins the reason of such a rejection. The code [lens.Forbidden] has other causes too.
 const noAccess = "the token does not allow writing to "
 
+// retriesPerCommit is how many edits are queued again in one commit.
+const retriesPerCommit = 1024
+
 // network returns the configured one, with a source of tokens that notes what each may write.
 func (c *Client) network() session.Network {
 	network := c.config.Network
@@ -60,7 +63,7 @@ func (c *Client) retryAllowed() error {
 		// A rejection can be heard on a connection that has access already, so later edits may have been applied.
 		others := c.editsWhere(func(e *Edit) bool { return c.own(e) && (e.edit.Verdict == nil || e.isApplied()) })
 		enteredAgain := mayBeEnteredAgain(c.translator, allowed, others)
-		var left []*Edit
+		var left, taken []*Edit
 		for _, e := range allowed {
 			isBase := func(earlier *Edit) bool {
 				return e.notes.LastForbidden < earlier.id && restsOn(c.translator, e, earlier)
@@ -74,9 +77,17 @@ func (c *Client) retryAllowed() error {
 				c.saveEdit(e)
 				continue
 			}
-			if _, err := c.retry(e); err != nil {
+			taken = append(taken, e)
+		}
+		for most := retriesPerCommit; len(taken) > 0; {
+			some := taken[:min(most, len(taken))]
+			if _, err := c.retry(some...); err != nil && len(some) > 1 { // a storage that is nearly full may take them one by one
+				most = 1
+				continue
+			} else if err != nil {
 				return err
 			}
+			taken = taken[len(some):]
 			hasRetried, c.requeues = true, c.requeues+1
 		}
 		return nil

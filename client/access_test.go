@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
@@ -228,5 +229,40 @@ func stepOf(inspection, text string) lens.NamedOp {
 func forbid(t *testing.T, c *Client, edits ...*Edit) {
 	for _, e := range edits {
 		must.Do(t, answer(c, e, wire.Verdict{Code: lens.Forbidden, Reason: noAccess + here}))
+	}
+}
+
+// A counting storage counts its commits.
+type counting struct {
+	*Memory
+	commits int
+}
+
+func (s *counting) Commit(writes map[string][]byte) error {
+	s.commits++
+	return s.Memory.Commit(writes)
+}
+
+func TestEditsThatLackedAccessAreQueuedAgainTogetherAndInOrder(t *testing.T) {
+	storage := &counting{Memory: NewMemory()}
+	c := offline(t, storage, bundle(t, 1), here)
+	var edits []*Edit
+	for i := range 200 {
+		edits = append(edits, must.Get(c.Space([]string{here, "south:crew"}[i%3/2]).Create("inspections", fmt.Sprint(i), fields{"title": "Valve"})))
+	}
+	forbid(t, c, edits...)
+	c.writable, storage.commits = []string{"*"}, 0
+	must.Do(t, c.retryAllowed())
+	if storage.commits > 2 {
+		t.Errorf("they took %d commits", storage.commits)
+	}
+	c = offline(t, storage, bundle(t, 1), here)
+	counts(t, c, "200 pending, 0 rejected, 0 aside, 0 conflicts")
+	last := map[string]uint64{}
+	for i, e := range c.Pending() {
+		if e.Space != edits[i].Space || e.edit.Ops[0].ID != fmt.Sprint(i) || last[e.Space] != 0 && e.edit.Seq != last[e.Space]+1 {
+			t.Fatalf("edit %d is number %d in %s, on %s", i, e.edit.Seq, e.Space, e.edit.Ops[0].ID)
+		}
+		last[e.Space] = e.edit.Seq
 	}
 }

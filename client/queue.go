@@ -75,15 +75,21 @@ func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 	return again, err
 }
 
-func (c *Client) retry(e *Edit) (last *Edit, _ error) {
+// retry makes some rejected edits again, in one commit, and returns the last of the new ones.
+func (c *Client) retry(rejected ...*Edit) (last *Edit, _ error) {
 	var parts []*Edit
-	for i, ops := range c.space(e.Space).shown().Retry(&e.edit) {
-		parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
-		parts[i].edit.Ops, parts[i].notes.LastForbidden = ops, e.notes.LastForbidden
+	inSpace := map[string]int{}
+	for _, e := range rejected {
+		s := c.space(e.Space)
+		for _, ops := range s.shown().Retry(&e.edit) {
+			last = s.newEdit(inSpace[e.Space], e.Version, e.notes.Fingerprint)
+			last.id, last.edit.Ops, last.notes.LastForbidden = c.lastID+uint64(len(parts))+1, ops, e.notes.LastForbidden
+			parts = append(parts, last)
+			inSpace[e.Space]++
+		}
+		last.edit.Notes, last.edit.LacksNotes = e.edit.Notes, e.edit.LacksNotes
 	}
-	last = parts[len(parts)-1]
-	last.edit.Notes, last.edit.LacksNotes = e.edit.Notes, e.edit.LacksNotes
-	if err := c.enqueue(parts, e); err != nil {
+	if err := c.enqueue(parts, rejected...); err != nil {
 		return nil, err
 	}
 	return last, nil
@@ -141,8 +147,8 @@ func (c *Client) Dismiss(e *Edit) error {
 	})
 }
 
-// enqueue commits and shows some new edits of one space, in place of another unless that is nil.
-func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
+// enqueue commits and shows some new edits, perhaps in place of others.
+func (c *Client) enqueue(edits []*Edit, instead ...*Edit) error {
 	for _, e := range edits {
 		if e.body = e.edit.Body(); len(e.body) > wire.MaxEditBytes {
 			return &lens.Error{Code: lens.TooLarge, Reason: fmt.Sprintf("one edit can take at most %d bytes", wire.MaxEditBytes)}
@@ -158,8 +164,9 @@ func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
 	}
 	if err != nil {
 		return err
-	} else if instead != nil {
-		c.untrack(instead)
+	}
+	for _, e := range instead {
+		c.untrack(e)
 	}
 	for _, e := range edits {
 		c.lastID = e.id
@@ -174,7 +181,7 @@ func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
 
 // commitEdits stores new edits beside the reserve. If that fails they do not exist, and the next commit removes whatever
 // the failed one may have left.
-func (c *Client) commitEdits(edits []*Edit, instead *Edit) error {
+func (c *Client) commitEdits(edits, instead []*Edit) error {
 	if err := c.setReserve(true); err != nil {
 		return fmt.Errorf("keep a reserve in the device's storage: %w", err)
 	}
@@ -182,15 +189,15 @@ func (c *Client) commitEdits(edits []*Edit, instead *Edit) error {
 	for _, e := range edits {
 		c.saveEdit(e)
 	}
-	if instead != nil {
-		c.unsaveEdit(instead)
+	for _, e := range instead {
+		c.unsaveEdit(e)
 	}
 	if err := c.commitBesideReserve(); err != nil {
 		for _, e := range edits {
 			c.unsaveEdit(e)
 		}
-		if instead != nil {
-			c.saveEdit(instead)
+		for _, e := range instead {
+			c.saveEdit(e)
 		}
 		c.repairs = maps.Clone(c.unsaved)
 		return err

@@ -100,7 +100,7 @@ func (s *Space) write(build func(*pending.Edit) error, named ...lens.NamedOp) (e
 		}
 		e.repeats = s.repeatsOf(e.edit.Ops, named)
 		s.flagProvisional(e.edit.Ops)
-		if err := c.enqueue(s.withWithheld(e), nil); err != nil {
+		if err := c.enqueue(s.withWithheld(e)); err != nil {
 			return err
 		}
 		edit = e

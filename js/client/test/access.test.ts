@@ -316,3 +316,19 @@ test("a sign-out removes the last user's records although the token function has
   const { inspections } = await launch(1, { ...options, user: "ana", connect: false });
   expect(inspections.get("a")).toBeUndefined();
 });
+
+test("a backlog that lacked access is queued again in a few commits, in its order", async () => {
+  const { db, inspections, onServer } = await anasTablet();
+  await Promise.all(
+    Array.from({ length: 600 }, (_, i) => inspections.update("a", { title: `${i}` })),
+  );
+  db.setToken(signed({ spaces: { read: ["*"] } }));
+  db.connect();
+  await until(db, () => db.rejected.length === 600);
+  const counts = new Set<number>();
+  db.subscribe(() => counts.add(db.rejected.length));
+  db.setToken(signed(NORTH));
+  await until(db, () => db.status === "synced");
+  expect(counts.size).toBeLessThan(5);
+  expect([db.conflicts, await onServer()]).toMatchObject([[], [{ title: "599" }]]);
+});

@@ -55,8 +55,8 @@ export interface LinkOptions {
   hasFiles: boolean;
   lenses(): Lenses;
   onReport(): void;
-  /** Moves a rejected edit to the back of the queue. */
-  retry(key: string): Promise<unknown>;
+  /** Moves rejected edits to the back of the queue, until the signal aborts. */
+  retry(keys: string[], signal: AbortSignal): Promise<void>;
 }
 
 export class Link {
@@ -278,7 +278,7 @@ export class Link {
     const { takeAllowed } = await loadRare();
     const { store, retry, lenses } = this.options;
     const keys = await store.transact((tx) => takeAllowed(tx, token, user, lenses().reader));
-    for (const key of keys.sort()) if (!signal.aborted) await retry(key);
+    await retry(keys.sort(), signal);
   }
 
   /** A token that allows edits which were rejected gets a connection of its own, which begins with them. */
