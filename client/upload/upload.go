@@ -34,16 +34,17 @@ func (r *Refusal) Error() string { return r.Code + ": " + r.Detail }
 // passing are the codes that say nothing about the file.
 var passing = []string{"unavailable", "rate_limited", "needs_auth", "quarantined"}
 
-// A Sender sends one file at a time. It is for one goroutine.
+// A Sender has one connection at a time. It is for one goroutine.
 type Sender struct {
 	Network session.Network
 
-	node    int
-	socket  *websocket.Conn
-	opened  time.Time
-	window  flow.Window
-	moved   bool // the server has taken some bytes on this connection
-	message []byte
+	node     int
+	socket   *websocket.Conn
+	opened   time.Time
+	window   flow.Window
+	moved    bool // the server has taken some bytes on this connection
+	message  []byte
+	overlaps bool // its node takes numbered uploads
 }
 
 // Send returns once the server has stored a file, or has refused it with a [*Refusal], or ctx has ended.
@@ -85,7 +86,7 @@ func (s *Sender) try(ctx context.Context, space string, file schema.FileRef, con
 		err = s.send(ctx, wire.AppendFileHead(nil, wire.FileRequest{Put: file.String(), Space: space}))
 	}
 	if err == nil && isNew {
-		_, err = s.receive(ctx)
+		err = s.awaitWelcome(ctx)
 	}
 	if err != nil {
 		return err
@@ -94,14 +95,26 @@ func (s *Sender) try(ctx context.Context, space string, file schema.FileRef, con
 	for at := answer.Received; err == nil && !answer.Stored; {
 		if at < file.Size && s.window.Open() {
 			length := min(int64(s.window.Part()), file.Size-at)
-			err, at = s.sendPart(ctx, io.NewSectionReader(content, at, length)), at+length
+			err, at = s.sendPart(ctx, wire.FileRequest{}, io.NewSectionReader(content, at, length)), at+length
 		} else if answer, err = s.receive(ctx); err == nil {
-			now := time.Since(s.opened)
-			s.window.Pong(&wire.Pong{At: uint64(now.Milliseconds())}, now)
-			s.moved = true
+			s.acknowledge()
 		}
 	}
 	return err
+}
+
+// awaitWelcome reads the answer to the token.
+func (s *Sender) awaitWelcome(ctx context.Context) error {
+	answer, err := s.receive(ctx)
+	s.overlaps = answer.Overlaps
+	return err
+}
+
+// acknowledge takes note of the answer to the oldest part.
+func (s *Sender) acknowledge() {
+	now := time.Since(s.opened)
+	s.window.Pong(&wire.Pong{At: uint64(now.Milliseconds())}, now)
+	s.moved = true
 }
 
 func (s *Sender) connect(ctx context.Context) (err error) {
@@ -120,9 +133,9 @@ func (s *Sender) connect(ctx context.Context) (err error) {
 	return s.send(ctx, wire.AppendFileHead(nil, wire.FileRequest{Token: &token}))
 }
 
-func (s *Sender) sendPart(ctx context.Context, part *io.SectionReader) error {
+func (s *Sender) sendPart(ctx context.Context, request wire.FileRequest, part *io.SectionReader) error {
 	const roomForPing = 8
-	head := wire.AppendFileHead(s.message[:0], wire.FileRequest{})
+	head := wire.AppendFileHead(s.message[:0], request)
 	s.message = slices.Grow(head, int(part.Size())+roomForPing)[:len(head)+int(part.Size())]
 	if _, err := io.ReadFull(part, s.message[len(head):]); err != nil {
 		return &Refusal{Code: "damaged", Detail: err.Error()}

@@ -129,29 +129,40 @@ func (d *device) developPhotos(verdicts int) {
 func (d *device) sendPhotos(sender *upload.Sender) {
 	defer sender.Close()
 	a := d.run.album
-	for {
-		d.mu.Lock()
-		if d.roll.sending = d.hasPhotoToSend(); !d.roll.sending {
-			d.mu.Unlock()
+	for photos := d.takeDuePhotos(); len(photos) > 0; photos = d.takeDuePhotos() {
+		files := make([]upload.File, len(photos))
+		for i, p := range photos {
+			content := exposure{a.film[:p.steps*photoStep], binary.BigEndian.AppendUint64(nil, p.mark)}
+			files[i] = upload.File{Space: p.space.name, Ref: a.ref(p), Content: content}
+		}
+		if sender.SendAll(a.ctx, files, func(i int, refusal error) { d.notePhoto(photos[i], refusal) }) != nil {
 			return
 		}
-		p := d.roll.photos[0]
-		d.roll.photos, d.roll.edits = d.roll.photos[1:], d.roll.edits[1:]
-		d.mu.Unlock()
-
-		content := exposure{a.film[:p.steps*photoStep], binary.BigEndian.AppendUint64(nil, p.mark)}
-		if err := sender.Send(a.ctx, p.space.name, a.ref(p), content); a.ctx.Err() != nil {
-			return
-		} else if err != nil {
-			d.run.meter.fail("P16", "a photo of device %d was refused: %v", d.index, err)
-		} else {
-			a.mu.Lock()
-			a.stored = append(a.stored, p)
-			a.mu.Unlock()
-			d.run.meter.update(func(r *report.Report) { r.Photos, r.PhotoBytes = r.Photos+1, r.PhotoBytes+p.size() })
-		}
-		a.unsent.Add(-1)
 	}
+}
+
+// takeDuePhotos returns the photos that may be sent now. If there are none, the caller must stop sending.
+func (d *device) takeDuePhotos() (due []photo) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.hasPhotoToSend() {
+		due, d.roll.photos, d.roll.edits = append(due, d.roll.photos[0]), d.roll.photos[1:], d.roll.edits[1:]
+	}
+	d.roll.sending = len(due) > 0
+	return due
+}
+
+func (d *device) notePhoto(p photo, refusal error) {
+	a := d.run.album
+	defer a.unsent.Add(-1)
+	if refusal != nil {
+		d.run.meter.fail("P16", "a photo of device %d was refused: %v", d.index, refusal)
+		return
+	}
+	a.mu.Lock()
+	a.stored = append(a.stored, p)
+	a.mu.Unlock()
+	d.run.meter.update(func(r *report.Report) { r.Photos, r.PhotoBytes = r.Photos+1, r.PhotoBytes+p.size() })
 }
 
 // awaitPhotos waits until the servers have every photo, or ctx ends.

@@ -20,13 +20,19 @@ type FileRequest struct {
 	Cluster uint64 `json:"cluster,omitempty"`
 	Put     string `json:"put,omitempty"` // the reference of a file to upload
 	Get     string `json:"get,omitempty"` // the hash of a file to read Length bytes of, from At
-	Space   string `json:"space,omitempty"`
-	At      int64  `json:"at,omitempty"`
-	Length  int    `json:"length,omitempty"`
+	// ID, beside Put, says that the file's bytes follow from its start without waiting for an answer. Its outcome comes under that id.
+	ID     uint64 `json:"id,omitempty"`
+	Space  string `json:"space,omitempty"`
+	At     int64  `json:"at,omitempty"`
+	Length int    `json:"length,omitempty"`
 }
 
 // A FileAnswer has a code and a detail if the request failed. They are those of the HTTP API's problems.
 type FileAnswer struct {
+	// ID marks the outcome of an upload, which comes between the answers to requests.
+	ID uint64 `json:"id,omitempty"`
+	// Overlaps, in the answer to the token, says that a Put may have an ID.
+	Overlaps bool   `json:"overlaps,omitempty"`
 	Received int64  `json:"received,omitempty"`
 	Stored   bool   `json:"stored,omitempty"`
 	Code     string `json:"code,omitempty"`

@@ -45,6 +45,7 @@ type socket struct {
 
 	upload   *Upload
 	download download
+	overlapping
 }
 
 // A download is the file that was last read, kept open for the request that follows on.
@@ -60,14 +61,15 @@ func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *htt
 	if err != nil {
 		return
 	}
-	c := &socket{Service: s, conn: conn, leave: func() {}}
+	c := &socket{Service: s, conn: conn, leave: func() {}, overlapping: newOverlapping()}
 	defer func() {
 		c.endUpload()
 		c.endDownload()
-		c.leave()
 		c.close()
+		c.storing.Wait()
+		c.leave()
 	}()
-	if c.exchange(ctx, tokenTimeout, auth.MaxTokenBytes, func(request wire.FileRequest, _ []byte, _ *bytes.Buffer) (err error) {
+	if c.exchange(ctx, tokenTimeout, auth.MaxTokenBytes, func(request wire.FileRequest, _ []byte, reply *bytes.Buffer) (err error) {
 		if request.Token == nil {
 			return model.NeedsAuth.With("the first request must have a token")
 		}
@@ -78,6 +80,7 @@ func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *htt
 		grant, account, leave, err := door(*request.Token)
 		if err == nil {
 			c.grant, c.account, c.leave = grant, account, leave
+			reply.Write(wire.AppendFileHead(nil, wire.FileAnswer{Overlaps: true}))
 		}
 		return err
 	}) != nil {
@@ -90,7 +93,11 @@ func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *htt
 		return
 	}
 	for c.exchange(ctx, silenceTimeout, wire.MaxFilePart, func(request wire.FileRequest, data []byte, reply *bytes.Buffer) error {
-		return c.handle(ctx, request, data, reply)
+		err := c.handle(ctx, request, data, reply)
+		if err != nil && c.pieces != nil && request.Get == "" { // or the bytes behind these would leave a hole in the file
+			c.endUpload()
+		}
+		return err
 	}) == nil {
 	}
 }
@@ -134,14 +141,20 @@ func (c *socket) exchange(ctx context.Context, wait time.Duration, most int, han
 	stop := c.sayStillWorking(ctx)
 	err = handle(request, data, buffer)
 	stop()
-	if problem, ok := errors.AsType[*model.Problem](err); ok {
-		return c.send(ctx, wire.AppendFileHead(nil, wire.FileAnswer{Code: problem.Code, Detail: problem.Detail}))
-	} else if err != nil {
-		return c.send(ctx, wire.AppendFileHead(nil, wire.FileAnswer{Code: model.Unavailable.Code, Detail: err.Error()}))
+	if err != nil {
+		return c.send(ctx, wire.AppendFileHead(nil, answerTo(err)))
 	} else if buffer.Len() == 0 {
 		buffer.Write(wire.AppendFileHead(nil, wire.FileAnswer{}))
 	}
 	return c.send(ctx, buffer.Bytes())
+}
+
+// answerTo returns the answer to a request that has failed.
+func answerTo(err error) wire.FileAnswer {
+	if problem, ok := errors.AsType[*model.Problem](err); ok {
+		return wire.FileAnswer{Code: problem.Code, Detail: problem.Detail}
+	}
+	return wire.FileAnswer{Code: model.Unavailable.Code, Detail: err.Error()}
 }
 
 func (c *socket) send(ctx context.Context, message []byte) error {
@@ -188,6 +201,16 @@ func (c *socket) handle(ctx context.Context, request wire.FileRequest, data []by
 		if err = c.get(ctx, request, reply); err != nil {
 			c.endDownload()
 		}
+		return err
+	case isFile && request.ID != 0:
+		c.endUpload()
+		if err := c.beginNumbered(ctx, request, file); err != nil {
+			return err
+		}
+		fallthrough
+	case request.Put == "" && c.pieces != nil:
+		err := c.pass(ctx, data)
+		reply.Write(wire.AppendFileHead(nil, wire.FileAnswer{Received: c.received}))
 		return err
 	case isFile:
 		c.endUpload()
@@ -242,6 +265,10 @@ func (c *socket) get(ctx context.Context, request wire.FileRequest, reply *bytes
 }
 
 func (c *socket) endUpload() {
+	if c.pieces != nil {
+		close(c.pieces)
+		c.pieces = nil
+	}
 	if c.upload != nil {
 		c.upload.Close()
 		c.upload = nil

@@ -585,3 +585,36 @@ test("uploaded waits for a file that another process has just queued", async () 
   const { db } = await device("ana", 1, { ...options, connect: false });
   expect(await db.files.uploads()).toEqual([]);
 });
+
+test.each([true, false])(
+  "many photos arrive, if the node lets them overlap: %s",
+  async (overlaps) => {
+    let [unstored, most] = [0, 0];
+    const head = (message: ArrayBuffer | Uint8Array) =>
+      Buffer.from(message as never).toString("latin1", 0, 200);
+    class Watched extends NodeSocket {
+      send(message) {
+        if (head(message).startsWith('{"put"')) most = Math.max(most, ++unstored);
+        super.send(message);
+      }
+
+      emit(event, ...args) {
+        if (event !== "message") return super.emit(event, ...args);
+        if (/^{[^\n]*"stored":true/.test(head(args[0]))) unstored--;
+        if (!overlaps && head(args[0]).startsWith('{"overlaps"'))
+          args[0] = new TextEncoder().encode("{}\n").buffer;
+        return super.emit(event, ...args);
+      }
+    }
+    const spaces = [newSpace()];
+    const { db, jobs } = await device("ana", 1, { spaces, WebSocket: Watched, connect: false });
+    const photos = [0, 200_000, ...Array(40).fill(3000)].map(photo);
+    const refs = await Promise.all(photos.map((each) => db.files.add(each)));
+    await Promise.all(refs.map((ref) => jobs.create({ photo: ref })));
+    db.connect();
+    await db.files.uploaded();
+    expect([unstored, most > 1]).toEqual([0, overlaps]);
+    const bo = await device("bo", 1, { spaces });
+    for (const [i, ref] of refs.entries()) await expectSame(bo.db.files.get(ref), photos[i]);
+  },
+);

@@ -176,10 +176,10 @@ export class FileService implements Files {
     if (this.copies.whole(file)) {
       const uploads = this.sending.own.filter(([key]) => key.includes(hash));
       const error = uploads.find(([, upload]) => upload.error)?.[1].error;
-      const { current } = this.sending;
       if (uploads.length === 0) return { state: "ready", done: size, size, type };
       if (error) return { state: "failed", done: 0, size, type, error };
-      return { state: "uploading", done: current?.hash === hash ? current.done : 0, size, type };
+      const done = Math.max(...uploads.map(([key]) => this.sending.underWay.get(key)?.done ?? 0));
+      return { state: "uploading", done, size, type };
     }
     const state = [...this.fetches].find((each) => each.hash === hash)?.state ?? "remote";
     const done = this.fetching.progress.get(hash) ?? this.copies.of(file)[0]?.[1].have ?? 0;

@@ -20,7 +20,8 @@ import {
 import type { Upload } from "../store/layout.js";
 import { filesIn, isOwn, isPending, undecided } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
-import { parse, PART_BYTES, type Copies, type File } from "./copies.js";
+import { parse, type Copies, type File } from "./copies.js";
+import { Line } from "./line.js";
 import { Failure, Pipe } from "./pipe.js";
 import type { Host, UploadError } from "./types.js";
 
@@ -29,6 +30,10 @@ const FIRST_RETRY_MS = 5000;
 const MAX_RETRY_MS = 600_000;
 /** How many files are remembered that went to a space which the device does not keep. */
 const MAX_SENT = 10_000;
+/** While other files are under way, the note that one is stored waits this long to share their commit. */
+const GATHER_MS = 20;
+/** A link that is online so soon can open the connection for files beside its backlog. */
+const QUICK_LINK_MS = 500;
 
 /** An upload that has been refused, while it waits to be tried again. */
 interface Rest {
@@ -46,8 +51,8 @@ export interface Neighbours {
 
 export class Uploads {
   readonly pipe: Pipe;
-  /** The upload that is under way, and how much of it the server has. */
-  current?: { hash: string; done: number };
+  /** By key, the uploads that are under way, and how much of each the server has. */
+  readonly underWay = new Map<string, { done: number; ended?: Promise<void> }>();
 
   private readonly resting = new Map<string, Rest>();
   private readonly refusals = new Map<string, number>();
@@ -55,6 +60,11 @@ export class Uploads {
   private readonly backlogs = new Map<string, string>();
   /** For each upload that the server has stored, the step that records that, while there is no room for it. */
   private readonly unnoted = new Map<string, (tx: Transaction) => void>();
+  private readonly line: Line;
+  /** The steps that will share the next commit. */
+  private gathered?: { steps: ((tx: Transaction) => void)[]; committed: Promise<void> };
+  /** When the link last began to connect, until it is online. */
+  private connectingSince?: number;
   private running = false;
 
   constructor(
@@ -63,6 +73,7 @@ export class Uploads {
     private readonly neighbours: Neighbours,
   ) {
     this.pipe = new Pipe(host);
+    this.line = new Line(host, copies, this.pipe);
   }
 
   /** The present user's, oldest first. */
@@ -91,7 +102,17 @@ export class Uploads {
 
   update(): void {
     this.pipe.update();
-    if (!this.running && this.host.link.report.state === "online") void this.run();
+    const { state } = this.host.link.report;
+    if (state === "connecting") this.connectingSince ??= performance.now();
+    if (state === "online") this.connectEarly();
+    if (state !== "connecting") this.connectingSince = undefined;
+    if (!this.running && (this.line.trouble || state === "online")) void this.run();
+  }
+
+  private connectEarly(): void {
+    const isQuick = performance.now() - this.connectingSince! < QUICK_LINK_MS;
+    const mayGo = isQuick && this.host.link.isLeading && !this.host.holdsUploads();
+    if (mayGo && this.own.some(([, { error }]) => !error)) this.pipe.canOverlap().catch(() => {}); // the first upload tries again
   }
 
   /** Ends the waits of those that were refused. */
@@ -100,46 +121,94 @@ export class Uploads {
     this.resting.clear();
   }
 
+  private get isFull(): boolean {
+    const { failure } = this.host.store;
+    return !!failure && isFull(failure);
+  }
+
   /**
    * A file waits for the verdict on its edit, and for any backlog behind that, but not for ever more edits. In a full storage it does
    * not, since there may be no room for a verdict until a file has gone.
    */
   private due(): [string, Upload] | undefined {
     const { store, link } = this.host;
-    const full = !!store.failure && isFull(store.failure);
+    const full = this.isFull;
     const isSender = link.isLeading || (link.isRunning && link.report.noFiles);
     if (!isSender || (this.host.holdsUploads() && !full)) return undefined;
-    const [own, last] = [this.own, numbered(device(store.rows).edits)];
-    const [[front] = []] = own.length > 0 ? undecided(store.rows, this.host.credentials.user) : [];
-    return own.find(([key, { edit, error }]) => {
+    const [{ user }, last] = [this.host.credentials, numbered(device(store.rows).edits)];
+    let first: string | undefined;
+    const front = () =>
+      (first ??= undecided(store.rows, user)[Symbol.iterator]().next().value?.[0] ?? "");
+    for (const [key, upload] of store.rows.all(UPLOADS)) {
+      if (!isOwn(upload, user) || this.underWay.has(key)) continue;
       const backlog = entry(this.backlogs, key, () => last);
-      const queued = store.rows.get(QUEUE, edit);
-      const rests =
-        this.resting.has(key) && (error || this.unrecorded(key) || this.unnoted.has(key));
+      if (this.resting.has(key) && (upload.error || this.unrecorded(key) || this.unnoted.has(key)))
+        continue;
+      const queued = store.rows.get(QUEUE, upload.edit);
       const waits = link.report.sending || (queued && isPending(queued));
-      return !rests && (full || !waits || (front !== undefined && front > backlog));
-    });
+      if (full || !waits || front() > backlog) return [key, upload];
+    }
+    return undefined;
   }
 
   private async run(): Promise<void> {
     this.running = true;
-    for (let next; (next = this.due());) {
-      const [key, upload] = next;
-      clearTimeout(this.resting.get(key)?.timer);
-      this.resting.delete(key);
-      try {
-        await (this.unnoted.has(key) ? this.note(key) : this.send(key, upload));
-      } catch (error) {
-        if (error instanceof Failure && error.passing)
-          await this.neighbours.sleep(this.pipe.fail(error));
-        else await this.refuse(key, error);
-      }
+    for (;;) {
+      if (this.line.trouble) await this.recover(this.line.trouble);
+      const next = this.due();
+      if (!next) break;
+      await new Promise<void>((makeWay) => this.start(...next, makeWay));
     }
-    [this.running, this.current] = [false, undefined];
+    this.running = false;
   }
 
-  private async send(key: string, { ref, space, repeats }: Upload): Promise<void> {
-    const { pipe, copies, neighbours } = this;
+  /** `makeWay` is called once the next upload may start. */
+  private start(key: string, upload: Upload, makeWay: () => void): void {
+    const state: { done: number; ended?: Promise<void> } = { done: 0 };
+    const attempt = async () => {
+      try {
+        await (this.unnoted.has(key) ? this.note(key) : this.send(key, upload, makeWay));
+      } catch (error) {
+        if (!(error instanceof Failure && error.passing)) await this.refuse(key, error);
+        else this.line.trouble ??= error;
+      }
+      this.underWay.delete(key);
+      makeWay();
+      this.update();
+    };
+    clearTimeout(this.resting.get(key)?.timer);
+    this.resting.delete(key);
+    this.underWay.set(key, state);
+    state.ended = attempt();
+  }
+
+  /** Drops the connection, with all the uploads that are under way, and waits before the next. */
+  private async recover(trouble: Failure): Promise<void> {
+    const waitMs = this.pipe.fail(trouble);
+    await Promise.all([...this.underWay.values()].map(({ ended }) => ended));
+    await this.neighbours.sleep(waitMs);
+    this.line.resume();
+  }
+
+  /** Resolves once a step has been committed, with any that come soon after it. */
+  private commitSoon(step: (tx: Transaction) => void): Promise<void> {
+    const { store } = this.host;
+    if (this.underWay.size === 1) return store.transact(step);
+    if (!this.gathered) {
+      const steps: (typeof step)[] = [];
+      const committed = new Promise((resume) => setTimeout(resume, GATHER_MS)).then(() => {
+        this.gathered = undefined;
+        return store.transact((tx) => steps.forEach((each) => each(tx)));
+      });
+      this.gathered = { steps, committed };
+    }
+    this.gathered.steps.push(step);
+    return this.gathered.committed;
+  }
+
+  private async send(key: string, upload: Upload, makeWay: () => void): Promise<void> {
+    const { ref, space, repeats } = upload;
+    const { copies, neighbours } = this;
     const [file, { user }] = [parse(ref), this.host.credentials];
     const { restores } = device(this.host.store.rows);
     const erasures = this.host.store.rows.get(COUNTERS, "erasures");
@@ -150,29 +219,15 @@ export class Uploads {
     const id =
       copies.whole(file, true) ?? (await neighbours.borrow(file, space).catch(unlessRepeated));
     if (user !== this.host.credentials.user) return;
-    let stored = !id;
-    const take = (answer: { received?: number; stored?: boolean }) => {
-      stored = !!answer.stored;
-      this.current = { hash: file.hash, done: answer.received ?? 0 };
+    const onProgress = (done: number) => {
+      const state = this.underWay.get(key);
+      if (state) state.done = done;
       neighbours.onProgress();
     };
-    if (id) take(await pipe.ask({ put: ref, space }));
-    if (id && !stored) {
-      let [start, part] = [-1, new Uint8Array() as Uint8Array];
-      const read = async (at: number, length: number): Promise<[object, Uint8Array]> => {
-        const offset = at % PART_BYTES;
-        if (start !== at - offset) part = await copies.read(id, (start = at - offset));
-        if (part.length >= offset + length) return [{}, part.subarray(offset, offset + length)];
-        // If another space has the file, the next try fetches it from there.
-        if (this.host.store.rows.get(FILES, id)?.spaces.length) await copies.remove(id);
-        throw new Failure("damaged", "the device's copy of the file is damaged");
-      };
-      await pipe.pump([this.current!.done, file.size], read, take);
-    }
-    if (!stored) throw new Failure("unavailable", "the server has not stored the file");
+    const sending = id && { key, user, space, file, id, onProgress };
+    if (sending && !(await this.line.send(sending, this.isFull ? () => {} : makeWay))) return;
     this.refusals.delete(key);
     this.backlogs.delete(key);
-    const { store } = this.host;
     const done = (tx: Transaction) => {
       // If it has been erased meanwhile, only a new answer can say whether that was in this space.
       const isErased = id && tx.get(FILES, id)?.spaces.includes("");
@@ -186,7 +241,7 @@ export class Uploads {
         tx.put(FILES, id, { ...copy, spaces, ...(adder !== undefined && { restores }) });
       }
     };
-    await store.transact(done).catch(async (error) => {
+    await this.commitSoon(done).catch(async (error) => {
       if (!isFull(error)) throw error;
       // This frees its bytes before it writes anything.
       if (id && !this.isNeededBeyond(key, file.hash)) await copies.remove(id).catch(() => {});
