@@ -88,23 +88,20 @@ func redactedOps(x *lens.Redactor, e *Edit) []lens.Op {
 
 // askAboutErasures forgets what has been erased in the spaces of which the device keeps edits, and has no feed.
 func (c *Client) askAboutErasures(ctx context.Context) error {
+	var questions []wire.Erased
 	for name, records := range c.unwatched() {
 		for some := range slices.Chunk(slices.Collect(maps.Keys(records)), wire.MaxErasedRecords) {
-			answer, err := c.session.Erased(ctx, name, some)
-			if err == nil {
-				err = c.update(func() error {
-					c.eraseProvisional(name, answer.Records)
-					kept := slices.DeleteFunc(answer.Records, func(a lens.Address) bool { return !c.keepsValuesOf(a) })
-					c.erase(name, kept, func(lens.Key) bool { return false })
-					return nil
-				})
-			}
-			if err != nil {
-				return err
-			}
+			questions = append(questions, wire.Erased{Space: name, Records: some})
 		}
 	}
-	return nil
+	return c.session.AskAll(ctx, questions, func(answer *wire.Erased) error {
+		return c.update(func() error {
+			c.eraseProvisional(answer.Space, answer.Records)
+			kept := slices.DeleteFunc(answer.Records, func(a lens.Address) bool { return !c.keepsValuesOf(a) })
+			c.erase(answer.Space, kept, func(lens.Key) bool { return false })
+			return nil
+		})
+	})
 }
 
 // unwatched returns the records of those edits that have values, by the space that decided each. Their homes are spelled as there.

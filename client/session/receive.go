@@ -344,7 +344,7 @@ func (c *connection) welcome(f *wire.Welcome) error {
 		return err
 	}
 	c.mu.Lock()
-	c.subject, c.node, c.epoch, c.refusal = f.Subject, f.Node, f.Epoch, f.Refusal
+	c.subject, c.node, c.epoch, c.refusal, c.can = f.Subject, f.Node, f.Epoch, f.Refusal, f.Can
 	first := c.welcomed.IsZero()
 	if first {
 		c.welcomed = time.Now()
@@ -419,16 +419,6 @@ func (c *connection) showHeld(held bool) {
 		c.device.Status(Status{State: Online})
 	}
 	c.held = held
-}
-
-func (c *connection) erased(f *wire.Erased) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.questioning = false; c.question != nil && c.question.ID == f.ID {
-		c.question.answer <- f
-		c.question = nil
-	}
-	c.Wake()
 }
 
 func (c *connection) synced(f *wire.Synced) {

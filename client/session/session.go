@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/flow"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -142,8 +141,7 @@ type Session struct {
 
 	early []*earlySync
 
-	asking   sync.Mutex // is held throughout a call of Erased
-	question *question
+	questions []*question
 }
 
 // A feed is one space, as the current connection knows it.
@@ -257,33 +255,6 @@ func (s *Session) SyncSpaces(ctx context.Context, spaces []string) error {
 	}
 }
 
-// A question is an [wire.Erased] that waits for its answer.
-type question struct {
-	*wire.Erased
-	answer chan *wire.Erased
-}
-
-// Erased asks which of some records of a space have been erased. It waits through any time offline.
-func (s *Session) Erased(ctx context.Context, space string, records []lens.Address) (*wire.Erased, error) {
-	s.asking.Lock()
-	defer s.asking.Unlock()
-	q := &question{&wire.Erased{ID: rand.Uint64N(value.MaxSafeInt), Space: space, Records: records}, make(chan *wire.Erased, 1)}
-	set := func(q *question) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.question = q
-		s.Wake()
-	}
-	set(q)
-	defer set(nil)
-	select {
-	case answer := <-q.answer:
-		return answer, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-}
-
 // noteHead takes in where a space's log ended when the server had its Follow. The caller holds s.mu, as for the next two.
 func (s *Session) noteHead(space string, head uint64, moving bool) {
 	if f := s.feed(space); f != nil && f.open && f.goal == nil && f.askedAt >= s.goalsFor && !moving {
@@ -326,6 +297,9 @@ func (s *Session) reconnect(brief bool) []wire.Frame {
 	}
 	for _, call := range s.early {
 		call.id = 0
+	}
+	for _, q := range s.questions {
+		q.isSent = false
 	}
 	s.pushes.reconnect()
 	return s.inbox.Reconnect(brief)

@@ -153,6 +153,7 @@ var frames = []wire.Frame{
 	&wire.Begin{Name: name, Size: 3000, Offset: 1000, Holder: 5},
 	&wire.Part{Data: "abc"},
 	&wire.Holding{Name: name, Bytes: 1000},
+	&wire.Questions{Questions: []wire.Erased{{ID: 1, Space: "n:c", Records: []lens.Address{{Key: i0, Home: "n:e"}}}, {ID: 2, Space: "n:d"}}},
 	&wire.Erased{ID: 3, Space: "n:c", Records: []lens.Address{{Key: i0, Home: "n:e"}}, Last: 40},
 	&wire.Welcome{Cluster: 77, Epoch: 99, Subject: "tech-1", ExpiresIn: 60_000, Node: 5, Can: 3, Refusal: "too old"},
 	&wire.Catalog{Entry: `{"revision":6,"kind":"retire","number":1}`},

@@ -12,8 +12,11 @@ const Protocol = 8
 // Capabilities are bits, each for a feature that one end may use only if the other has it.
 type Capabilities uint64
 
-// OurCapabilities are those of this release. There are none yet.
-const OurCapabilities Capabilities = 0
+// CanAskTogether says that a node answers [Questions].
+const CanAskTogether Capabilities = 1
+
+// OurCapabilities are those of this release.
+const OurCapabilities Capabilities = CanAskTogether
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"
@@ -53,6 +56,7 @@ const (
 	kindCursor
 	kindBrief
 	kindReport
+	kindQuestions
 )
 
 const (
@@ -91,6 +95,7 @@ var frames = map[uint64]func() Frame{
 	kindPing:        func() Frame { return new(Ping) },
 	kindBrief:       func() Frame { return new(Brief) },
 	kindReport:      func() Frame { return new(Report) },
+	kindQuestions:   func() Frame { return new(Questions) },
 	kindRewind:      func() Frame { return new(Rewind) },
 	kindDrop:        func() Frame { return new(Drop) },
 	kindKept:        func() Frame { return new(Kept) },

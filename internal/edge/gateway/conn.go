@@ -58,7 +58,7 @@ type conn struct {
 	heard     time.Time   // when a message last arrived
 	sighted   time.Time   // when presence was last told of the device
 	receiving bool        // part of a message has arrived
-	asking    bool        // a question about erasures has no answer yet
+	asking    int         // how many questions about erasures have no answer yet
 	cursorChecks
 	pushQueue
 	steering
@@ -132,6 +132,9 @@ func (c *conn) readAll(message string, err error) error {
 			if frame, message, err = wire.NextDeviceFrame(message); err != nil {
 				return malformed("%v", err)
 			}
+			if !setsUpFeeds(frame) {
+				c.startFeeds()
+			}
 			if !limiter.Allow() {
 				_ = limiter.Wait(c.ctx)
 			}
@@ -142,6 +145,7 @@ func (c *conn) readAll(message string, err error) error {
 				c.endFollows(message)
 			}
 		}
+		c.startFeeds()
 	}
 	return err
 }
@@ -249,7 +253,9 @@ func (c *conn) handle(frame wire.Frame) error {
 	case *wire.Cursor:
 		return c.cursor(frame)
 	case *wire.Erased:
-		return c.erased(frame)
+		return c.erased(frame, 1)
+	case *wire.Questions:
+		return c.questions(frame)
 	case *wire.Leave:
 		c.leave(frame.Space)
 		c.locked(func() { c.noteUnfollowed(frame.Space, true) })

@@ -19,8 +19,20 @@ const (
 	erasedRest    = 500 * time.Millisecond
 )
 
-// erased answers a device that asks which of some records have been erased. It may ask one question at a time.
-func (c *conn) erased(frame *wire.Erased) error {
+// questionBytes is about the memory of the goroutine that answers a question.
+const questionBytes = 16 << 10
+
+func (c *conn) questions(frame *wire.Questions) error {
+	for i := range frame.Questions {
+		if err := c.erased(&frame.Questions[i], wire.MaxQuestions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// erased answers a device that asks which of some records have been erased. With this question, so many may have no answer.
+func (c *conn) erased(frame *wire.Erased, mostOpen int) error {
 	if err := wire.CheckSpace(frame.Space); err != nil {
 		return malformed("%v", err)
 	}
@@ -32,13 +44,20 @@ func (c *conn) erased(frame *wire.Erased) error {
 	q.Payer = c.subject.payer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.asking || len(frame.Records) > wire.MaxErasedRecords {
-		return malformed("a device may ask about %d records at a time", wire.MaxErasedRecords)
+	if c.asking >= mostOpen || len(frame.Records) > wire.MaxErasedRecords {
+		return malformed("a device may have %d questions open, each about %d records", mostOpen, wire.MaxErasedRecords)
 	}
-	c.asking = true
+	tab := budget.Tab{Account: c.subject.account}
+	if c.asking > 0 && tab.Add(questionBytes+len(q.Frame)) != nil {
+		return busy(budget.ErrNoRoom.Error())
+	}
+	c.asking++
 	c.noteUnfollowed(q.Space, false)
 	id := frame.ID
-	go c.guard(func() { c.answerErased(id, q) })
+	go c.guard(func() {
+		defer tab.Settle()
+		c.answerErased(id, q)
+	})
 	return nil
 }
 
@@ -56,7 +75,7 @@ func (c *conn) answerErased(id uint64, q reads.ErasedQuestion) {
 		answer = wire.AppendFrame(nil, &wire.Erased{ID: id, Space: q.Space})
 	}
 	c.locked(func() {
-		c.asking = false
+		c.asking--
 		c.enqueue(wire.Freeze(answer))
 	})
 }

@@ -5,12 +5,16 @@ import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import BetterSqlite from "better-sqlite3";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { Pipe } from "../src/files/pipe.js";
+import { Line } from "../src/files/line.js";
+import { NodeSocket } from "../src/node-socket.js";
+import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
+import { splitFrames } from "../src/wire/decode.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { crew } from "./support/crew.js";
 import { doom, launch, scratchDir, SPACE, until } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
+import { decodeDeviceFrames } from "./support/wire.js";
 
 async function start(migrations: string) {
   const cluster = await startCluster("--migrations", migrations);
@@ -358,11 +362,11 @@ test("the photo of a rejected edit leaves its device when the record is erased",
   await vi.waitFor(() => expect(marks()).toEqual([]), { timeout: 60_000 });
 });
 
-/** Has the next call of a method wait for some work, before it begins or before it returns. */
-function interrupt(method: "ask" | "pump", when: "before" | "after", work: () => Promise<unknown>) {
-  const real = Pipe.prototype[method] as (...args: unknown[]) => Promise<never>;
-  const spy = vi.spyOn(Pipe.prototype, method);
-  spy.mockImplementationOnce(async function (this: Pipe, ...args: unknown[]) {
+/** Has the next upload wait for some work, before it begins or once the server has stored it. */
+function interrupt(when: "before" | "after", work: () => Promise<unknown>) {
+  const real = Line.prototype.send;
+  const spy = vi.spyOn(Line.prototype, "send");
+  spy.mockImplementationOnce(async function (this: Line, ...args) {
     if (when === "before") await work();
     const result = await real.apply(this, args);
     if (when === "after") await work();
@@ -378,7 +382,7 @@ test("a photo that is erased in one space is still sent to another", async () =>
   const photo = await db.files.add(new Blob(["kept-file"]));
   await jobs.create({ id: "x", photo });
   await db.space(AWAY).jobs.create({ id: "y", photo });
-  interrupt("ask", "before", () => erase("record", SPACE, "jobs", "x", "--version", "1"));
+  interrupt("before", () => erase("record", SPACE, "jobs", "x", "--version", "1"));
   db.connect();
   await db.files.uploaded();
   const stored = await fetch(`${cluster.url}/v1/spaces/${AWAY}/files/${photo.split(":")[1]}`);
@@ -388,7 +392,7 @@ test("a photo that is erased in one space is still sent to another", async () =>
 test("a photo that is erased just as its upload ends leaves the device", async () => {
   const { erase, device } = await start(join(import.meta.dirname, "media"));
   const { db, jobs, marks } = await device(1);
-  interrupt("pump", "after", async () => {
+  interrupt("after", async () => {
     await erase("record", SPACE, "jobs", "x", "--version", "1");
     await db.synced();
   });
@@ -410,3 +414,50 @@ test("an erased record leaves the damaged copy of a device's file", async () => 
   await db.synced();
   expect(marks()).toEqual([]);
 });
+
+test.each([true, false])(
+  "many kept spaces are asked about, together if the node can: %s",
+  async (can) => {
+    const { cluster, erase } = await start(MIGRATIONS);
+    const spaces = Array.from({ length: 12 }, (_, i) => `g${i}:crew`);
+    const options = { url: cluster.url, storage: memory() };
+    const before = await launch(1, { ...options, spaces });
+    for (const space of spaces)
+      await before.db.space(space).inspections.create({ id: "a", title: "Valve" });
+    await before.db.synced();
+    await before.db.close();
+    for (const space of spaces.slice(0, 3))
+      await erase("record", space, "inspections", "a", "--version", "1");
+
+    const [HELLO, QUESTIONS] = [1, 13];
+    const sent: string[] = [];
+    class WebSocket extends NodeSocket {
+      send(message) {
+        // A node of release 0.3 ignores the frame, and does not have the capability.
+        const frames = splitFrames(message).filter((frame) => can || frame[0] !== QUESTIONS);
+        if (!can && frames[0]?.[0] === HELLO) frames[0][frames[0].length - 1] = 0;
+        const rest = Buffer.concat(frames);
+        sent.push(
+          decodeDeviceFrames(rest)
+            .map(({ kind }) => kind)
+            .join(),
+        );
+        if (rest.length > 0) super.send(rest);
+      }
+    }
+    const { db } = await launch(1, {
+      ...options,
+      spaces: ["north:other"],
+      WebSocket,
+      connect: false,
+    });
+    const synced = db.synced();
+    db.connect();
+    await synced;
+    expect(spaces.map((space) => db.space(space).inspections.count())).toEqual(
+      spaces.map((_, i) => +(i >= 3)),
+    );
+    expect(sent.some((message) => message.includes("questions,sync"))).toBe(can);
+    expect(sent.some((message) => message.includes("erased"))).toBe(!can);
+  },
+);

@@ -252,7 +252,7 @@ export class Link {
       if (typeof token === "string" && allowedBy(token, store.rows, user).length > 0)
         await this.retryAllowed(token, user, signal).catch(() => {}); // the next connection tries again
       if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user);
-      const session = new Session(store.rows, lenses, this.carried);
+      const session = new Session(store.rows, lenses, this.carried, route.brevity.brief);
       let ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
       if (ending.cause === "restored" && ending.epoch !== device(store.rows).epoch) {
         this.carried.shortage.unsavedEpoch = ending.epoch!;

@@ -19,6 +19,7 @@ const DEVICE_KINDS = {
   cursor: 10,
   brief: 11,
   report: 12,
+  questions: 13,
   ping: 32,
   pong: 33,
   begin: 34,
@@ -109,6 +110,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
       return w.raw(f.data);
     case "holding":
       return w.opaque(f.name).number(f.bytes);
+    case "questions":
+      return w.list(f.questions, writeFields);
     case "erased":
       return w
         .number(f.id)

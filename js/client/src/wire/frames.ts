@@ -26,6 +26,9 @@ export const REMEMBERED_CHANGES = 32;
 export const TICKET_BYTES = 24;
 /** How many records a device may ask about at a time. */
 export const MAX_ERASED_RECORDS = 32;
+/** How many questions about erasures may have no answer, if the node has the capability below. */
+export const MAX_QUESTIONS = 256;
+export const CAN_ASK_TOGETHER = 1;
 
 export interface Hello {
   kind: "hello";
@@ -106,6 +109,7 @@ export interface Erased {
 export type DeviceFrame =
   | LinkFrame
   | Erased
+  | { kind: "questions"; questions: Erased[] }
   | Hello
   | WorkReport
   | {

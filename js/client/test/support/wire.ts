@@ -6,7 +6,13 @@ import { decodeFrames, splitFrames } from "../../src/wire/decode.js";
 import { encodeFrames } from "../../src/wire/encode.js";
 import { TALLIES } from "../../src/wire/frames.js";
 import type { DeviceFrame, LinkFrame, Run, ServerFrame } from "../../src/wire/frames.js";
-import { writeAddress, writeCursor, writeKey, writeOpKey } from "../../src/wire/names.js";
+import {
+  readAddress,
+  writeAddress,
+  writeCursor,
+  writeKey,
+  writeOpKey,
+} from "../../src/wire/names.js";
 import { pack, writePacked } from "../../src/wire/packed.js";
 import { checksum } from "../../src/wire/pages.js";
 import { encodeRecord } from "../../src/wire/record.js";
@@ -179,6 +185,16 @@ const READERS: Record<number, (r: Reader) => DeviceFrame> = {
     synced: r.flag(),
     took: r.number(),
     ...Object.fromEntries(TALLIES.map((name) => [name, { count: r.number(), age: r.number() }])),
+  }),
+  13: (r) => ({
+    kind: "questions",
+    questions: r.list(() => ({
+      kind: "erased",
+      id: r.number(),
+      space: r.text(),
+      records: r.list(readAddress),
+      last: r.number(),
+    })),
   }),
   34: (r) => ({
     kind: "begin",
