@@ -201,8 +201,8 @@ func (c *Client) Close() error {
 	return c.commit()
 }
 
-// Sync waits until every edit made so far has its verdict, and the device holds everything that
-// was acknowledged in its spaces by then. It does not connect a client that is offline.
+// Sync waits until every edit made so far has its verdict, and the device holds what they have done, and everything that
+// was acknowledged in its spaces before the call. It does not connect a client that is offline.
 // It fails while the storage cannot be rid of erased values, or cannot queue the edits that a new token allows.
 // It also fails, once all else is done, if [Config.Spaces] has more spaces than a device can follow.
 func (c *Client) Sync(ctx context.Context) error {
@@ -220,13 +220,7 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 	go c.cancelIfRefused(ctx, cancel)
 	for {
 		requeues := locked(c, &c.requeues)
-		for _, edit := range c.Pending() {
-			if err := c.awaitWhilePending(ctx, edit); err != nil {
-				return err
-			}
-		}
-		unplaced := c.unplaced()
-		err := c.session.Sync(ctx)
+		unplaced, err := c.awaitExchange(ctx, c.Pending())
 		if err == nil && locked(c, &c.arrivals) != nil { // the barrier covers the catalog too
 			err = c.awaitNoEntry()
 		}

@@ -1,0 +1,29 @@
+# The round trips of a return
+
+**Decision.** Hello, the Follows and the first push stay in the first flight after the WebSocket opens. Nothing goes into the request that opens it.
+
+## The count
+
+We traced the frames of the fleet's devices, with TLS, on an idle cluster. The link had a round trip of 60 ms, 5 Mbit up and TCP's slow start. A backlog of 600 edits is about 25 kB.
+
+| Round trip | Ends at | |
+|---|---|---|
+| 1, 2, 3 | 190 ms | TCP, TLS and the upgrade |
+| 4 | 265 ms | Hello, the Follows and 12 kB of the push go up. Welcome and the first of the missed changes come down |
+| 5 | About 360 ms | The rest of the push, which TCP's first window could not have carried either, and its verdicts |
+
+The median was 0.41 s and the p99 0.52 to 0.57 s, so the rest is the time to decide. We had guessed that the push waited for Welcome, and that a barrier followed the verdicts. Neither is so in the fleet or in the SDK.
+
+## What was cut
+
+The Go client's `Sync` did wait for the verdicts before it sent its barrier, and then asked about erasures 32 records at a time. The barrier now travels beside the edits, and the call ends once the feeds have brought those.
+A second barrier still follows any edit that was rejected, or that has no place in a feed. The questions share one frame.
+
+## What was not built
+
+| Option | Why not |
+|---|---|
+| Hello and the push in a header of the upgrade | Proxies allow about 8 kB of headers, which is 4 kB of push beside a token. The median backlog would still need two more flights, so only the smallest would gain. A browser can set only the subprotocol, and fails the handshake if the node is too old to name one |
+| Frames directly behind the upgrade's request | RFC 6455 forbids it, a browser cannot do it, and a proxy may drop those bytes |
+| A larger first window | TCP's own is 14 kB, so it would save at most 25 ms here, and lengthen the queue on a slow link |
+| TLS early data | Go's TLS does not have it |
