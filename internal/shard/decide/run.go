@@ -56,7 +56,8 @@ type work struct {
 	// consulted is the change in which an inherited edit was last looked for.
 	consulted openChange
 	// decided are the verdicts on the run so far.
-	decided []wire.Verdict
+	decided          []wire.Verdict
+	recentRejections recentRejections
 	progress
 }
 
