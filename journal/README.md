@@ -50,6 +50,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | | The question |
 |---|---|
 | [Addresses, seats and moves](seats.md) | How does a late edit reach the record that its author meant, and who may still make one? |
+| [Late edits travel together](late-edits-together.md) | How does a backlog follow reassigned jobs without a commit for each edit? |
+| [Uploads that overlap](overlapping-uploads.md) | How do 200 small photos go up without a round trip each? |
 | [Mending a move of which half was lost](half-lost-moves.md) | Where is a record after each shard has been put back to a different moment? |
 | [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |
 | [Edits that return after a restore](returning-edits.md) | Which of two lost writes is the later, and what must a restore not undo? |
@@ -150,6 +152,8 @@ Each entry describes the system as it was when the entry was written, figures in
 
 | | The question |
 |---|---|
+| [Shapes of a return](shapes-of-a-return.md) | Which ordinary backlogs were many times slower than the benchmark's, and what cured each? |
+| [The round trips of a return](round-trips.md) | How many does a plain return take, and which could go? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 | [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
 | [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? *Partly replaced.* |

@@ -44,7 +44,7 @@ type track struct {
 // A step is those edits of a track that came as one run.
 type step struct{ track, from, count int }
 
-// isPlain reports whether a run is a device's, in its own space.
+// isPlain reports whether a run is a device's, and is neither decided again nor carried by itself.
 func (q *Request) isPlain(run *Run) bool {
 	return q.Visit == nil && run.Redo == nil && len(run.Drafts) == 0
 }
@@ -60,7 +60,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 	hasForbidden, hasGroups := false, false
 	for i := range runs {
 		run := &runs[i]
-		name := run.Space
+		name := run.Seat()
 		if q.Visit != nil {
 			name = q.Visit.Space
 		}
@@ -69,7 +69,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 			break
 		}
 		// Nobody may keep another group's space waiting for work in one of its own (P17).
-		hasForbidden, hasGroups = hasForbidden || run.Forbidden, hasGroups || wire.Group(run.Space) != wire.Group(runs[0].Space)
+		hasForbidden, hasGroups = hasForbidden || run.IsUnwelcome(), hasGroups || wire.Group(run.Seat()) != wire.Group(runs[0].Seat())
 		bodies, err := run.Edits.Vet()
 		if err != nil || hasForbidden && hasGroups {
 			break
@@ -103,7 +103,7 @@ func (t *track) isContinuedBy(run *Run, bodies wire.Edits) bool {
 	isShort := max(t.bodies.Size(), bodies.Size()) <= maxJoinedBytes // until the plan is complete, the track has only its first bodies
 	isNext := run.Writer == t.Writer && run.Seq == t.Seq+uint64(t.Count())
 	isAlike := run.Version == t.Version && run.Fingerprint == t.Fingerprint && run.Forbidden == t.Forbidden
-	return isShort && isNext && isAlike && run.Before == nil
+	return isShort && isNext && isAlike && run.Before == nil && !run.isLate() && !t.isLate()
 }
 
 // join counts the edits of the next run. The caller brings the track's bodies up to date.
@@ -135,6 +135,8 @@ type totals struct {
 	resultBytes int
 	// afterRejection says that an earlier edit of the request was rejected.
 	afterRejection bool
+	// carried has the verdicts on late runs that their own spaces have yet to keep.
+	carried map[WriterID][]wire.Verdict
 }
 
 // decideAll takes a plan's steps in order, until one stops it. isOver, asked between two steps, can end it early with no stop.

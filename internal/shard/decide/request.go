@@ -35,6 +35,10 @@ type Run struct {
 	// Before, unless it is nil, is the verdict that another space has just given the edit before the run. The run's own space keeps
 	// it, so that a run which is sent again need not follow each of its edits again. If no edit follows that one, it may be the run itself.
 	Before *wire.Verdict
+	// Carried are more such verdicts, on earlier edits, in order.
+	Carried []wire.Verdict
+	// Visits is empty unless the run is late: see late.go. It then has one for each edit.
+	Visits []Visit
 }
 
 // A Redo says which kept edit a run decides again.
@@ -89,7 +93,7 @@ func (run *Run) Count() int { return max(run.Edits.Count, len(run.Drafts)) }
 // Slice returns the edits from one index up to another as a run of their own.
 func (run *Run) Slice(from, to int) (Run, error) {
 	part := *run
-	part.Before = nil
+	part.Before, part.Carried, part.Visits = nil, nil, nil
 	if part.Seq += uint64(from); len(run.Drafts) > 0 {
 		part.Drafts = run.Drafts[from:to]
 		return part, nil
@@ -182,6 +186,7 @@ type Visit struct {
 const (
 	renumberedTag = 1 // [Visit.Renumbered]
 	newWriterTag  = 2 // [Visit.IsNewWriter]
+	lateTag       = 3 // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
 	inheritedTag  = 1 // [Reply.IsInherited]
 )
 
@@ -203,16 +208,29 @@ func (q *Request) Encode() []byte {
 	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
 	b = wire.AppendBool(b, q.Visit != nil)
 	if v := q.Visit; v != nil {
-		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
-		b = wire.AppendBool(b, v.IsTurnedAway)
-		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
-		b = wire.AppendList(wire.AppendList(b, v.Held, (*HeldElsewhere).append), v.Erased, (*ErasedSeat).append)
+		b = v.append(b)
 		if len(v.Renumbered) > 0 {
 			b = wire.AppendString(wire.AppendUint(b, renumberedTag), wire.Freeze(seat.AppendNumbers(nil, v.Renumbered)))
 		}
 		b = appendFlag(b, newWriterTag, v.IsNewWriter)
 	}
-	return b
+	return appendLate(b, q.Runs)
+}
+
+// append appends all but the later fields.
+func (v *Visit) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
+	b = wire.AppendBool(b, v.IsTurnedAway)
+	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
+	return wire.AppendList(wire.AppendList(b, v.Held, (*HeldElsewhere).append), v.Erased, (*ErasedSeat).append)
+}
+
+func (v *Visit) read(r *wire.Reader) {
+	*v = Visit{
+		Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), IsTurnedAway: r.Bool(),
+		Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(r, readAddress), Held: wire.ReadList(r, (*HeldElsewhere).read),
+		Erased: wire.ReadList(r, (*ErasedSeat).read),
+	}
 }
 
 func (q *Request) decode(encoded []byte) error {
@@ -220,21 +238,19 @@ func (q *Request) decode(encoded []byte) error {
 	q.Caller.read(&r)
 	q.AppVersion, q.Unmetered, q.OnlyNew, q.Runs = r.Uint32(), r.Bool(), r.Bool(), wire.ReadList(&r, (*Run).read)
 	if r.Bool() {
-		q.Visit = &Visit{
-			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), IsTurnedAway: r.Bool(),
-			Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress), Held: wire.ReadList(&r, (*HeldElsewhere).read),
-			Erased: wire.ReadList(&r, (*ErasedSeat).read),
-		}
-		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
+		q.Visit = new(Visit)
+		if q.Visit.read(&r); len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()
 		}
-		for later := r; later.More(); {
-			switch tag, field := later.Uint(), later.Text(); tag {
-			case renumberedTag:
-				q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(field)))
-			case newWriterTag:
-				q.Visit.IsNewWriter = true
-			}
+	}
+	for later := r; later.More(); {
+		switch tag, field := later.Uint(), later.Text(); {
+		case tag == renumberedTag && q.Visit != nil:
+			q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(field)))
+		case tag == newWriterTag && q.Visit != nil:
+			q.Visit.IsNewWriter = true
+		case tag == lateTag && q.readLate(field) != nil:
+			r.Fail()
 		}
 	}
 	return r.End()
@@ -260,6 +276,7 @@ const (
 	Restoring        // the shard is taking in a backup
 	ShardSplit       // the space has gone to another shard
 	Full             // the transaction has as many results as it should hold, and another can decide the rest
+	Alone            // the next edit of a late run must be carried by itself
 )
 
 // A Reply answers a [Request].

@@ -127,8 +127,8 @@ func (w *work) admits(run *Run) bool {
 	return w.reply.Stop == NotStopped
 }
 
-// beginRun finds what is known of the run's edits already. Unless that stops the work, [work.endRun] must follow.
-func (w *work) beginRun(bodies wire.Edits) bool {
+// readVerdicts finds what is known of the run's edits already.
+func (w *work) readVerdicts(bodies wire.Edits) {
 	run, rs := w.run, &w.receipts
 	w.progress, w.decided, w.firstOwn = progress{rows: wire.NewReader(bodies.Joined()), receipts: receipts{next: 1}}, nil, 0
 	if !w.isGuest() {
@@ -139,18 +139,19 @@ func (w *work) beginRun(bodies wire.Edits) bool {
 		w.firstOwn = rs.firstOwn(run.Seq)
 		w.inherited = w.inheritedVerdicts(bodies)
 	}
+}
+
+// beginRun comes before a run's first edit. Unless it stops the work, [work.endRun] must follow.
+func (w *work) beginRun(bodies wire.Edits) bool {
+	run, rs := w.run, &w.receipts
+	w.readVerdicts(bodies)
 	if len(run.Drafts) > 0 && !w.isGuest() {
 		if w.reply.Stop = w.checkNumbers(rs); w.reply.Stop != NotStopped {
 			return false
 		}
 	}
-	follows := run.Before != nil && run.Before.Seq < run.Seq
-	isExplained := run.Seq == rs.next+1 && follows && run.Before.Code == ""
-	if run.Seq > rs.next && !w.isGuest() && !isExplained { // the edits in the gap may have been rejected in another space
+	if !w.isGuest() && !w.takeCarried() { // the edits in the gap may have been rejected in another space
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
-	}
-	if follows && len(rs.between(run.Seq-1, run.Seq)) == 0 {
-		w.fresh = append(w.fresh, *run.Before)
 	}
 	w.log.begin(run, "")
 	w.mayForecast = w.isWorthAForecast()
@@ -172,7 +173,9 @@ func (w *work) decideNext(count int) {
 			w.flush()
 		} else {
 			w.fresh = wire.AddVerdict(w.fresh, e.verdict)
-			w.keepGuestReceipt(&e)
+			if !w.run.isLate() {
+				w.keepGuestReceipt(&e)
+			}
 		}
 		w.decided, w.afterRejection = wire.AddVerdict(w.decided, e.verdict), w.afterRejection || e.verdict.Code != ""
 		if w.mayForecast && w.applied > applied { // so the run has passed the checks that hold for all of it
@@ -198,6 +201,8 @@ func (w *work) findVerdict(e *edit) Stop {
 		e.verdict = *run.Before
 	case w.resultBytes > maxResultBytes:
 		return Full
+	case run.isLate():
+		return w.asVisitor(e)
 	default:
 		return w.decideEdit(e)
 	}
@@ -221,7 +226,9 @@ func (w *work) endRun() wire.Outcome {
 		rs.save(w.tx, w.now)
 		w.written += quota.RunBytes
 	}
-	w.endForecast()
+	if w.endForecast(); run.isLate() {
+		w.carryHome()
+	}
 	return wire.Outcome{Next: rs.next, Verdicts: w.decided}
 }
 

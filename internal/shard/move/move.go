@@ -34,6 +34,7 @@ var LeavingRows = space.NewKind('M', "unfinished move")
 const (
 	moveRow  = "m" // the Move
 	seatsRow = "s" // its addresses
+	joinsRow = "j" // what [Join] was given, if anything
 )
 
 // entryEffects is the most effects in an entry of the log that freezes, thaws or drops records.
@@ -115,6 +116,11 @@ func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 	begin(tx, parcel.Move, addresses)
 	parcel.lendFiles(tx)
 	return parcel, None
+}
+
+// Join gives each seat of the move that has just been frozen a [Move.Joins] of its own, since they follow different parents.
+func Join(tx *lead.Tx, joins []uint64) {
+	tx.Put(LeavingRows, joinsRow, wire.Freeze(seat.AppendNumbers(nil, joins)))
 }
 
 // begin marks the seats of a move that has its number.
@@ -293,7 +299,9 @@ func Finish(tx *lead.Tx, reply Reply) (left uint64) {
 		Thaw(tx)
 		return 0
 	}
-	return depart(tx, m, endMove(tx), reply.Arrived)
+	var joins []uint64
+	tx.Decode(LeavingRows, joinsRow, func(r *wire.Reader) { joins = seat.ReadNumbers(r) })
+	return depart(tx, m, endMove(tx), reply.Arrived, joins...)
 }
 
 // Thaw lets the seats of an unfinished move stay. Unless the destination has refused them, only a repair may call it.
@@ -315,11 +323,12 @@ func endMove(tx *lead.Tx) []lens.Address {
 	addresses := leavingSeats(tx.View)
 	tx.Delete(LeavingRows, moveRow)
 	tx.Delete(LeavingRows, seatsRow)
+	tx.Delete(LeavingRows, joinsRow)
 	return addresses
 }
 
 // depart replaces seats that are here with pointers, and keeps a copy of each. It returns the position at which they have left.
-func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left uint64) {
+func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64, joins ...uint64) (left uint64) {
 	parcel := newParcel(tx.View, m)
 	parcel.fill(tx.View, addresses, math.MaxInt)
 	parcel.lendFiles(tx) // entities are not frozen, so they may have more by now
@@ -338,7 +347,10 @@ func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left
 		left = m.Joins
 	}
 	for i, a := range addresses {
-		t := &parcel.Travellers[i]
+		t, left := &parcel.Travellers[i], left
+		if i < len(joins) && joins[i] != 0 {
+			left = joins[i]
+		}
 		seat.Put(tx, a.Key, seat.Seat{
 			Home: a.Home, Pointer: m.To, Bound: isOwn[i], Moved: t.Moved || t.Record.Exists(), Follows: m.Follows, Erased: t.Erased,
 			Left: left, Arrived: arrived,

@@ -157,9 +157,22 @@ type finding struct {
 	named   []lens.Address // those of the search, as their seats have them
 }
 
+// isTurnedAway reports whether the edit names a record of a space that is closed to it, and that has never been anywhere else.
+func (f *finding) isTurnedAway() bool { return !f.allowed && f.Stay == 0 }
+
+// visit returns what the space of an edit's first record is told. The arguments are what its own space has said since it was found.
+func (f *finding) visit(isOvertaken, isNewWriter bool) decide.Visit {
+	return decide.Visit{
+		Space: f.Space, Stay: f.Stay, Apart: f.apart, Allowed: f.allowed, Named: f.named, Held: f.held, Erased: f.erased,
+		Overtaken: isOvertaken, IsNewWriter: isNewWriter,
+	}
+}
+
 // follow takes the next step with an edit that its own space cannot decide by itself. The reply has no outcomes.
 func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Reply, error) {
-	if k.found == nil {
+	if k.needsItinerary() {
+		return decide.Reply{}, k.makeItinerary(ctx)
+	} else if k.found == nil {
 		return k.find(ctx, search)
 	}
 	run, err := k.rest[0].Slice(0, 1)
@@ -177,11 +190,10 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	if err != nil {
 		return decide.Reply{}, err
 	}
-	reply, err := k.send(ctx, found.Space, []Run{renumbered}, &decide.Visit{
-		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: found.allowed, Named: found.named, Held: found.held, Erased: found.erased, Renumbered: cursors, IsNewWriter: k.begun.Next <= 1,
-	})
-	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
+	visit := found.visit(run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next), k.begun.Next <= 1)
+	visit.Renumbered = cursors
+	reply, err := k.send(ctx, found.Space, []Run{renumbered}, &visit)
+	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil && found.isTurnedAway() {
 		// Its author may have had the record, in a history that a restore has lost.
 		if v := reply.Outcomes[0].Verdicts[0]; v.Code == lens.Forbidden && v.At.Position == 0 {
 			found.Space = run.Space
@@ -209,8 +221,7 @@ func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 			return nil
 		}
 		err := k.take([]wire.Outcome{{Verdicts: []wire.Verdict{*verdict}}})
-		// A held edit's verdict will change, and an invalid one's may quote a value that no erasure could follow.
-		if hasMore && !lens.IsHold(verdict.Code, verdict.Reason) && verdict.Code != lens.Invalid {
+		if hasMore && decide.MayBeCarried(verdict) {
 			k.rest[0].Before = verdict
 		}
 		return err
@@ -253,9 +264,21 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	if err != nil {
 		return decide.Reply{}, err
 	}
+	found := k.findingOf(run.Space, search, places)
+	if found.allowed && !run.Forbidden {
+		if children, parent, from, to := apartFromParent(search, found.places); children != nil {
+			return decide.Reply{Stop: decide.Moving}, k.fetch(ctx, children, parent, from, to)
+		}
+	}
+	k.found = found
+	return decide.Reply{}, nil
+}
+
+// findingOf takes the places of the records that an edit of a space names, in their order.
+func (k *carrier) findingOf(from string, search *decide.Search, places []Place) *finding {
 	spareUnborn(search, places)
 	isForbidden := func(p Place) bool {
-		return p.Space != run.Space && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
+		return p.Space != from && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
 	}
 	found := &finding{Place: places[0], allowed: !slices.ContainsFunc(places, isForbidden), places: map[lens.Address]Place{}}
 	for i, a := range search.Named {
@@ -268,13 +291,7 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 			found.erased = append(found.erased, decide.ErasedSeat{Address: found.named[i], Origin: places[i].Origin})
 		}
 	}
-	if found.allowed && !run.Forbidden {
-		if children, parent, from, to := apartFromParent(search, found.places); children != nil {
-			return decide.Reply{Stop: decide.Moving}, k.fetch(ctx, children, parent, from, to)
-		}
-	}
-	k.found = found
-	return decide.Reply{}, nil
+	return found
 }
 
 // askHolders adds to some places what their Holders hold. One that was also on the way repeats its writes, which changes nothing.

@@ -87,6 +87,16 @@ func TestTheLateEditOfSomebodyWhomTheSpaceHadNotMetIsKept(t *testing.T) {
 	n.expect(n.field(b, "j", "title"), "honest")
 }
 
+func TestALateEditThatLackedAccessKeepsItsVerdict(t *testing.T) {
+	n, ana := withJobs(t)
+	n.moveJob("j", a, b)
+	late, next := ana.run(ana.edit(update("j", `"count": 1`))), ana.run(ana.edit(update("k", `"count": 1`)))
+	n.isGateShut, late.Forbidden = true, true
+	n.expect(codes(ana.submit(late, next)), "forbidden@b ok")
+	late.Forbidden = false
+	n.expect(codes(ana.submit(late)), "forbidden@b")
+}
+
 func TestNamingAnotherSpacesRecordIsNoWayIn(t *testing.T) {
 	n, ana := withJobs(t)
 	e := ana.edit(update("j", `"title": "not hers"`))

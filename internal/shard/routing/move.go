@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,6 +81,25 @@ func (k *carrier) fetch(ctx context.Context, children []lens.Address, parent len
 		return err
 	}
 	return obstacles[answer.Obstacle]
+}
+
+// A way leads from one space to another.
+type way struct{ from, to string }
+
+// fetchAll is fetch for the children of several parents, in one move. It may leave some behind. Every node must be of release 0.4.
+func (k *carrier) fetchAll(ctx context.Context, w way, births []decide.Birth) error {
+	answer, err := k.order(ctx, k.Account, moveOrder{
+		From: w.from, To: w.to, Subject: k.Subject, IsFetch: true, HasPairs: true,
+		Addresses: wire.AppendList(nil, pairsOf(births), wire.AppendAddress),
+	})
+	return cmp.Or(err, obstacles[answer.Obstacle])
+}
+
+func pairsOf(births []decide.Birth) (pairs []lens.Address) {
+	for _, birth := range births {
+		pairs = append(pairs, birth.Parent, birth.Child)
+	}
+	return pairs
 }
 
 // order has the leader of the source carry out a move.

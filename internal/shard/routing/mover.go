@@ -43,6 +43,8 @@ type moveOrder struct {
 	CutOff, IsFetch   bool
 	// Addresses has the record of a move. Of a fetch it has the parent and then the children, with their homes.
 	Addresses []byte
+	// HasPairs says that a fetch has a parent before each child.
+	HasPairs bool `json:",omitempty"`
 }
 
 func (o *moveOrder) request() move.Request {
@@ -166,7 +168,10 @@ func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveA
 		return nil, wire.ErrMalformed
 	}
 	wanted := move.Move{To: order.To, Subject: order.Subject, Metered: order.Metered, Follows: !order.CutOff}
-	if order.IsFetch {
+	var joins []uint64
+	if order.HasPairs {
+		addresses, joins = unbornOfPairs(tx.View, addresses, &wanted)
+	} else if order.IsFetch {
 		addresses = unborn(tx.View, addresses[0], addresses[1:], &wanted)
 	} else {
 		addresses, err = m.family(shard, tx, order, addresses[0].Key, answer)
@@ -181,7 +186,9 @@ func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveA
 		}
 		order.request().Note(tx, addresses[0])
 	}
-	parcel, answer.Obstacle = move.Freeze(tx, wanted, addresses)
+	if parcel, answer.Obstacle = move.Freeze(tx, wanted, addresses); parcel != nil && joins != nil {
+		move.Join(tx, joins)
+	}
 	return parcel, nil
 }
 
@@ -223,6 +230,20 @@ func unborn(v *space.View, parent lens.Address, children []lens.Address, wanted 
 		}
 	}
 	return here
+}
+
+// unbornOfPairs is unborn for children that each come after their parent. It also returns the [move.Move.Joins] of each. A move has one
+// [move.Move.Follows], so it leaves out the children whose parents differ from the first in that.
+func unbornOfPairs(v *space.View, pairs []lens.Address, wanted *move.Move) (here []lens.Address, joins []uint64) {
+	follows, isTaken := wanted.Follows, map[lens.Address]bool{}
+	for ; len(pairs) >= 2; pairs = pairs[2:] {
+		terms := move.Move{Follows: follows}
+		child := unborn(v, pairs[0], pairs[1:2], &terms)
+		if len(child) > 0 && !isTaken[child[0]] && (here == nil || terms.Follows == wanted.Follows) {
+			here, joins, isTaken[child[0]], wanted.Follows = append(here, child[0]), append(joins, terms.Joins), true, terms.Follows
+		}
+	}
+	return here, joins
 }
 
 // family returns a record with all below it, if it may move.

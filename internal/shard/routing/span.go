@@ -64,23 +64,23 @@ func (k *carrier) sendFront(ctx context.Context, runs []Run) (decide.Reply, erro
 			return decide.Reply{Outcomes: outcomes}, err
 		}
 	}
-	return k.send(ctx, runs[0].Space, k.stretchOf(runs), nil)
+	return k.send(ctx, runs[0].Seat(), k.stretchOf(runs), nil)
 }
 
 // spanOf returns nil unless the first of some runs would take fewer steps as a span than one stretch at a time.
 func (k *carrier) spanOf(runs []Run) *span {
-	if len(runs) < stepsOfSpan(2) || k.hasMetMove || k.spans.failed == maxFailedSpans || !k.leader.MayBatch() {
+	if len(runs) < stepsOfSpan(2) || k.mayStopSoon() || k.spans.failed == maxFailedSpans || !k.leader.MayBatch() {
 		return nil
 	}
 	var s span
 	ranges, stretches, last, bytes := k.node.Ranges(), 0, -1, 0
 	for i, run := range runs {
 		// A forbidden run must keep no other group's space waiting (P17).
-		isPlain := run.Redo == nil && len(run.Drafts) == 0 && !run.Forbidden && k.knows(run.Version)
+		isPlain := run.Redo == nil && len(run.Drafts) == 0 && !run.IsUnwelcome() && k.knows(run.Version)
 		if !isPlain || bytes >= stretchBytes || numbersOf(&run) == k.spans.obstacle {
 			break
 		}
-		home := ranges.Of(uint64(space.Hash(run.Space)))
+		home := ranges.Of(uint64(space.Hash(run.Seat())))
 		at := slices.IndexFunc(s.shares, func(other share) bool { return other.home == home })
 		if at < 0 {
 			at, s.shares = len(s.shares), append(s.shares, share{home: home})
@@ -114,7 +114,7 @@ func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error)
 	if _, err := Ask(ctx, k.Client, last.home.Shard, isServing, struct{}{}); err != nil {
 		return nil, err
 	}
-	fate, err := lead.Withdrawn, k.stage(ctx, earlier, last.runs[0].Space)
+	fate, err := lead.Withdrawn, k.stage(ctx, earlier, last.runs[0].Seat())
 	if err == nil && !slices.ContainsFunc(earlier, share.isUndecided) {
 		fate = lead.Unknown // even if this call says no, an earlier try of it may yet arrive
 		if k.sendShare(ctx, last, decide.Share{Staged: partsOf(earlier)}); !last.isUndecided() {

@@ -160,6 +160,41 @@ const moves = [
         story.move(firstTenth(jobs), `${jobs[0].space}-other`),
     },
   ),
+  shape(
+    "moved-followed",
+    "The office has moved half of the jobs to a space of the group that the tablet follows too.",
+    {
+      isExtra: true,
+      async jobs(story) {
+        const [own, other] = inOneGroup(2)(story);
+        return [
+          ...(await crew(story, { space: own })),
+          ...(await crew(story, { space: other, count: 1, prefix: "o" })),
+        ];
+      },
+      meanwhile: ({ story, jobs }) =>
+        story.move(jobs.slice(0, jobs.length / 2), jobs.at(-1)!.space),
+    },
+  ),
+  shape(
+    "moved-with-new-items",
+    "Every job has moved to another shard, and every other edit adds an item to a job's list.",
+    {
+      isExtra: true,
+      edits: 500,
+      jobs: (story) => crew(story, { more: () => ({ steps: [] }) }),
+      edit(scene, i) {
+        if (i % 2) return ordinaryEdit(scene);
+        const [job, step] = [anyJob(scene), { label: `Step ${i}`, value: i }];
+        job.want.steps.push(step);
+        return scene.tablet
+          .of(job)
+          .update(job.id, (draft) => void draft.steps.push({ ...step }));
+      },
+      meanwhile: ({ story, jobs }) =>
+        story.move(jobs, `${story.group()}:other`),
+    },
+  ),
   shape("moved-twice", "Every job has moved twice, to other shards.", {
     edits: 500,
     async meanwhile({ story, jobs }) {
