@@ -76,8 +76,10 @@ func passTogether(t *testing.T, s *scenario.Scenario, options fleet.Options, wor
 	return must.Get(report.Merge(parts))
 }
 
-func verySmallNationalFleet() *scenario.Scenario {
-	return must.Get(scenario.Load(scenarios+"national.yaml", 1, "fleet={devices: 60, depots: 2, lift_links: 1ms}",
+func verySmallNationalFleet() *scenario.Scenario { return verySmall("national.yaml") }
+
+func verySmall(national string) *scenario.Scenario {
+	return must.Get(scenario.Load(scenarios+national, 1, "fleet={devices: 60, depots: 2, lift_links: 1ms}",
 		"fleet.large_crews=[{name: hot, crews: 1, devices: 15, records: 50}, {name: vast, crews: 1, devices: 3, records: 400}]",
 		"data={crew_records: 100, depot_records: 20}", "live.rate=100", "warmup=500ms", "edits.daily=2", "checks.replicas=0.2",
 		"waves=[{name: outage, devices: 24, edits: 100}, {name: two weeks, devices: 8, edits: 200, absence: 336h}, {name: empty, devices: 4, empty: 1}]"))
@@ -85,6 +87,18 @@ func verySmallNationalFleet() *scenario.Scenario {
 
 func TestAVerySmallNationalFleet(t *testing.T) {
 	checkNationalReport(t, pass(t, verySmallNationalFleet(), startCluster(t, 1)))
+}
+
+// The second run finds the jobs reassigned already.
+func TestAVerySmallNationalFleetWithScatteredBacklogs(t *testing.T) {
+	cluster := startCluster(t, 1)
+	for range 2 {
+		s := verySmall("national-scattered.yaml")
+		s.Checks.HistoryRecords = 120 // a space that is judged has no reassigned jobs
+		if r := pass(t, s, cluster); r.EditsChecked > r.EditsApplied+r.EditsMissed-50 {
+			t.Errorf("%d of %d edits are in the logs of their own spaces", r.EditsChecked, r.EditsApplied+r.EditsMissed)
+		}
+	}
 }
 
 // Both workers find the cluster empty, and so race to publish its migrations and its rules.

@@ -43,14 +43,16 @@ type group struct {
 }
 
 type space struct {
-	name   string
-	group  *group
-	kind   *scenario.CrewKind // nil unless it is a large crew's
-	model  *workload.Model
-	memory *workload.Memory
-	ledger *ledger.Ledger
-	judge  *judge.Judge // nil unless the space is judged
-	head   uint64       // where its devices stood after the last sync
+	name       string
+	group      *group
+	kind       *scenario.CrewKind // nil unless it is a large crew's
+	model      *workload.Model
+	memory     *workload.Memory
+	ledger     *ledger.Ledger
+	judge      *judge.Judge // nil unless the space is judged
+	archives   []*archive   // nil unless some of its jobs are reassigned
+	isPristine bool         // it had only its first records when the run began
+	head       uint64       // where its devices stood after the last sync
 }
 
 // A seat is a device's place in the fleet. Every worker works out all of them.
@@ -255,6 +257,9 @@ func (r *run) newDevice(index int, seat seat, groups []*group) (*device, error) 
 	d.crew, d.depot = d.addLane(home.crews[seat.crew]), d.addLane(home.depot)
 	if rng.Float64() < f.Roamers && len(groups) > 1 {
 		other := groups[(own+1+rng.IntN(len(groups)-1))%len(groups)]
+		if f.Nearby > 0 && rng.Float64() < f.Nearby && len(home.crews) > 1 {
+			other = &group{crews: slices.Delete(slices.Clone(home.crews), seat.crew, seat.crew+1)}
+		}
 		d.abroad = d.addLane(other.crews[rng.IntN(len(other.crews))])
 	}
 	return d, nil

@@ -59,7 +59,7 @@ func (r *run) load(ctx context.Context) error {
 
 // remember gives a space its memory. If an earlier run has edited the space, that starts from a download.
 func (r *run) remember(ctx context.Context, s *space) error {
-	if s.ledger.Base == s.model.SeedEdits() {
+	if s.isPristine {
 		s.memory = workload.NewMemory(s.model, s.name, s.ledger.Base, nil)
 		return nil
 	}
@@ -124,6 +124,7 @@ func (l *loader) load(ctx context.Context, urls []string) error {
 	if stop(); context.Cause(ctx) != errLoaded {
 		return context.Cause(ctx)
 	}
+	s.isPristine = l.head == s.model.SeedEdits()
 	s.ledger = ledger.New(ledger.Config{Space: s.name, Base: l.head, Repairs: l.run.amends(), Fail: l.run.meter.fail})
 	return nil
 }

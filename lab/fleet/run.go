@@ -182,7 +182,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	}
 	defer r.locker.file.Close()
 	r.appointJudges()
+	r.appointArchives()
 	if err := r.load(ctx); err != nil {
+		return nil, err
+	}
+	if err := each(ctx, r.spaces, checkingSpaces, r.reassign); err != nil {
 		return nil, err
 	}
 	if err := each(ctx, r.spaces, checkingSpaces, r.remember); err != nil {
@@ -384,6 +388,9 @@ func (r *run) network(urls []string, user string, spaces ...*space) session.Netw
 	grant := auth.Grant{Subject: user}
 	for _, s := range spaces {
 		grant.Write = append(grant.Write, s.name)
+		for _, a := range s.archives { // the jobs left before the crew's space met this user
+			grant.Write = append(grant.Write, a.name)
+		}
 	}
 	network := session.Network{URLs: urls, TLS: r.tls}
 	network.Token = func(context.Context) (string, error) { return r.sign(grant, r.scenario.Fleet.TokenLife) }

@@ -33,12 +33,20 @@ func (v *visit) edit(editor *workload.Editor, due time.Duration) {
 	d, l := v.device, v.lane
 	if v.left--; editor.Rand.Float64() < d.run.scenario.Edits.Depot {
 		l = d.depot
+	} else if share := d.run.scenario.Edits.Abroad; share > 0 && d.abroad != nil && editor.Rand.Float64() < share {
+		l = d.abroad
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unstow()
 	l.look(d.run.epoch)
-	edit, start, valid := d.takePhoto(editor, l, due), len(d.bodies), true
+	edit, seat := d.editReassigned(editor, l)
+	start, valid := len(d.bodies), true
+	if edit == nil {
+		edit = d.takePhoto(editor, l, due)
+	} else {
+		d.roll.made++
+	}
 	if edit == nil {
 		edit = editor.Invalid(&l.hand)
 		valid = edit == nil
@@ -49,6 +57,9 @@ func (v *visit) edit(editor *workload.Editor, due time.Duration) {
 	d.bodies = edit.Append(d.bodies)
 	body := wire.Freeze(d.bodies[start:])
 	seq := l.writer.Made(edit, body, valid)
+	if seat != "" {
+		l.writer.Follows(seat)
+	}
 	if j := l.space.judge; j != nil {
 		j.Made(d.author, lens.Numbered{Writer: d.app.writers[l.index], Seq: seq}, d.app.version.Number, body)
 	}

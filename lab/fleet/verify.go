@@ -105,7 +105,7 @@ func (r *run) audit(ctx context.Context, api *admin.Client, s *space, audit *led
 	r.meter.update(func(p *report.Report) {
 		p.EditsChecked, p.EditsUnseen = p.EditsChecked+int64(audit.Checked), p.EditsUnseen+int64(audit.Unseen)
 	})
-	return nil
+	return r.auditArchives(ctx, api, s)
 }
 
 // compare holds a device's replicas against what the HTTP interface reads at the same version.

@@ -25,7 +25,12 @@ func (l *Ledger) Audit(head uint64) (a Audit) {
 	made, decided := 0, 0
 	taken := map[uint32]bool{} // the places of the edits that no follower saw
 	for _, w := range l.writers {
-		made, decided = made+len(w.edits), decided+w.decided
+		made, decided = made+len(w.edits)-len(w.seats), decided+w.decided
+		for index := range w.seats {
+			if index < w.decided {
+				decided--
+			}
+		}
 		w.audit(&a, l.place(head), taken)
 		a.Deleted = slices.AppendSeq(a.Deleted, maps.Keys(w.deletes))
 	}
@@ -48,7 +53,9 @@ func (w *Writer) audit(a *Audit, head uint32, taken map[uint32]bool) {
 	previous, places := uint32(0), w.ledger.places
 	for i, e := range w.edits[:w.decided] {
 		at := e.at()
-		if e.place != 0 {
+		if w.seats[i] != "" {
+			continue
+		} else if e.place != 0 {
 			a.Checked++
 		} else {
 			a.Unseen++

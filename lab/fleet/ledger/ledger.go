@@ -59,6 +59,8 @@ type Writer struct {
 	decided  int
 	absorbed int // see [Writer.Absorbed]
 	deletes  map[lens.Key]bool
+	// seats has, by index, the spaces that must decide the edits whose records have moved.
+	seats map[int]string
 }
 
 // A launch is one run of a device's app, which numbers its edits from 1.
@@ -146,6 +148,16 @@ func (w *Writer) Made(made *wire.Edit, body string, valid bool) uint64 {
 	return uint64(len(w.edits) - w.launches[len(w.launches)-1].first)
 }
 
+// Follows says that the record of the edit just made has moved, so that another space must decide it, and this one must not log it.
+func (w *Writer) Follows(seat string) {
+	w.ledger.mu.Lock()
+	defer w.ledger.mu.Unlock()
+	if w.seats == nil {
+		w.seats = map[int]string{}
+	}
+	w.seats[len(w.edits)-1] = seat
+}
+
 // Decided takes note of the verdicts on the writer's next run.
 func (w *Writer) Decided(run *wire.Run, outcome *wire.Outcome) {
 	l := w.ledger
@@ -158,7 +170,11 @@ func (w *Writer) Decided(run *wire.Run, outcome *wire.Outcome) {
 			break
 		}
 		e := &w.edits[w.decided]
-		e.told, e.rejected = l.place(v.At.Position), v.Code != ""
+		if e.rejected = v.Code != ""; v.Space != w.seats[w.decided] {
+			w.fail("P16", w.decided, "was decided in %q, and not in %q", v.Space, w.seats[w.decided])
+		} else if v.Space == "" {
+			e.told = l.place(v.At.Position)
+		}
 		switch l.acked = max(l.acked, e.told); {
 		case e.invalid && v.Code != lens.Invalid:
 			w.fail("P3", w.decided, "was invalid, and its verdict is %q: %s", v.Code, v.Reason)
@@ -177,7 +193,7 @@ func (w *Writer) Absorbed(position uint64) int {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	for ; w.absorbed < w.decided; w.absorbed++ {
-		if at := w.edits[w.absorbed].at(); at == 0 || at > w.ledger.place(position) {
+		if at := w.edits[w.absorbed].at(); at == 0 && w.seats[w.absorbed] == "" || at > w.ledger.place(position) {
 			break
 		}
 	}
@@ -262,7 +278,7 @@ func (l *Ledger) identify(entry *wire.Entry, digest uint32) {
 		return
 	}
 	e := &w.edits[index]
-	if e.place != 0 {
+	if e.place != 0 || w.seats[index] != "" {
 		w.fail("P3", index, "is in the log at %d too", by.Position)
 	}
 	if e.place, e.logged = place, entry.Code != ""; by.Version != version || digest != e.digest {

@@ -182,7 +182,7 @@ func (s *Scenario) check() error {
 	p.need(min(s.Photos.Every, s.Photos.Bytes) >= 0 && s.Photos.Spread >= 0, "photos has a negative number")
 	p.need(s.Returning() <= f.Devices, "the waves have more devices than the fleet")
 	p.need(s.Returning() < f.Devices || s.Live.Rate == 0, "live.rate needs a device that is in no wave")
-	shares := []float64{f.Roamers, f.RoamingVisits, e.Depot, e.Lensed, e.Create, e.Delete, e.Items, e.Create + e.Delete + e.Items,
+	shares := []float64{f.Roamers, f.RoamingVisits, f.Nearby, e.Abroad, e.Reassigned, e.Depot, e.Lensed, e.Create, e.Delete, e.Items, e.Create + e.Delete + e.Items,
 		e.Invalid, e.Corrections, s.Checks.Applied, s.Checks.Replicas}
 	for i, w := range s.Waves {
 		p.need(w.Devices > 0 && w.Edits >= 0 && min(w.At, w.Over, w.Absence) >= 0,

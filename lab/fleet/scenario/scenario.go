@@ -55,6 +55,8 @@ type Fleet struct {
 	// Roamers is the share of devices that make RoamingVisits of their visits in another group.
 	Roamers       float64 `yaml:"roamers"`
 	RoamingVisits float64 `yaml:"roaming_visits"`
+	// Nearby is the share of those whose other crew is in their own group.
+	Nearby float64 `yaml:"nearby"`
 	// Away is what goes offline as a whole: "devices", "crews" or "depots".
 	Away      string        `yaml:"away"`
 	Move      bool          `yaml:"move"` // offer to move to a node that holds the crew's space
@@ -134,6 +136,10 @@ type Edits struct {
 	Lensed float64 `yaml:"lensed"`
 	Create float64 `yaml:"create"`
 	Delete float64 `yaml:"delete"`
+	// Abroad is the share of a roamer's edits that go to its other crew's space, in the midst of a visit.
+	Abroad float64 `yaml:"abroad"`
+	// Reassigned is the share of a backlog's edits to its crew's space whose jobs have moved to other spaces.
+	Reassigned float64 `yaml:"reassigned"`
 	// Items change, add, remove or reorder one item of an array. If there are none, updates replace whole arrays.
 	Items float64 `yaml:"items"`
 	// Corrections are the updates of a text that change one word of it. The others replace it.

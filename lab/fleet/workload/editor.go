@@ -136,6 +136,24 @@ func (e *Editor) Attach(h *Hand, ref string) *wire.Edit {
 	return &e.edit
 }
 
+// MainTable returns the first table that starts with records, as the seeder sees it.
+func (m *Model) MainTable() *schema.Table {
+	return m.Seeder.TableBySlot(m.shapes[m.Seeder.Number].stocked[0].slot)
+}
+
+// Overwrite makes an update to a record of the main table of which the hand knows no values. It returns nil if the version has no field for that.
+func (e *Editor) Overwrite(h *Hand, id string) *wire.Edit {
+	t := h.Model.shapes[h.version].tables[h.Model.MainTable().Slot]
+	if t == nil || len(t.plain) == 0 {
+		return nil
+	}
+	f := t.plain[e.Rand.IntN(len(t.plain))]
+	e.begin(h)
+	e.writes = append(e.writes, lens.Write{Set: lens.Set{Slot: f.slot, Value: e.value(f.value)}})
+	e.add(t, id, 0)
+	return &e.edit
+}
+
 // SeedEdits is how many edits write the first records of a space.
 func (m *Model) SeedEdits() uint64 {
 	return uint64((m.Records + m.perSeedEdit() - 1) / m.perSeedEdit())
