@@ -8,8 +8,9 @@ import { start } from "../../harness/process.ts";
 import { findProduct } from "../../harness/product.js";
 import { Cluster, type Setup } from "./cluster.ts";
 import type { Progress, Timing } from "./player.ts";
-import { PLAIN, SHAPES, type Shape } from "./shapes.ts";
+import { PLAIN, SHAPES } from "./shapes.ts";
 import type { Play } from "./story.ts";
+import type { Shape } from "./work.ts";
 
 /** A shape that takes this many times as long as the plain return is a cliff. */
 const LIMIT = 3;

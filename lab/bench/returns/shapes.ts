@@ -2,7 +2,7 @@
 
 import { createHash, randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Setup } from "./cluster.ts";
+import { MIXTURES } from "./mixtures.ts";
 import { rule, V1, V2, v3 } from "./schema.ts";
 import { times, type Job, type Made, type Story } from "./story.ts";
 import {
@@ -15,37 +15,8 @@ import {
   ordinary,
   ordinaryEdit,
 } from "./work.ts";
-import {
-  prose,
-  retitle,
-  set,
-  spacesOf,
-  type Differences,
-  type Scene,
-} from "./work.ts";
-
-export interface Shape {
-  name: string;
-  about: string;
-  /** The size of its backlog, if not the usual one. */
-  edits?: number;
-  /** It needs a cluster of its own. */
-  setup?: Setup;
-  /** It is played only if it is named. */
-  isExtra?: boolean;
-  play(story: Story): Promise<void>;
-}
-
-const shape = (
-  name: string,
-  about: string,
-  how: Differences & Partial<Shape> = {},
-): Shape => ({
-  name,
-  about,
-  play: aReturn(how),
-  ...how,
-});
+import { prose, retitle, set, shape, spacesOf } from "./work.ts";
+import type { Differences, Scene, Shape } from "./work.ts";
 
 export const PLAIN = shape(
   "plain",
@@ -666,4 +637,5 @@ export const SHAPES: Shape[] = [
   versions,
   files,
   follows,
+  MIXTURES,
 ].flat();

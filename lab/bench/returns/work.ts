@@ -1,5 +1,6 @@
 // The jobs and the edits from which shapes are made.
 
+import type { Setup } from "./cluster.ts";
 import { times, type Conflicts, type Job, type Made } from "./story.ts";
 import type { Story, TabletChoices } from "./story.ts";
 import type { Fields, Tablet } from "./tablet.ts";
@@ -162,3 +163,26 @@ export function aReturn(differences: Differences = {}) {
     await check?.(scene);
   };
 }
+
+export interface Shape {
+  name: string;
+  about: string;
+  /** The size of its backlog, if not the usual one. */
+  edits?: number;
+  /** It needs a cluster of its own. */
+  setup?: Setup;
+  /** It is played only if it is named. */
+  isExtra?: boolean;
+  play(story: Story): Promise<void>;
+}
+
+export const shape = (
+  name: string,
+  about: string,
+  how: Differences & Partial<Shape> = {},
+): Shape => ({
+  name,
+  about,
+  play: aReturn(how),
+  ...how,
+});
