@@ -18,7 +18,7 @@ Nothing in that argument limits the time between the steps, or how many edits ta
 3. The seats of the children that they create are fetched, in one move for each destination, and step 2 is repeated.
 4. The space surveys them again, which is the look for receipts.
 
-An edit gets no visit if its records are apart, erased or frozen, if a recovery may have torn it, or if it is from release 0.1. Those take the old way, one by one, as do programs' edits.
+An edit gets no visit if its records are erased or frozen, if a recovery may have torn it, or if it is from release 0.1. Those take the old way, one by one, as do programs' edits.
 So does an edit whose visit fails because its record has moved again, and the others go on. An itinerary is dropped after a second.
 
 ## Options
@@ -44,6 +44,9 @@ The times are in seconds, from single runs on a busy machine. The plain return t
 
 Finding the records once only halves the scattered case, since each change of shard still takes a commit.
 A fetch used to serve one parent, because a child leaves on its parent's terms. A move now keeps those terms for each seat, and the last row would otherwise have taken 50 moves.
+
+Mixtures of shapes then showed two mistakes of ours. With late edits in two spaces on different shards, 2,000 edits took 8.6 s: the first late edits had made three spans fail, and the carrier had given spans up.
+A new itinerary now forgives those failures, and it takes 1.6 s against a plain 0.8. After 100 relaunches, each writer's verdicts went home in a call of their own, which took 1.1 s. They now share one, and it takes 0.66 s against 0.36.
 
 ## What the comparison found
 

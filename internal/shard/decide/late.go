@@ -7,7 +7,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A late run is consecutive edits whose records have all moved to one space. Its carrier has found them beforehand, so each edit comes
+// A late run is consecutive edits that each name a record which has moved, and whose first records are in one space. That is their own
+// only if their records have parted. Its carrier has found them beforehand, so each edit comes
 // with the [Visit] that it would have had alone, and is decided just as it would be then. The edit's own space keeps the verdicts
 // when it next decides a run of that writer, so that the numbers between leave no gap.
 
@@ -109,7 +110,7 @@ func (q *Request) readLate(field string) error {
 			v.IsNewWriter = r.Bool()
 		})
 		run.Carried = wire.ReadList(&r, (*wire.Verdict).Read)
-		isAmiss := func(v Visit) bool { return v.Space != run.Seat() || v.Space == run.Space || v.IsPart || v.IsTurnedAway }
+		isAmiss := func(v Visit) bool { return v.Space != run.Seat() || v.IsPart || v.IsTurnedAway }
 		if run.isLate() && (len(run.Visits) != run.Count() || !q.isPlain(run) || slices.ContainsFunc(run.Visits, isAmiss)) {
 			r.Fail()
 		}

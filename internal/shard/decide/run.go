@@ -226,7 +226,7 @@ func (w *work) endRun() wire.Outcome {
 		rs.save(w.tx, w.now)
 		w.written += quota.RunBytes
 	}
-	if w.endForecast(); run.isLate() {
+	if w.endForecast(); run.isLate() && w.isGuest() {
 		w.carryHome()
 	}
 	return wire.Outcome{Next: rs.next, Verdicts: w.decided}
@@ -237,7 +237,7 @@ const minForecastEdits = 64
 
 // isWorthAForecast reports whether other goroutines should help with the run. That takes more CPU in all, so they do only while others wait for the space.
 func (w *work) isWorthAForecast() bool {
-	return len(w.run.Drafts) == 0 && !w.isGuest() && !w.noShortcuts && (w.alwaysForecasts || w.run.Count() >= minForecastEdits && w.tx.IsAwaited())
+	return len(w.run.Drafts) == 0 && !w.isGuest() && !w.run.isLate() && !w.noShortcuts && (w.alwaysForecasts || w.run.Count() >= minForecastEdits && w.tx.IsAwaited())
 }
 
 // endForecast may be called at any time.

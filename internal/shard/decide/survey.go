@@ -2,6 +2,7 @@ package decide
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -131,10 +132,13 @@ func (s *surveyor) surveyEdit(e *edit) {
 		place := s.seatOf(a)
 		isAway, isOrdinary = isAway || !place.IsHere(), isOrdinary && !place.Erased && place.Frozen == 0
 	}
-	if !isAway || !isOrdinary || s.mayBeTorn(e) != nil || s.awaitsHeldCreate(e) {
-		for _, a := range named {
-			s.staying[a] = true
-		}
+	// What becomes of one that rests on a create here depends on whether that is held by then.
+	restsHere := slices.ContainsFunc(s.edit.Ops, func(op lens.Op) bool { return !op.Needs.IsZero() && s.staying[op.Address] })
+	isOrdinary = isOrdinary && isAway && !restsHere && s.mayBeTorn(e) == nil && !s.awaitsHeldCreate(e)
+	for _, a := range named {
+		s.staying[a] = s.staying[a] || !isOrdinary
+	}
+	if !isOrdinary {
 		return
 	}
 	if anchor, _ := s.anchor(); !new(s.seatOf(anchor)).IsHere() && !s.run.Forbidden {

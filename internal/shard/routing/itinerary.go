@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -85,7 +86,7 @@ func (k *carrier) makeItinerary(ctx context.Context) error {
 	if k.itineraries == nil {
 		k.itineraries, k.trails = map[string]*itinerary{}, map[decide.WriterID]*trail{}
 	}
-	k.itineraries[name] = it
+	k.itineraries[name], k.spans = it, spans{} // the late edits were what stopped any spans
 	return nil
 }
 
@@ -166,15 +167,15 @@ func (k *carrier) fetchAhead(ctx context.Context, from string, late []decide.Lat
 	return len(ways) > 0
 }
 
-// visitFor returns the visit of an edit that needs nothing but to be decided in the one space that has its records.
+// visitFor returns the visit of an edit that needs nothing but to be decided where its first record is.
 func (k *carrier) visitFor(from string, late *decide.LateEdit, placeOf map[lens.Address]Place) (_ decide.Visit, ok bool) {
 	found := k.findAmong(from, &late.Search, placeOf)
 	if found == nil {
 		return decide.Visit{}, false
 	}
 	unfetched, _, _, _ := apartFromParent(&late.Search, found.places)
-	isSpecial := found.apart || found.isRenumbered || len(found.erased) > 0 || unfetched != nil || found.isTurnedAway()
-	return found.visit(late.Seq < late.Next, late.Next <= 1), found.Space != from && !isSpecial
+	isSpecial := found.isRenumbered || len(found.erased) > 0 || unfetched != nil || found.isTurnedAway()
+	return found.visit(late.Seq < late.Next, late.Next <= 1), (found.Space != from || found.apart) && !isSpecial
 }
 
 // A piece is a part of one of the carrier's runs that one space decides.
@@ -268,7 +269,7 @@ func (k *carrier) travel(ctx context.Context) (decide.Reply, error) {
 		k.bringTrailsHome(ctx)
 		return decide.Reply{}, err
 	}
-	if last := &runs[max(len(reply.Outcomes), 1)-1]; last.Seat() != last.Space && isAboutOneEdit(reply.Stop) {
+	if last := &runs[max(len(reply.Outcomes), 1)-1]; len(last.Visits) > 0 && isAboutOneEdit(reply.Stop) {
 		if it := k.itineraries[last.Space]; it != nil {
 			delete(it.visits, lens.Numbered{Writer: k.rest[0].Writer, Seq: k.rest[0].Seq})
 		}
@@ -296,19 +297,37 @@ func (k *carrier) noteTrail(run *Run, outcome wire.Outcome) {
 // bringTrailsHome has each writer's own space keep the verdicts on its last edits, so that it can answer for them if they are sent again.
 // The receipts on their seats would do too, so a failure is no reason to withhold the verdicts.
 func (k *carrier) bringTrailsHome(ctx context.Context) {
+	var runs []Run
 	for i := range k.Runs {
-		t := k.trails[k.Runs[i].WriterID()]
-		if delete(k.trails, k.Runs[i].WriterID()); t == nil || t.last.Count() == 0 {
-			continue
+		id := k.Runs[i].WriterID()
+		if run, ok := k.trails[id].ending(); ok {
+			runs = append(runs, run)
 		}
-		last := t.verdicts[len(t.verdicts)-1]
-		last = last.Of(last.Seq + last.Count - 1)
-		last.Count = 1
-		if index := int(last.Seq - t.last.Seq); index >= 0 && index < t.last.Count() && decide.MayBeCarried(&last) {
-			if run, err := t.last.Slice(index, index+1); err == nil {
-				run.Carried, run.Before = t.verdicts, &last
-				_, _ = k.send(ctx, run.Space, []Run{run}, nil)
-			}
-		}
+		delete(k.trails, id)
 	}
+	slices.SortStableFunc(runs, func(a, b Run) int { return cmp.Compare(k.Of(a.Space), k.Of(b.Space)) })
+	for len(runs) > 0 {
+		reply, err := k.send(ctx, runs[0].Space, k.stretchOf(runs), nil)
+		if err != nil || reply.Stop != decide.NotStopped {
+			return
+		}
+		runs = runs[len(reply.Outcomes):]
+	}
+}
+
+// ending returns a run of a trail's last edit, which has its verdict already, and carries those before it.
+func (t *trail) ending() (_ Run, ok bool) {
+	if t == nil || len(t.verdicts) == 0 {
+		return Run{}, false
+	}
+	last := t.verdicts[len(t.verdicts)-1]
+	last = last.Of(last.Seq + last.Count - 1)
+	last.Count = 1
+	index := int(last.Seq - t.last.Seq)
+	if index < 0 || index >= t.last.Count() || !decide.MayBeCarried(&last) {
+		return Run{}, false
+	}
+	run, err := t.last.Slice(index, index+1)
+	run.Carried, run.Before = t.verdicts, &last
+	return run, err == nil
 }

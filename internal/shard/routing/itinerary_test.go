@@ -120,7 +120,7 @@ var lateSpaces = []string{a, beside, b, c}
 
 // playLateHistory returns every verdict, and all that the spaces hold in the end.
 func playLateHistory(t *testing.T, seed uint64, isGateShut bool) []string {
-	h := &lateHistory{node: newNode(t), Rand: rand.New(rand.NewPCG(seed, 0)), places: map[string]string{}}
+	h := &lateHistory{node: newNode(t, 0), Rand: rand.New(rand.NewPCG(seed, 0)), places: map[string]string{}}
 	h.isGateShut, h.changesUser = isGateShut, seed%3 == 0
 	h.rules(`{name: refuses, collection: jobs, on: update, fields: [risk], allow: "after.risk != 1"},
 		{name: holds, collection: jobs, on: update, fields: [risk], allow: "10 / (after.risk - 2) > -100"}`)

@@ -50,10 +50,10 @@ func startNode(t *testing.T) *node { return startPatientNode(t, 0) }
 // startPatientNode starts a node whose staged spaces wait so long for their senders.
 func startPatientNode(t *testing.T, patience time.Duration) *node {
 	t.Parallel()
-	return newNode(t)
+	return newNode(t, patience)
 }
 
-func newNode(t *testing.T) *node {
+func newNode(t *testing.T, patience time.Duration) *node {
 	dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	store := must.Get(machine.Open(machine.Config{Dir: filepath.Join(dir, "state"), Reads: routing.Reads, Logger: logger, CacheBytes: 8 << 20, Uncontained: true, StagePatience: patience}))
 	n := &node{T: t, member: must.Get(cluster.Start(cluster.Config{Dir: dir, Format: cluster.DatedFormat, Shards: 4, Logger: logger}, store))}
