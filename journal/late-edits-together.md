@@ -50,10 +50,11 @@ A new itinerary now forgives those failures, and it takes 1.6 s against a plain 
 
 ## What the comparison found
 
-A test plays random histories with and without itineraries, and demands the same verdicts, records, conflicts and kept edits. It found two things in the old way.
+A test plays random histories with and without itineraries, and demands the same verdicts, records, conflicts and kept edits. It found three things in the old way.
 
 - **A verdict could change when it was asked for again.** A late edit that lacked access had its receipt on the seat. The carrier took that receipt for a fresh refusal, and sent the edit home, where it became `overtaken`. That is fixed.
 - **What another user of a device inherits depends on where the runs end,** if some edit was `forbidden`. That verdict is not inherited, and the new user's own receipt ends the inheritance for later runs. It is older than this change, and the test leaves that mixture out.
+- **So does the place where an edit is rejected, if it rests on a create that was.** The repeat of that create fetches its seat again, unless its own space has the receipt. The test only demands that both ways reject such an edit.
 
 ## What it costs
 

@@ -107,10 +107,12 @@ func TestLateEditsEndAlikeTogetherAndOneByOne(t *testing.T) {
 type lateHistory struct {
 	*node
 	*rand.Rand
-	ana    *tablet
-	places map[string]string // of the jobs
-	photos [][2]string       // ana's, each with its job
-	told   []string
+	ana         *tablet
+	places      map[string]string // of the jobs
+	photos      [][2]string       // ana's, each with its job
+	told        []string
+	verdicts    map[string]string // by subject and number
+	lacksCreate map[uint64]bool
 	// changesUser says that other users may send her edits again. None is then forbidden, since such a verdict is not inherited,
 	// and what the edits behind it inherit depends on where their runs end.
 	changesUser bool
@@ -121,6 +123,7 @@ var lateSpaces = []string{a, beside, b, c}
 // playLateHistory returns every verdict, and all that the spaces hold in the end.
 func playLateHistory(t *testing.T, seed uint64, isGateShut bool) []string {
 	h := &lateHistory{node: newNode(t, 0), Rand: rand.New(rand.NewPCG(seed, 0)), places: map[string]string{}}
+	h.verdicts, h.lacksCreate = map[string]string{}, map[uint64]bool{}
 	h.isGateShut, h.changesUser = isGateShut, seed%3 == 0
 	h.rules(`{name: refuses, collection: jobs, on: update, fields: [risk], allow: "after.risk != 1"},
 		{name: holds, collection: jobs, on: update, fields: [risk], allow: "10 / (after.risk - 2) > -100"}`)
@@ -227,7 +230,21 @@ func (h *lateHistory) push(edits []*pending.Edit) {
 		runs[len(runs)-1].Forbidden = isForbidden
 	}
 	h.tell("%s sends from %d in %d runs, forbidden: %v", h.ana.Subject, edits[0].Seq, len(runs), isForbidden)
-	h.tell("%s", codes(h.ana.submit(runs...)))
+	verdicts := strings.Fields(codes(h.ana.submit(runs...)))
+	for i, e := range edits {
+		name := fmt.Sprint(h.ana.Subject, " ", e.Seq)
+		if first, isRepeat := h.verdicts[name]; isRepeat && first != verdicts[i] && !h.changesUser {
+			h.Errorf("edit %d was %s, and is now %s", e.Seq, first, verdicts[i])
+		}
+		h.verdicts[name] = verdicts[i]
+		// The repeat of a rejected create fetches its seat again, unless its own space has the receipt. So where an edit on top of it
+		// is rejected, and for which of these two reasons, depends on where the runs have ended.
+		code, _, _ := strings.Cut(verdicts[i], "@")
+		if (code == "parted" || code == "record_missing") && slices.ContainsFunc(e.Ops, func(op lens.Op) bool { return !op.Needs.IsZero() }) {
+			verdicts[i], h.lacksCreate[e.Seq] = "lacks-its-create", true
+		}
+	}
+	h.tell("%s", strings.Join(verdicts, " "))
 }
 
 func (h *lateHistory) describe(name string) {
@@ -244,6 +261,8 @@ func (h *lateHistory) describe(name string) {
 	})
 	h.told = append(h.told, lines...)
 	for _, kept := range h.kept(name) {
-		h.tell("%s keeps %d of %s: %s", name, kept.Seq, kept.Subject, kept.Code)
+		if !h.lacksCreate[kept.Seq] {
+			h.tell("%s keeps %d of %s: %s", name, kept.Seq, kept.Subject, kept.Code)
+		}
 	}
 }
