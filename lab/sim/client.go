@@ -56,7 +56,7 @@ type client struct {
 
 func (w *world) spawn(story func(*client)) *client {
 	c := &client{world: w, account: budget.New(0).Open(""), hosts: map[uint32]*process{}, known: w.ranges}
-	leader, catalog := lead.New(lead.Config{Cluster: c, Replicas: c, MayBatch: func() bool { return true }}), sure(routing.NewCatalog())
+	leader, catalog := lead.New(lead.Config{Cluster: c, Replicas: c, MayBatch: func() bool { return !w.isGateShut }}), sure(routing.NewCatalog())
 	catalog.Offer(translator())
 	decider := decide.New(decide.Config{Leader: leader, Now: func() time.Time { return time.Unix(1, 0).Add(w.now) }})
 	c.mover = routing.NewMover(routing.New(c, catalog, leader), decider, 0)
@@ -229,7 +229,7 @@ func (c *client) CallLeader(ctx context.Context, shard uint32, request []byte) (
 }
 
 func (c *client) ProposeHere(_ context.Context, shard uint32, _ uint64, command []byte) ([]byte, error) {
-	return c.request(c.hosts[shard], shard, command, true)
+	return c.queues.note(command, func() ([]byte, error) { return c.request(c.hosts[shard], shard, command, true) })
 }
 
 func (c *client) Query(_ context.Context, shard uint32, query []byte) ([]byte, error) {

@@ -291,6 +291,7 @@ func RunMoves(seed uint64, trace io.Writer) Result {
 	config.Founders = config.Nodes
 	return withMoves(config, func(w *world) {
 		jobs, places, over := make([]*job, 3), map[*job]string{}, false
+		w.isGateShut = seed%3 == 0 // so that each late edit is followed by itself
 		w.awaitClients(w.spawn(func(c *client) {
 			for i := range jobs {
 				jobs[i] = c.newJob(fmt.Sprint("job-", i))

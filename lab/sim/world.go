@@ -65,8 +65,10 @@ type world struct {
 	links     map[[2]*node]*link
 	directory
 	checker
-	queues  queues
-	poisons []*poison
+	queues queues
+	// isGateShut has the shards work as they must while some node runs release 0.3.
+	isGateShut bool
+	poisons    []*poison
 	// ranges and lineage are those by which clients of real shards go. A shard that the directory adds is given no spaces.
 	ranges  placement.Ranges
 	lineage []uint64

@@ -29,6 +29,12 @@ var (
 		}
 		reply, err := k.follow(ctx, search)
 	`)
+	// LateRunsOvertaken does the same to edits that follow their records together.
+	LateRunsOvertaken = InShard("routing/itinerary.go", "\treply, err := k.sendFront(ctx, runs)\n", `if len(runs) > 1 && runs[0].Seat() != runs[0].Space {
+			_, _ = k.send(ctx, runs[1].Seat(), runs[1:2], nil)
+		}
+		reply, err := k.sendFront(ctx, runs)
+	`)
 )
 
 // InShard returns a change to a file below internal/shard.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
@@ -111,5 +113,5 @@ var bugs = []bug{
 	{name: "conflicts-left-behind", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite, changes: overlay.ConflictsLeftBehind},
 	{name: "late-author-saw-all", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite, changes: overlay.LateAuthorSawAll},
 	{name: "no-guest-receipts", moves: true, faults: killLeader, breaks: history.OneVerdict, changes: overlay.NoGuestReceipts},
-	{name: "late-edits-overtaken", moves: true, faults: killLeader, breaks: history.Ordered, changes: overlay.LateEditsOvertaken},
+	{name: "late-edits-overtaken", moves: true, faults: killLeader, breaks: history.Ordered, changes: slices.Concat(overlay.LateEditsOvertaken, overlay.LateRunsOvertaken)},
 }

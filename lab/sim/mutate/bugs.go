@@ -40,6 +40,9 @@ var bugs = []bug{
 	{name: "receipts-left-behind", moves: true, changes: overlay.InShard("move/move.go", "seat.PutReceipt(tx, a, receipt)", "_ = receipt")},
 	{name: "own-space-not-asked-again", moves: true, changes: overlay.InShard("routing/follow.go",
 		"\tk.found = found\n\treturn decide.Reply{}, nil", "\tk.found = found\n\treturn k.follow(ctx, search)")},
+	{name: "late-runs-overtaken", moves: true, changes: overlay.LateRunsOvertaken},
+	{name: "surveyed-only-before-the-search", moves: true, changes: overlay.InShard("routing/itinerary.go",
+		"if late, err = k.survey(ctx, name); !hasFetched {", "if !hasFetched {")},
 	{name: "stay-not-checked", moves: true, changes: overlay.InShard("decide/seats.go", " || anchor.Stay != visit.Stay", "")},
 	{name: "old-parcel-accepted", moves: true, changes: overlay.InShard("move/move.go", "} else if parcel.Number < link.Reply.Number {", "} else if false {")},
 
