@@ -27,3 +27,9 @@ A second barrier still follows any edit that was rejected, or that has no place 
 | Frames directly behind the upgrade's request | RFC 6455 forbids it, a browser cannot do it, and a proxy may drop those bytes |
 | A larger first window | TCP's own is 14 kB, so it would save at most 25 ms here, and lengthen the queue on a slow link |
 | TLS early data | Go's TLS does not have it |
+
+## Idle connections
+
+Devices pinged after 30 s of sending nothing, which is just too late for a load balancer with a timeout of 30 s. A shorter wait alone would have made every device dearer, by a fifth at 25 s.
+But a balancer is content with bytes from the node, and only the node's own timeout of 90 s needs any from the device. So a device now pings after 28 s of hearing nothing, or 56 s of sending nothing.
+By that arithmetic a device whose crew is at work pings about half as often as before, and one that hears nothing at all 7% more often.

@@ -313,3 +313,23 @@ describe("connecting", () => {
     expect(inspections.list()).toMatchObject([{ title: "Before signing in" }]);
   });
 });
+
+test("an idle device pings within 30 s of the last that it heard, and less often if changes keep coming", async () => {
+  const server = scripted();
+  await launch(1, server.options);
+  const line = await server.accept();
+  await line.welcome();
+  await line.level(0);
+  const pings = () => line.sent("ping").length;
+  const before = pings();
+  await pass(29_000);
+  expect(pings()).toBe(before + 1);
+  await line.say({ kind: "pong", at: 0 });
+  for (let position = 1; position <= 5; position++) {
+    await pass(10_000);
+    await line.say(change(position, [op(CREATE, `i${position}`, { title: "Valve" })]));
+  }
+  expect(pings()).toBe(before + 1);
+  await pass(8000);
+  expect(pings()).toBe(before + 2);
+});
