@@ -61,6 +61,7 @@ Closing [the known bugs of release 0.3](known-bugs/README.md) took the core to 1
 
 [A quick return](a-quick-return.md) added about 2,400 bytes, and won back 2,000 by loading three things on demand: starting again after a restore, asking for a move, and choosing the edits to retry when access returns.
 Each is wanted just after a server has answered, and if its chunk cannot be fetched nothing is lost. Erasure stayed in, since it is far more common than a restore, and sync could not go on without it.
+[Other shapes of a return](shapes-of-a-return.md) added about 300 bytes, and won back 200 by moving the rest of those three into the chunk.
 Short names for the members of interfaces that are never stored gained only 356 bytes, and no type check could prove them safe. That step is in the commit "Shorten the names of inner interfaces".
 
 ## What would reach 90

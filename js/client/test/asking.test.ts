@@ -11,8 +11,8 @@ test("a move is asked of the next node if one never answers", async () => {
   );
   const done = vi.fn();
   const urls = ["http://frozen", "http://sound"];
-  const mover = { urls, token: async () => "", synced: async () => {} };
-  void askToMove(mover, "/move", { to: "south:crew" }).then(done);
+  const mover = { urls, version: 1, token: async () => "", synced: async () => {} };
+  void askToMove(mover, ["north:crew", "records", "jobs", "a"], { to: "south:crew" }).then(done);
   await vi.advanceTimersByTimeAsync(60_000);
   expect(done).toHaveBeenCalled();
 });

@@ -15,14 +15,13 @@ import { equal } from "../base/data.js";
 import { messageOf } from "../base/errors.js";
 import { ALONE } from "../storage/storage.js";
 import { device, updateDevice } from "../store/layout.js";
-import type { Lenses } from "../replica/lenses.js";
-import type { Store } from "../store/store.js";
 import { allowedBy } from "./access.js";
 import { Connection, type ConnectionOptions } from "./connection.js";
 import type { Credentials } from "./credentials.js";
 import { loadRare, rare } from "./on-demand.js";
 import { Peers, type Report } from "./peers.js";
 import type { Relay } from "./relay.js";
+import type { Retrier } from "./retries.js";
 import type { Route } from "./route.js";
 import { carry, Session, type Carried } from "./session.js";
 import { LOST, type Ending, type SocketClass } from "./socket.js";
@@ -47,16 +46,12 @@ const REFUSALS: Record<string, Report["state"] | undefined> = {
 };
 const isRefusal = (report: Report) => Object.values(REFUSALS).includes(report.state);
 
-export interface LinkOptions {
-  store: Store;
+export interface LinkOptions extends Retrier {
   credentials: Credentials;
   route: Route;
   WebSocket: SocketClass;
   hasFiles: boolean;
-  lenses(): Lenses;
   onReport(): void;
-  /** Moves rejected edits to the back of the queue, until the signal aborts. */
-  retry(keys: string[], signal: AbortSignal): Promise<void>;
 }
 
 export class Link {
@@ -250,7 +245,9 @@ export class Link {
       if (!isRefusal(this.report)) this.setReport({ state: "connecting" });
       const token = await this.fetchToken(signal);
       if (typeof token === "string" && allowedBy(token, store.rows, user).length > 0)
-        await this.retryAllowed(token, user, signal).catch(() => {}); // the next connection tries again
+        await loadRare()
+          .then(({ retryAllowed }) => retryAllowed(this.options, token, user, signal))
+          .catch(() => {}); // the next connection tries again
       if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user);
       const session = new Session(store.rows, lenses, this.carried, route.brevity.brief);
       let ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
@@ -274,13 +271,6 @@ export class Link {
     return 0;
   }
 
-  private async retryAllowed(token: string, user: string, signal: AbortSignal): Promise<void> {
-    const { takeAllowed } = await loadRare();
-    const { store, retry, lenses } = this.options;
-    const keys = await store.transact((tx) => takeAllowed(tx, token, user, lenses().reader));
-    await retry(keys.sort(), signal);
-  }
-
   /** A token that allows edits which were rejected gets a connection of its own, which begins with them. */
   private async renew(): Promise<string> {
     const { store, credentials } = this.options;
@@ -291,24 +281,11 @@ export class Link {
 
   /** The edits that it gets through then make room for the restore. */
   private async sendByRelay(token: string, user: string, epoch: number, signal: AbortSignal) {
-    const { store, lenses } = this.options;
-    if (!this.relay?.isFor(user, epoch))
-      this.relay = await rare.Relay.open(store, user, epoch, [
-        ...lenses().catalog.versions.values(),
-      ]);
-    const { relay } = this;
-    const session = new Session(relay.store.rows, lenses, relay.carried);
-    const onProgress = () => {
-      if (relay.isDone || session.progress.blocked)
-        this.connection!.end({ cause: LOST, reason: "" });
-    };
-    if (!relay.isDone)
-      await this.connect(token, session, signal, relay.store, {
-        wants: () => new Map(),
-        isRelay: true,
-        onProgress,
-      });
-    if (store.canDiscard && relay.isFor(user, epoch)) await store.discard(relay.applied(), epoch);
+    this.relay = await rare.Relay.for(this.options, user, epoch, this.relay);
+    await this.relay.send(
+      (session, store, instead) => this.connect(token, session, signal, store, instead),
+      () => this.connection!.end({ cause: LOST, reason: "" }),
+    );
   }
 
   /** A token for another user restarts the link, which aborts the signal. */

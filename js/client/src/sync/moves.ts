@@ -13,16 +13,20 @@ const MAX_STRANGERS = 5;
 export interface Mover {
   urls: readonly string[];
   fetch?: Fetch;
+  version: number;
   token(): Promise<string>;
   synced(): Promise<void>;
 }
 
-/** Asks one node after another, until one moves the record or refuses to. */
+/** Asks one node after another, until one moves the record or refuses to. It is named by its space, collection and id. */
 export async function askToMove(
-  { urls, fetch = globalThis.fetch, token, synced }: Mover,
-  path: string,
+  { urls, fetch = globalThis.fetch, version, token, synced }: Mover,
+  record: readonly string[],
   body: { to: string; cutOff?: boolean },
 ): Promise<void> {
+  // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
+  const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
+  const path = `/v1/spaces/${parts.join("/")}/move?version=${version}`;
   const key = `&key=${newId()}`; // or a repeat would undo a later move back
   for (let i = 0, strangers = 0; ; i++) {
     const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + path;

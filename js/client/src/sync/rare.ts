@@ -3,4 +3,4 @@
 export { changeEpoch } from "../store/restore.js";
 export { askToMove } from "./moves.js";
 export { Relay } from "./relay.js";
-export { takeAllowed } from "./retries.js";
+export { retryAllowed } from "./retries.js";

@@ -2,24 +2,50 @@
 
 import { connectedSlots, kindOf, nameOfKey } from "../lens/index.js";
 import type { Slot, SlotWrite, Translator } from "../lens/index.js";
+import type { Lenses } from "../replica/lenses.js";
 import { createdBelow } from "../store/backlog.js";
 import { appliedEdits } from "../store/history.js";
 import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
 import { isOwn, type Unshown } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
+import type { Store } from "../store/store.js";
 import { allowedBy } from "./access.js";
+
+export interface Retrier {
+  store: Store;
+  lenses(): Lenses;
+  /** Moves rejected edits to the back of the queue, in one commit. */
+  retry(keys: string[]): Promise<unknown>;
+}
+
+/** So many are queued again within one block of the app's thread. */
+const RETRIES_PER_COMMIT = 500;
+
+/** Queues the edits again that a token allows, until the signal aborts. */
+export async function retryAllowed(
+  { store, retry, lenses }: Retrier,
+  token: string,
+  user: string,
+  signal: AbortSignal,
+): Promise<void> {
+  const keys = await store.transact((tx) => takeAllowed(tx, token, user, lenses().reader));
+  keys.sort();
+  for (let at = 0, count = RETRIES_PER_COMMIT; at < keys.length && !signal.aborted;)
+    try {
+      await retry(keys.slice(at, at + count));
+      at += count;
+    } catch (error) {
+      if (count === 1) throw error;
+      count = 1; // a storage that is nearly full may take them one by one
+    }
+}
 
 /**
  * Returns the keys of the edits to send again with a token. The others wait no longer, and are left to the app as any rejected
  * edit is: one that its user may have entered again, one that was made on top of such an edit, and one that would undo a later
  * edit from the back of the queue.
  */
-export function takeAllowed(
-  tx: Transaction,
-  token: string,
-  user: string,
-  lenses: Translator,
-): string[] {
+function takeAllowed(tx: Transaction, token: string, user: string, lenses: Translator): string[] {
   const allowed = allowedBy(token, tx.before, user).sort(([a], [b]) => (a < b ? -1 : 1));
   if (allowed.length === 0) return [];
   // A rejection can be heard on a connection that has access already, so later edits may have been applied.
