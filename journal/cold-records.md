@@ -99,8 +99,8 @@ Of the 4.8 µs, the system call takes 1.2, finding the page and the record 0.9, 
 ## What it costs, and what we did not measure
 
 - A leader and its [deputy](warm-leaders.md) each need about 700 bytes of disk for each record of a busy space.
-- The slice does not limit the kernel's cache. A read that misses it took 60 µs of CPU, so a backlog whose records had all been evicted would cost about as much as to unpack its pages.
-  To have the kernel read a page's whole extent at its first miss is the next thing to try.
+- The slice does not limit the kernel's cache, and a real node's will often have dropped what a deputy wrote. A backlog's reads of such pages took 46 µs of CPU each and 90 µs by the clock (`BenchmarkBacklog`),
+  which is about what it costs to unpack the pages again. So the first read of a page has the kernel fetch all of it, and they take 15 and 28 µs. Later misses fetch one block, so that the cache keeps the records that are in use.
 - To map the file would save about 2 µs of each read. We did not, since a fault holds one of Go's cores while the disk works, and a failed read would be a signal.
 - A record whose marks are made after a fold knows only its last change, so more of its writes count as contested than if the leader had watched them.
 

@@ -13,8 +13,10 @@
 package scratch
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +44,7 @@ type File struct {
 
 // A volume is the file from one time that it was emptied to the next.
 type volume struct {
-	*os.File
+	vfs.File
 	blocks int
 	free   []uint32
 }
@@ -141,22 +143,14 @@ func (f *File) refuseWrites() {
 	f.maxBlocks = 0
 }
 
-func createNameless(dir string) (*os.File, error) {
-	file, err := os.CreateTemp(dir, "scratch-")
+func createNameless(dir string) (vfs.File, error) {
+	name := filepath.Join(dir, "scratch-"+rand.Text())
+	file, err := vfs.Default.OpenReadWrite(name, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(file.Name()); err != nil {
+	if err := os.Remove(name); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	vfs.RandomReadsOption.Apply(descriptor{fd: file.Fd()})
 	return file, nil
 }
-
-// A descriptor is as much of a file as Pebble needs in order to turn off the kernel's reading ahead.
-type descriptor struct {
-	vfs.File
-	fd uintptr
-}
-
-func (d descriptor) Fd() uintptr { return d.fd }

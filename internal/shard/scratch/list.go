@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"iter"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ type List struct {
 	blocks []uint32 // of the volume, which hold the sealed strings end to end
 	ends   []uint32 // of each sealed string
 	isFree bool     // the file's lock guards it
+	isRead atomic.Bool
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -74,25 +76,48 @@ func (l *List) nonce(b []byte, index int) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b[:0], l.number), uint32(index))
 }
 
-// transfer reads or writes the list's bytes from an offset, with one call for each run of adjacent blocks.
-func (l *List) transfer(b []byte, offset int, call func([]byte, int64) (int, error)) error {
-	for len(b) > 0 {
-		i, within := offset/blockBytes, offset%blockBytes
-		place, size := int64(l.blocks[i])*blockBytes+int64(within), blockBytes-within
-		for ; size < len(b) && l.blocks[i+1] == l.blocks[i]+1; i++ {
-			size += blockBytes
+// runs ranges over the stretches of the volume that hold so many of the list's bytes from an offset. Each has a place and a size.
+func (l *List) runs(offset, bytes int) iter.Seq2[int64, int] {
+	return func(yield func(int64, int) bool) {
+		for end := offset + bytes; offset < end; {
+			i, within := offset/blockBytes, offset%blockBytes
+			place, size := int64(l.blocks[i])*blockBytes+int64(within), blockBytes-within
+			for ; offset+size < end && l.blocks[i+1] == l.blocks[i]+1; i++ {
+				size += blockBytes
+			}
+			if size = min(size, end-offset); !yield(place, size) {
+				return
+			}
+			offset += size
 		}
-		size = min(size, len(b))
+	}
+}
+
+// transfer reads or writes the list's bytes from an offset.
+func (l *List) transfer(b []byte, offset int, call func([]byte, int64) (int, error)) error {
+	for place, size := range l.runs(offset, len(b)) {
 		if _, err := call(b[:size], place); err != nil {
 			return err
 		}
-		b, offset = b[size:], offset+size
+		b = b[size:]
 	}
 	return nil
 }
 
+// prefetchOnce has the kernel fetch the whole list at its first read. One that was written in advance may have left the kernel's cache
+// by then, and to fetch all of it costs about as much as to fetch a few of its strings.
+func (l *List) prefetchOnce() {
+	if l.isRead.Load() || l.isRead.Swap(true) {
+		return
+	}
+	for place, size := range l.runs(0, int(l.ends[len(l.ends)-1])) {
+		_ = l.volume.Prefetch(place, int64(size)) // it is only advice
+	}
+}
+
 // Read returns the string at an index, in memory of its own.
 func (l *List) Read(index int) ([]byte, error) {
+	l.prefetchOnce()
 	start := 0
 	if index > 0 {
 		start = int(l.ends[index-1])

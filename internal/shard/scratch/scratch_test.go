@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -63,7 +64,7 @@ func TestAReadFailsRatherThanGiveOtherBytes(t *testing.T) {
 			must.Get(f.volume.ReadAt(b, 2))
 			must.Get(f.volume.WriteAt([]byte{^b[0]}, 2))
 		},
-		"a file cut short": func(f *File, _ *List) { must.Do(t, f.volume.Truncate(3)) },
+		"a file cut short": func(f *File, _ *List) { must.Do(t, syscall.Ftruncate(int(f.volume.Fd()), 3)) },
 		"an emptied file":  func(f *File, _ *List) { f.empty() },
 		"another list of the same key in its place": func(f *File, l *List) {
 			l.Free()
