@@ -58,6 +58,7 @@ The cost is that a stack trace shows an internal method by its short name. Its f
 
 Closing [the known bugs of release 0.3](known-bugs/README.md) took the core to 122,246 bytes, although the matching of removed items left it. Notes of earlier saves, edits that linger and the rule for retries came in. We raised the guard from 122,000 to 124,000, and saved nothing to make up for it.
 [Telling two equal forms apart](equal-forms.md) took it about 250 bytes past that, and the guard is now 125,000.
+[Dialling](dialling.md) cost 220 more, and took the guard to 125,500.
 
 [A quick return](a-quick-return.md) added about 2,400 bytes, and won back 2,000 by loading three things on demand: starting again after a restore, asking for a move, and choosing the edits to retry when access returns.
 Each is wanted just after a server has answered, and if its chunk cannot be fetched nothing is lost. Erasure stayed in, since it is far more common than a restore, and sync could not go on without it.

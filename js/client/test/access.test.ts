@@ -163,7 +163,7 @@ test.each([
 ])("a device at %s that is sent to %s goes to %s", (own, url, next) => {
   const route = new Route([own], "north:crew-12");
   route.next({ cause: "moved", reason: "", url }, true);
-  expect([route.url(0), route.home]).toEqual([next, ""]);
+  expect([route.url, route.home]).toEqual([next, ""]);
 });
 
 test("signOut counts the edits that wait for access", async () => {

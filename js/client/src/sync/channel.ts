@@ -15,6 +15,8 @@ import { Window } from "./window.js";
 export class Channel {
   /** Told how long each Pong took. */
   onMeasure: (ms: number) => void = () => {};
+  /** What the node has last asked for, in milliseconds. */
+  pace = { quiet: 0, spread: 0 };
 
   readonly window = new Window();
   /** Small frames, which go in the next message whatever the window says. */
@@ -104,6 +106,9 @@ export class Channel {
         pushes.acknowledged(welcome.node);
         return [];
       }
+      case "pace":
+        this.pace = frame;
+        return [];
       case "holding":
         pushes.holding(frame.name, frame.bytes, welcome.node);
         return [];

@@ -72,6 +72,8 @@ export class Link {
   /** Set between `start` and `stop`. */
   private running?: AbortController;
   private leading = false;
+  /** It is between two connections, and in no hurry until it has work. */
+  private isGivingWay = false;
   private connection?: Connection;
   private carried?: Carried;
   private relay?: Relay;
@@ -80,7 +82,7 @@ export class Link {
   constructor(private readonly options: LinkOptions) {
     this.peers = new Peers(options.store, {
       onWants: () => {
-        this.connection?.flush();
+        this.flush();
         if (this.leading) this.share();
       },
       onReport: (user, report, beat) => {
@@ -159,7 +161,7 @@ export class Link {
     const { credentials } = this.options;
     const same = this.user === credentials.user && this.takeovers === this.lastTakeover;
     if (this.running && this.hasNewerToken()) this.takeOver(this.lastTakeover);
-    else if (same) this.connection?.flush();
+    else if (same) this.flush();
     else if (this.claimsLater && credentials.user !== "") this.restartAsLeader();
     else this.restart();
   }
@@ -181,6 +183,11 @@ export class Link {
     return Math.max(device(this.options.store.rows).takeovers, this.claimed);
   }
 
+  private flush(): void {
+    this.connection?.flush();
+    if (this.isGivingWay) this.wake();
+  }
+
   private announce(): void {
     this.user = this.options.credentials.user;
     this.takeovers = this.lastTakeover;
@@ -189,7 +196,7 @@ export class Link {
       { spaces: this.spaces, barrier: this.barrier },
       this.options.route.urls.join(),
     );
-    this.connection?.flush();
+    this.flush();
   }
 
   private async run(signal: AbortSignal, givesWay: boolean): Promise<void> {
@@ -259,13 +266,18 @@ export class Link {
         this.relay = undefined;
       }
       if (signal.aborted) break;
+      const { idleMs } = ending;
       const waitMs = route.next(ending, session.welcomed);
-      const state = REFUSALS[ending.cause] ?? (ending.cause === "moved" ? "connecting" : "offline");
+      const state =
+        REFUSALS[ending.cause] ?? (ending.cause === "moved" || idleMs ? "connecting" : "offline");
       this.setReport({ state, reason: ending.reason });
       if (isRefusal(this.report) || (!session.welcomed && this.peers.hasOtherRoute)) {
         this.leading = false;
         return state === "upgrade-required" ? 0 : waitMs;
       }
+      this.isGivingWay = true;
+      if (idleMs) await this.sleep(idleMs, signal);
+      this.isGivingWay = false;
       await this.sleep(waitMs, signal);
     }
     return 0;

@@ -18,37 +18,15 @@ export type SocketClass = new (url: string) => Socket;
 /** Returns the URL of a node's WebSocket, given its base URL. */
 export const socketUrl = (url: string) => url.replace(/^http/i, "ws").replace(/\/+$/, "") + PATH;
 
-/** A socket to another node, which is opened only to tell a silent node from a slow link. */
-export class LinkCheck {
-  private openedAt = Infinity;
-  private readonly socket: Socket;
-
-  constructor(WebSocket: SocketClass, url: string) {
-    this.socket = new WebSocket(socketUrl(url));
-    this.socket.addEventListener("error", () => {}); // it then proves nothing
-    this.socket.addEventListener("open", () => {
-      this.openedAt = performance.now();
-      this.stop();
-    });
-  }
-
-  /** Reports whether the socket opened at least so long ago. */
-  hasPassed(ms: number): boolean {
-    return performance.now() - this.openedAt >= ms;
-  }
-
-  stop(): void {
-    this.socket.close();
-  }
-}
-
-/** Why a connection ended: a server's Close, or one of two causes of the device's own. */
+/** Why a connection ended: a server's Close, or one of two causes of the device's own. After silence, `url` is a node that answered. */
 export type Ending = Pick<Close, "cause" | "reason"> &
   Partial<Close> & {
     /** The server said more than Welcome, and the device failed at none of it. */
     useful?: boolean;
     /** It fell silent before it had shown that the link can carry a push in time. */
     mayBeSlow?: boolean;
+    /** How long the device stays away first, unless it gets work. A node's idle devices so give way to those for which somebody waits. */
+    idleMs?: number;
   };
 export const LOST = "lost";
 export const SILENT = "silent";

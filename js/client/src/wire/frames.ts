@@ -188,6 +188,13 @@ export interface Verdicts {
   inexact?: boolean;
 }
 
+/** How a device is to spare a busy cluster, in milliseconds. */
+export interface Pace {
+  kind: "pace";
+  quiet: number;
+  spread: number;
+}
+
 export interface Close {
   kind: "close";
   cause: string;
@@ -238,6 +245,7 @@ export type ServerFrame =
   | { kind: "verdicts"; outcomes: Outcome[]; wait: number }
   | { kind: "denied"; space: string; reason: string }
   | { kind: "synced"; id: number }
+  | Pace
   | { kind: "behind"; space: string; head: number; moving?: boolean }
   | Close;
 

@@ -84,6 +84,9 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
     case "synced":
       w.number(f.id).flag(false);
       return 72;
+    case "pace":
+      w.number(f.quiet).number(f.spread);
+      return 77;
     case "behind":
       w.text(f.space).number(f.head).flag(!!f.moving);
       return 73;

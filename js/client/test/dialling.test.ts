@@ -1,0 +1,81 @@
+// How a device finds a live node, and spares a busy one.
+
+import { expect, test, vi } from "vitest";
+import { launch } from "./support/device.js";
+import { close, pass, scripted } from "./support/script.js";
+
+const url = [..."abcdef"].map((name) => `http://${name}.example`);
+
+test("each silent node costs half a second, even at a launch", async () => {
+  const server = scripted();
+  await launch(1, { ...server.options, url });
+  await pass(2500);
+  const { lines } = server;
+  expect(lines.map((line) => line.openedAt - lines[0].openedAt)).toEqual(
+    url.map((_, i) => 500 * i),
+  );
+  expect(new Set(lines.map((line) => line.url)).size).toBe(url.length);
+});
+
+test("a link that has not carried several attempts at once is given time for one", async () => {
+  const server = scripted();
+  await launch(1, { ...server.options, url });
+  await pass(500);
+  for (const line of server.lines.slice(0, 2)) await line.emit("close");
+  await pass(1499);
+  expect(server.lines).toHaveLength(3);
+});
+
+test("a device that is moved to a silent node goes on to its own", async () => {
+  const server = scripted();
+  await launch(1, { ...server.options, url: url[0], home: "north:crew" });
+  await (await server.accept()).say(close("moved", { url: url[1] }));
+  await pass(500);
+  expect(server.lines.map((line) => new URL(line.url).host[0]).join("")).toBe("aba");
+});
+
+test("a device leaves a silent zone for the node that answered", async () => {
+  const server = scripted();
+  await launch(1, { ...server.options, url });
+  const line = await server.accept();
+  await pass(2000);
+  const third = server.lines[3];
+  await third.emit("open");
+  await pass(750);
+  expect([line.closed, server.lines.map((each) => each.url).slice(3)]).toEqual([
+    true,
+    [third.url, third.url],
+  ]);
+});
+
+test("a device is quiet for as long as a busy node asks", async () => {
+  const server = scripted();
+  await launch(1, { ...server.options, url });
+  const line = await server.accept();
+  await line.welcome();
+  await line.say({ kind: "pace", quiet: 4000, spread: 0 });
+  const pings = line.sent("ping").length;
+  await pass(3500);
+  expect([line.sent("ping").length - pings, server.lines.length]).toEqual([0, 1]);
+  await pass(4500);
+  expect([line.sent("ping").length - pings, server.lines.length]).toEqual([1, 2]);
+});
+
+test.each([
+  ["no work", 4000],
+  ["unfinished work", 0],
+  ["new work", 0],
+])("a device with %s stays away for %i ms of a crowd's spread", async (work, awayMs) => {
+  const server = scripted();
+  const { inspections } = await launch(1, server.options);
+  const line = await server.accept();
+  await line.welcome();
+  await line.say({ kind: "pace", quiet: 0, spread: 8000 });
+  if (work !== "unfinished work") await line.level(0);
+  vi.spyOn(Math, "random").mockReturnValueOnce(0.5).mockReturnValueOnce(0.5);
+  const lostAt = Date.now();
+  await line.emit("close");
+  if (work === "new work") await inspections.create({ title: "Valve" });
+  const backOffMs = 125;
+  expect((await server.accept()).openedAt - lostAt).toBe(awayMs + backOffMs);
+});
