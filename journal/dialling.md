@@ -38,6 +38,18 @@ These are p99 and slowest times in seconds, from single runs of `make bench-zone
 The generator, which has two cores, was 504 ms late at p99 in the first row, and 125, 42 and 72 ms in the others. So some of the gain for restarts is the generator's own relief from handshakes.
 In the last row the starving began while the last restart was still being made good, and that run led to [asking the peers sooner](starved-nodes.md).
 
+These have the full 5,000 records a space, and all three changes. They too are single runs on that busy machine, with no violation.
+
+| | No fault | Zone killed | Zone frozen | Restarts in turn | A node starved |
+|---|---|---|---|---|---|
+| The target | | 1.5; 3 | 2; 4 | 1.5; 3 | 3; 5 |
+| A first run | | 1.8; 2.4 | 3.0; 4.1 | 6.5; 8.0 | 1.8; 2.7 |
+| After [the fix that it led to](bugs/disks-that-stall-together-crowd-two-nodes.md) | 0.6; 0.7 | 1.0; 1.4 | 1.6; 2.1 | 1.4; 1.9 | Not run |
+| The same, on cores a quarter slower | 0.5; 0.6 | 1.0; 1.3 | 2.7; 3.0 | 3.8; 5.2 | 3.6; 4.7 |
+
+A phase ended after four, five and two of the six restarts, because a node is not ready until it is warm. In the last row the generator was 745 ms late at p99. Most of the freeze's slowest devices came 13 s after the zone had woken, and we did not find why.
+There, the first restart also came while the starved node was still refusing shards and devices, so four nodes carried the load.
+
 An earlier trial, with 5,000 records a space, ran the parts alone. Steady dialling by itself took a freeze from 5.1 to 4.1 s, and made restarts worse, at 8.8 s against 5.7 and 8.4. Letting idle devices wait gained nothing by itself, and took a kill from 1.8 to 1.2 s on top of the other two. `quiet` has not been measured alone.
 
 ## What is left

@@ -1511,6 +1511,7 @@ A file says so if its bug is still open.
 ## Found in release 0.4 before it was released
 
 - [A node's pause is charged to whoever was reading or writing](pause-is-charged-to-a-reader.md)
+- [When every disk stalled at once, two nodes were handed all the shards](disks-that-stall-together-crowd-two-nodes.md)
 - [The judge of histories blamed a device for showing a pending figure rightly](judge-lacked-a-figures-revision.md)
 - [The judge of sums blamed the server for two right figures](judge-of-sums-lacked-two-rules.md)
 - [After a restore, an edit stayed held although its record had returned](held-edit-misses-a-child-born-elsewhere.md)
