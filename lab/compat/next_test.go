@@ -29,7 +29,7 @@ func lengthenMethod(file, receiver, name string) []overlay.Change {
 // nextRelease changes this release in each of the ways that spec/compatibility.md allows.
 var nextRelease = slices.Concat(
 	// A merge rule: where two people add words in one place, the later one's come first.
-	replace("model/threeway/text.go", "merged, clashed = mergeText(base, theirs, ours, false)", "merged, clashed = mergeText(base, theirs, ours, true)"),
+	replace("model/threeway/text.go", "return t.merge(false)", "return t.merge(true)"),
 
 	// Frames: a new kind, new last fields, new details and a capability. A Change is also an entry of the log.
 	replace("internal/edge/gateway/hello.go", "\tc.welcome(grant)\n", "\tc.welcome(grant)\n\tc.enqueue(\"\\x78\\x05later\")\n"),

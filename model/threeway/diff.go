@@ -113,7 +113,8 @@ func (l *wordList) keep(isKept func(string) bool) {
 // An aligner lines up two lists of words. It is pooled for the sake of its memory.
 type aligner struct {
 	a, b  wordList
-	reach []int32
+	reach []int32 // see [aligner.row]
+	width int
 	found [][2]int
 }
 
@@ -169,42 +170,66 @@ func (d *aligner) keepShared(text string, to int) {
 
 // matches returns a longest common subsequence of a and b, as pairs of indexes in order. It is the
 // greedy algorithm of Myers (1986), and gives nothing if that takes too long. The pairs are valid until the next call.
+//
+// A path that ends has as many more insertions than deletions as b has more words. So the paths are tried by their deletions, as
+// Wu, Manber, Myers and Miller (1990) do, and a few words that a long text still has are found in one pass.
 func (d *aligner) matches() [][2]int {
-	a, b := d.a.sketches, d.b.sketches
-	if min(len(a), len(b)) == 0 || len(b)-len(a) > maxDiffSteps {
+	gained := len(d.b.words) - len(d.a.words)
+	fewest := max(-gained, 0)
+	most := min(len(d.a.words), (maxDiffSteps-gained)>>1)
+	if min(len(d.a.words), len(d.b.words)) == 0 || most < fewest {
 		return nil
 	}
-	// Row n of reach has, at i+1, how far along a the best path of n changes gets, if i of them are deletions. It has -1 at both ends.
-	width := min(len(a), maxDiffSteps) + 3
-	d.reach = slices.Grow(d.reach[:0], width*(min(len(a)+len(b), maxDiffSteps)+2))
-	row := func(n int) []int32 { return d.reach[(n+1)*width : (n+2)*width] }
-	row(-1)[0], row(-1)[1] = -1, 0
-	for n := 0; n <= maxDiffSteps; n++ {
-		last, next, most := row(n-1), row(n), min(n, len(a))
-		next[0], next[most+2] = -1, -1
-		for i := 0; i <= most; i++ {
-			x := int(max(last[i]+1, last[i+1]))
-			y := x + n - 2*i
-			for x < len(a) && y < len(b) && a[x] == b[y] && d.a.words[x] == d.b.words[y] {
-				x, y = x+1, y+1
+	d.width = most + gained + 2
+	d.reach = slices.Grow(d.reach[:0], (most+2)*d.width)[:(most+2)*d.width]
+	for j := range d.row(-1) {
+		d.reach[j] = -1
+	}
+	for deletions := fewest; deletions <= most; deletions++ {
+		insertions := deletions + gained
+		for i := range deletions + 1 {
+			if i == deletions || deletions == fewest {
+				d.row(i)[0] = -1
+				d.extend(i, 0, insertions)
+			} else {
+				d.extend(i, insertions, insertions)
 			}
-			if next[i+1] = int32(x); y == len(b) && x == len(a) {
-				return d.retrace(row, n, i)
-			}
+		}
+		if int(d.row(deletions)[insertions+1]) == len(d.a.words) {
+			return d.retrace(deletions, insertions)
 		}
 	}
 	return nil
 }
 
-// retrace returns the matches on the best path of n changes, of which i are deletions.
-func (d *aligner) retrace(row func(int) []int32, n, i int) [][2]int {
-	for d.found = d.found[:0]; n >= 0; n-- {
-		last := row(n - 1)
-		for x := int(row(n)[i+1]) - 1; x >= int(max(last[i]+1, last[i+1])); x-- {
-			d.found = append(d.found, [2]int{x, x + n - 2*i})
+// row has, at j+1, how far along a the best path of so many deletions and j insertions gets. Row -1 and the start of each have -1.
+func (d *aligner) row(deletions int) []int32 { return d.reach[(deletions+1)*d.width:][:d.width] }
+
+// extend works out the paths of some deletions, from one number of insertions to another.
+func (d *aligner) extend(deletions, from, to int) {
+	a, b := d.a.sketches, d.b.sketches
+	above, row := d.row(deletions - 1)[from+1:to+2], d.row(deletions)[from+1:to+2]
+	x, lead := int(d.row(deletions)[from]), from-deletions
+	for j, before := range above {
+		x = max(x, int(before)+1)
+		for y := x + lead + j; x < len(a) && y < len(b) && a[x] == b[y] && d.a.words[x] == d.b.words[y]; y++ {
+			x++
 		}
-		if last[i] >= last[i+1] {
+		row[j] = int32(x)
+	}
+}
+
+// retrace returns the matches on the best path of i deletions and j insertions.
+func (d *aligner) retrace(i, j int) [][2]int {
+	for d.found = d.found[:0]; i+j >= 0; {
+		above, before := d.row(i - 1)[j+1], d.row(i)[j]
+		for x := int(d.row(i)[j+1]) - 1; x >= int(max(above+1, before)); x-- {
+			d.found = append(d.found, [2]int{x, x + j - i})
+		}
+		if above >= before {
 			i--
+		} else {
+			j--
 		}
 	}
 	slices.Reverse(d.found)

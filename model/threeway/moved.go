@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // follow makes our changes follow words that they seem to have moved. Say that the base is "old seal ordered", theirs
@@ -34,6 +35,9 @@ func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
 		m.carry(&sides[1][i])
 	}
 	for _, target := range m.targets {
+		if len(target.splices) == 0 {
+			continue
+		}
 		slices.SortFunc(target.splices, func(a, b splice) int { return cmp.Compare(a.from, b.from) })
 		var out strings.Builder
 		done := 0
@@ -74,7 +78,7 @@ type addition struct {
 // A target is a hunk that adds such a word.
 type target struct {
 	*hunk
-	endsClause bool
+	endsClause func() bool
 	splices    []splice
 }
 
@@ -106,7 +110,7 @@ func (m *moves) findAdditions() {
 	m.targets = map[*hunk]*target{}
 	for side, hunks := range m.sides {
 		for i := 0; i < len(hunks) && len(m.added) > 0; i++ {
-			h, at := &hunks[i], 0
+			h, text, at := &hunks[i], hunks[i].text, 0
 			var in *target
 			for at < len(h.text) {
 				if isSpace(h.text[at]) {
@@ -118,7 +122,7 @@ func (m *moves) findAdditions() {
 					continue
 				} else if a := m.added[word]; a != nil {
 					if in == nil {
-						in = &target{hunk: h, endsClause: endsClause(h.text)}
+						in = &target{hunk: h, endsClause: sync.OnceValue(func() bool { return endsClause(text) })}
 						m.targets[h] = in
 					}
 					if a[side].count++; a[side].count == 1 {
@@ -168,5 +172,5 @@ func (m *moves) seemsMoved(from, to int, a addition) bool {
 	return slices.ContainsFunc(old[from+1:to], isContent) ||
 		moved(from-2) && hasAt(text, a.at-len(old[from-2])-len(old[from-1]), old[from-2:from]...) ||
 		moved(to+1) && hasAt(text, a.at, old[from:to+2]...) ||
-		m.clause[from] == m.clause[a.in.from] && !a.in.endsClause
+		m.clause[from] == m.clause[a.in.from] && !a.in.endsClause()
 }

@@ -18,14 +18,46 @@ import (
 // Theirs may be far longer than the other two, which the writer has paid for. So it is only scanned, and never
 // cut into a list of words.
 func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
-	merged, clashed = mergeText(base, theirs, ours, false)
-	return merged, clashed, true
+	words, clashed := NewTexts(text(base), text(theirs), text(ours)).Merge()
+	return orNull(words, ours), clashed, true
 }
+
+// orNull returns a merged text, or null if that is empty and ours was null.
+func orNull(merged string, ours any) any {
+	if merged == "" && ours == nil {
+		return nil
+	}
+	return merged
+}
+
+// Texts are a base and the two sides' changes to it. Each side is lined up with the base only once, whatever is asked.
+type Texts struct {
+	old     []string // the words of the base
+	sides   [2]string
+	changes [2][]hunk
+	isKnown [2]bool
+}
+
+// NewTexts returns three texts to compare.
+func NewTexts(base, theirs, ours string) *Texts {
+	return &Texts{old: slices.AppendSeq(make([]string, 0, 2*strings.Count(base, " ")+2), words(base)), sides: [2]string{theirs, ours}}
+}
+
+// hunks returns the changes of theirs, which is side 0, or of ours. The caller must not change them.
+func (t *Texts) hunks(side int) []hunk {
+	if !t.isKnown[side] {
+		t.changes[side], t.isKnown[side] = diffWords(t.old, t.sides[side]), true
+	}
+	return t.changes[side]
+}
+
+// Merge is [Text].
+func (t *Texts) Merge() (merged string, clashed bool) { return t.merge(false) }
 
 // OtherText is [Text] with the other guess wherever both sides add words in one place: it keeps all of them, ours first.
 func OtherText(base, theirs, ours any) any {
-	merged, _ := mergeText(base, theirs, ours, true)
-	return merged
+	merged, _ := NewTexts(text(base), text(theirs), text(ours)).merge(true)
+	return orNull(merged, ours)
 }
 
 // Adjoins reports whether both sides add words, and no word of the base settles which come first. One that a side has dropped
@@ -56,9 +88,8 @@ func Adjoins(base, theirs, ours string) bool {
 	return false
 }
 
-func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) {
-	old := slices.AppendSeq(make([]string, 0, 2*strings.Count(text(base), " ")+2), words(text(base)))
-	sides := [2][]hunk{diffWords(old, text(theirs)), diffWords(old, text(ours))}
+func (t *Texts) merge(isOther bool) (merged string, clashed bool) {
+	old, sides := t.old, [2][]hunk{slices.Clone(t.hunks(0)), slices.Clone(t.hunks(1))}
 	slide(old, sides[0], sides[1])
 	doubts := follow(old, sides)
 	// agree notes that both sides have added these words in one place, so that they are put only once.
@@ -71,7 +102,7 @@ func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) 
 			}
 		}
 	}
-	out := joiner{text: make([]byte, 0, len(text(theirs))+len(text(ours))), sides: bothSides}
+	out := joiner{text: make([]byte, 0, len(t.sides[0])+len(t.sides[1])), sides: bothSides}
 	var dropped [2]int // each side has replaced the words of the base before this one
 	for i := 0; i <= len(old); i++ {
 		out.indents = i == 0 || old[i-1] == "\n" || out.indents && isSpace(old[i-1][0])
@@ -116,10 +147,7 @@ func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) 
 			out.sides &^= ourSide
 		}
 	}
-	if clashed = len(doubts) > 0; len(out.text) == 0 && ours == nil {
-		return nil, clashed
-	}
-	return unsafe.String(unsafe.SliceData(out.text), len(out.text)), clashed
+	return unsafe.String(unsafe.SliceData(out.text), len(out.text)), len(doubts) > 0
 }
 
 // The sides of a merge, as a set.
@@ -189,7 +217,9 @@ func hasPhrase(all, phrase string) bool {
 func slide(old []string, theirs, ours []hunk) {
 	grown := map[int]bool{}
 	for _, h := range ours {
-		grown[h.to] = grown[h.to] || h.to == h.from+1 && strings.HasPrefix(firstWord(h.text), old[h.from])
+		if h.to == h.from+1 && strings.HasPrefix(firstWord(h.text), old[h.from]) {
+			grown[h.to] = true
+		}
 	}
 	for i, h := range theirs {
 		if free := i == 0 || theirs[i-1].to < h.from-1; h.from != h.to || !grown[h.to] || !free {

@@ -85,16 +85,16 @@ func (r removal) key() uint64 { return r.hash }
 // or in another epoch, or had read further.
 // Late ops have no one order, so an addition may have to give way to any of them.
 func (b Book) lastRemovals(hash uint64) (removals []removal) {
-	for _, place := range slices.Backward(b.removed.find(hash)) {
-		r := b.removed.list[place]
+	places, writers := b.removed.find(hash), make([]uint64, 0, maxClaimants)
+	removals = slices.Grow(removals, min(len(places), maxClaimants))
+	for i := len(places) - 1; i >= 0 && len(removals) < maxClaimants; i-- {
+		r := b.removed.list[places[i]]
 		outdates := func(next removal) bool {
 			return next.by.Op.Writer == r.by.Op.Writer && !next.by.Made().Before(r.by.Made()) &&
 				next.by.Made().Epoch == r.by.Made().Epoch && compareCursors(next.by.Seen.Cursor, r.by.Seen.Cursor) >= 0
 		}
-		if slices.ContainsFunc(removals, outdates) {
-			continue
-		} else if removals = append(removals, r); len(removals) == maxClaimants {
-			break
+		if first := slices.Index(writers, r.by.Op.Writer); first < 0 || !slices.ContainsFunc(removals[first:], outdates) {
+			removals, writers = append(removals, r), append(writers, r.by.Op.Writer)
 		}
 	}
 	slices.Reverse(removals)

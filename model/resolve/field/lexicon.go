@@ -1,6 +1,10 @@
 package field
 
-import "github.com/shapeshift-sync/shapeshift/model/threeway"
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+)
 
 // few is how many things are searched for one by one. For more, an index is built, so that no op's work grows with its square.
 const few = 64
@@ -61,7 +65,16 @@ func distinct(pieces []string) (firsts []string) {
 	if len(pieces) < 2 {
 		return pieces
 	}
-	isSeen := map[string]bool{}
+	firsts = make([]string, 0, len(pieces))
+	if len(pieces) <= few {
+		for _, piece := range pieces {
+			if !slices.Contains(firsts, piece) {
+				firsts = append(firsts, piece)
+			}
+		}
+		return firsts
+	}
+	isSeen := make(map[string]bool, len(pieces))
 	for _, piece := range pieces {
 		if !isSeen[piece] {
 			isSeen[piece], firsts = true, append(firsts, piece)

@@ -88,8 +88,7 @@ type resolution struct {
 	// losses lack their winners' values until the result is known.
 	losses   []Loss
 	lexicons []*lexicon
-	// contested has the contests of each text that have been looked for.
-	contested map[int][]contest
+	texts    []*textChange
 }
 
 // Resolve applies one write to a field that has this book and this state. It changes neither.
@@ -186,7 +185,7 @@ func (r *resolution) makeAll(isWhole bool) State {
 			state = r.make(state, c)
 			continue
 		}
-		merged, clashed := merge(c, state[c.slot].Value)
+		merged, clashed := r.merge(c, state[c.slot].Value)
 		if clashed {
 			r.reportClash(c)
 		} else {
