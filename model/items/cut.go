@@ -24,6 +24,15 @@ func (c *Change) Places() bool { return c.Old == nil || c.Reordered }
 // the value has, in its order, and then those that it removes. Either array may be null.
 func Cut(t schema.Type, base, value any) (changes []Change) {
 	before, after := list(base), list(value)
+	if slices.EqualFunc(before, after, hasSameID) { // as after most writes
+		for i, item := range after {
+			if c := (Change{Old: before[i].(Item), New: item.(Item)}); !equalObjects(*t.Of, c.Old, c.New) {
+				c.ID = ID(item)
+				changes = append(changes, c)
+			}
+		}
+		return changes
+	}
 	indexes, kept := indexesOf(IDs(before)), make([]bool, len(before))
 	var order []int
 	for _, item := range after {
@@ -52,6 +61,11 @@ func Cut(t schema.Type, base, value any) (changes []Change) {
 		}
 	}
 	return changes
+}
+
+func hasSameID(a, b any) bool {
+	id := ID(a)
+	return id != "" && id == ID(b)
 }
 
 // Ascending returns a longest ascending subsequence of some different numbers. It ends with the earliest number that can

@@ -49,11 +49,26 @@ func (t *Translator) FoldFieldWith(s *Slot, cells []Cell, shared value.Shared) V
 	return t.foldSlots(s.graph, s.field, cells, shared)
 }
 
-func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell, shared value.Shared) Values {
+// FoldEach returns what each of some slots of one table holds after some cells, in their order.
+func (t *Translator) FoldEach(slots []*Slot, cells []Cell) []Value {
+	f := t.foldFor(slots[0].graph, slots, cells, nil)
+	defer f.release()
+	values := make([]Value, len(slots))
+	for i, s := range slots {
+		values[i] = f.values[s.Index]
+	}
+	return values
+}
+
+func (t *Translator) foldFor(g *graph, slots []*Slot, cells []Cell, shared value.Shared) *fold {
 	var stack [stackWords]uint64
 	wanted := resize(slotSet(stack[:]), g.words())
 	wanted.add(slots...)
-	f := t.foldWith(g, wanted, cells, shared)
+	return t.foldWith(g, wanted, cells, shared)
+}
+
+func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell, shared value.Shared) Values {
+	f := t.foldFor(g, slots, cells, shared)
 	defer f.release()
 	values := make(Values, len(g.slots))
 	for _, s := range slots {

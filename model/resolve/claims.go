@@ -40,6 +40,8 @@ type fieldClaims struct {
 	slot  schema.Slot // any of the field's
 	book  field.Book
 	items array.Book
+	// decoded has the items that the last writes have decoded, since the next has most of them too. It is nil between runs of writes.
+	decoded value.Shared
 }
 
 // claimsOf derives whatever claims a record still lacks, and returns them.
@@ -58,8 +60,16 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 			res.follow(table, c, raw.decode())
 		}
 	}
+	c.forgetDecoded()
 	c.offset, c.cells, r.claims = len(r.history), slices.Clip(c.cells), c
 	return c
+}
+
+// forgetDecoded frees what only a run of writes needs. The claims must be the caller's own.
+func (c *claims) forgetDecoded() {
+	for i := range c.fields {
+		c.fields[i].decoded = nil
+	}
 }
 
 // clone returns claims whose fields can be replaced, and to whose cells more can be appended.
@@ -148,7 +158,7 @@ func (c *claims) take(f *compiledField) fieldClaims {
 		} else if found {
 			taken.book, taken.items = taken.book.Join(other.book), taken.items.Join(other.items)
 		} else {
-			taken.book, taken.items, found = other.book, other.items, true
+			taken.book, taken.items, taken.decoded, found = other.book, other.items, other.decoded, true
 		}
 		c.fields = slices.Delete(c.fields, i, i+1)
 		i--
@@ -227,7 +237,7 @@ func decodeClaims(checkpoint string) *claims {
 		c.creates = append(c.creates, d.Actor())
 	}
 	for range count {
-		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), array.DecodeBook(&d)})
+		c.fields = append(c.fields, fieldClaims{slot: schema.Slot(d.Uint32()), book: d.Book(), items: array.DecodeBook(&d)})
 	}
 	c.cells = wire.ReadCells(&d.Reader, nil)
 	mustBeSound(d.Done())

@@ -255,11 +255,7 @@ func (f *compiledField) fold(cells []lens.Cell) field.State {
 			return field.State{{Value: c.Value.Decode()}}
 		}
 	}
-	values, state := f.t.FoldField(f.slots[0], cells), make(field.State, len(f.slots))
-	for i, s := range f.slots {
-		state[i] = values[s.Index]
-	}
-	return state
+	return f.t.FoldEach(f.slots, cells)
 }
 
 // cell returns a cell with no stamp that gives some slots the values which they have in a state.

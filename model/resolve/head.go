@@ -2,7 +2,8 @@ package resolve
 
 import (
 	"slices"
-	"strings"
+	"sync"
+	"unique"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
@@ -58,27 +59,32 @@ func (res *Resolver) HeadOf(table schema.Slot, r *Record, slot schema.Slot) Head
 	if c == nil && r.checkpoint != "" {
 		c = decodeClaims(r.checkpoint)
 	} else if c == nil {
-		c = r.claimsOn(res.t, keeping(r.start(), func(c *lens.Cell) bool { return h.has(c.Slot) }))
+		c = r.claimsOn(res.t, r.startOf(h.has))
 	}
-	var own []*entry
+	var own []rawEntry
+	peek := peeks.Get().(*wire.Edit)
+	defer peeks.Put(peek)
 	for _, raw := range r.entries(c.offset) {
 		if raw.kind() != stepEntry {
 			continue
-		}
-		e := raw.decode()
-		if !IsOrdinary(e.op, e.note) {
+		} else if op, note := raw.peek(peek); !IsOrdinary(op, note) {
 			return h.narrowed(res.claimsOf(table, r))
-		} else if h.restrict(e) {
-			own = append(own, e)
+		} else if slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return h.has(w.Slot) }) {
+			own = append(own, raw)
 		}
 	}
-	h = h.narrowed(c)
-	h.claims = h.claims.scratch()
-	for _, e := range own {
+	if h = h.narrowed(c); len(own) > 0 {
+		h.claims = h.claims.scratch()
+	}
+	for _, raw := range own {
+		e := raw.decode()
+		h.restrict(e)
 		res.follow(table, h.claims, e)
 	}
 	return h
 }
+
+var peeks = sync.Pool{New: func() any { return new(wire.Edit) }}
 
 // restrict takes what is about other fields out of an ordinary entry, and reports whether anything is left.
 func (h Head) restrict(e *entry) bool {
@@ -105,29 +111,55 @@ var unknownEdit = &Edit{FollowsRejection: func(int, schema.Slot) bool { return t
 // the op's writes is to another field, whose head has its index. It returns the heads after the op. It declines, and changes nothing,
 // if the result depends on more than the heads, or is more than an effect.
 func (res *Resolver) DecideOnHeads(heads []Head, op *lens.Op, stamp lens.Stamp) (_ lens.Effect, after []Head, ok bool) {
-	before := &claims{birth: heads[0].claims.birth}
+	w := headWorks.Get().(*headWork)
+	defer w.release()
 	for i, h := range heads {
 		f := res.field(fieldKey{slot: op.Writes[i].Slot, era: res.era(res.revision), version: stamp.Version})
 		if f.sides != nil || len(f.formulas) > 0 {
 			return lens.Effect{}, nil, false
-		} else if i == 0 {
-			before.cells, before.fields = slices.Clip(h.claims.cells), slices.Clip(h.claims.fields)
-		} else {
-			before.cells, before.fields = append(before.cells, h.claims.cells...), append(before.fields, h.claims.fields...)
 		}
+		w.claims.cells, w.claims.fields = append(w.claims.cells, h.claims.cells...), append(w.claims.fields, h.claims.fields...)
 	}
-	op, stamp.Subject, stamp.Author = new(wire.CloneOp(op)), strings.Clone(stamp.Subject), strings.Clone(stamp.Author)
-	s := res.newStep(op.Key, before, op, field.NewActor(op, stamp), res.revision)
-	s.decision, s.record = &decision{Resolver: res, edit: unknownEdit, op: op, by: s.by}, &Record{Record: lens.Record{Born: 1, Cells: before.cells}}
+	w.op, stamp.Subject, stamp.Author = wire.CloneOp(op), unique.Make(stamp.Subject).Value(), unique.Make(stamp.Author).Value()
+	op, w.claims.birth, w.cells = &w.op, heads[0].claims.birth, append(w.cells, w.claims.cells...)
+	by := field.NewActor(op, stamp)
+	w.decision = decision{Resolver: res, edit: unknownEdit, op: op, by: by}
+	w.record = Record{Record: lens.Record{Born: 1, Cells: slices.Clip(w.cells)}}
+	w.step = step{Resolver: res, key: op.Key, op: op, by: by, revision: res.revision, claims: &w.claims, decision: &w.decision, record: &w.record}
+	s := &w.step
 	if s.run(); s.note.encode() != "" || s.decision.out.Stray || s.readsBeyondHeads {
 		return lens.Effect{}, nil, false
 	}
 	s.shorten()
-	s.claims.cells = res.t.Prune(op.Table, (&entry{stamp: stamp, op: op, effect: s.effect}).cellsAfter(before.cells))
+	w.cells = (&entry{stamp: stamp, op: op, effect: s.effect}).appendCells(w.cells)
+	result := claims{birth: w.claims.birth, cells: slices.Clone(res.t.Prune(op.Table, w.cells)), fields: slices.Clone(w.claims.fields)}
 	for _, h := range heads {
-		after = append(after, h.narrowed(s.claims))
+		after = append(after, h.narrowed(&result))
 	}
 	return s.effect, after, true
+}
+
+// A headWork is the memory that deciding on heads needs only until it returns.
+type headWork struct {
+	step     step
+	decision decision
+	record   Record
+	op       lens.Op
+	claims   claims
+	cells    []lens.Cell // of the record
+}
+
+var headWorks = sync.Pool{New: func() any { return new(headWork) }}
+
+func (w *headWork) release() {
+	*w = headWork{claims: claims{cells: emptied(w.claims.cells), fields: emptied(w.claims.fields)}, cells: emptied(w.cells)}
+	headWorks.Put(w)
+}
+
+// emptied returns the room of a list, which then refers to nothing.
+func emptied[T any](list []T) []T {
+	clear(list[:cap(list)])
+	return list[:0]
 }
 
 // AddedBytes returns about how much memory the head, and the effect that led to it, do not share with the head before.
@@ -139,18 +171,23 @@ func (h Head) AddedBytes(effect *lens.Effect) int {
 	return bytes
 }
 
-// Size returns about how many bytes the head takes when it is encoded. It is quick, unless the field has items.
+// Size returns about how many bytes the head takes when it is encoded.
 func (h Head) Size() int {
 	const perCell = 48
-	var items field.Encoder
 	size := perCell*len(h.claims.cells) + valueBytes([]lens.Effect{{Cells: h.claims.cells}})
 	for i := range h.claims.fields {
-		f := &h.claims.fields[i]
-		if size += f.book.Size(); f.items.IsStarted() {
-			f.items.Encode(&items)
-		}
+		size += h.claims.fields[i].book.Size() + h.claims.fields[i].items.Size()
 	}
-	return size + len(items.Bytes)
+	return size
+}
+
+// AtRest returns the head without the memory that only speeds up a run of writes.
+func (h Head) AtRest() Head {
+	if h.claims != nil && slices.ContainsFunc(h.claims.fields, func(f fieldClaims) bool { return f.decoded != nil }) {
+		h.claims = h.claims.clone()
+		h.claims.forgetDecoded()
+	}
+	return h
 }
 
 // Encode returns the head's bytes, for [Resolver.DecodeHead].

@@ -136,6 +136,16 @@ func (raw rawEntry) head() (e entry, rest wire.Reader) {
 	return e, rest
 }
 
+// peek returns the op of a step, or nil if that is on another record, and its note. The op is valid until the edit is next used.
+func (raw rawEntry) peek(into *wire.Edit) (_ *lens.Op, note string) {
+	_, in := raw.head()
+	if note = in.Text(); !in.Bool() {
+		return nil, note
+	}
+	mustBeSound(into.Read(&in, false))
+	return &into.Ops[0], note
+}
+
 func (raw rawEntry) decode() *entry {
 	e, in := raw.head()
 	if e.kind == shedEntry {
@@ -179,19 +189,30 @@ func (e *entry) appendCells(cells []lens.Cell) []lens.Cell {
 }
 
 // start returns the cells that the record had before the first step of its history.
-func (r *Record) start() []lens.Cell {
+func (r *Record) start() []lens.Cell { return r.startOf(func(schema.Slot) bool { return true }) }
+
+// startOf is start for the cells of some slots.
+func (r *Record) startOf(has func(schema.Slot) bool) (cells []lens.Cell) {
 	var sheds []rawEntry
 	for _, raw := range r.entries(0) {
 		if raw.kind() == shedEntry {
 			sheds = append(sheds, raw)
 		}
 	}
-	cells := slices.Clone(r.Cells[:r.originals])
+	all := make([]*lens.Cell, 0, 32)
+	for i := range r.Cells[:r.originals] {
+		all = append(all, &r.Cells[i])
+	}
 	for _, raw := range slices.Backward(sheds) {
 		shed := raw.decode()
 		for i, place := range shed.places {
-			cells = slices.Insert(cells, place, shed.effect.Cells[i])
+			all = slices.Insert(all, place, &shed.effect.Cells[i])
 		}
+	}
+	all = slices.DeleteFunc(all, func(c *lens.Cell) bool { return !has(c.Slot) })
+	cells = slices.Grow(cells, len(all))
+	for _, c := range all {
+		cells = append(cells, *c)
 	}
 	return cells
 }

@@ -48,7 +48,15 @@ func (s *step) actorOf(own *fieldClaims, stamp *lens.Stamp) *field.Actor {
 
 // writeItems resolves a write to a field that has items, and updates own.
 func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
-	s.shared = value.SharedFor(w.Value)
+	if s.shared = own.decoded; s.shared == nil {
+		s.shared = value.SharedFor(w.Value)
+	}
+	defer func() { // what is kept must be in proportion to what the writer has sent
+		if own.decoded = s.shared; s.shared.Bytes() > 2*len(w.Value) {
+			own.decoded = nil
+		}
+		s.shared = nil
+	}()
 	starts, _ := s.starts(f, w)
 	scene := s.scene(f, own, starts)
 	write := s.itemWrite(w, scene.Now)

@@ -107,6 +107,28 @@ func HasWord(s, word string) bool {
 	return false
 }
 
+// Among reports, for each of some words, whether a text has it. It reads the text only once, and no further than it must.
+func Among(s string, wanted []string) map[string]bool {
+	var known sieve
+	found := make(map[string]bool, len(wanted))
+	for _, word := range wanted {
+		known.add(word)
+		found[word] = false
+	}
+	for at, left := 0, len(found); at < len(s) && left > 0; at++ {
+		if isSpace(s[at]) {
+			continue
+		}
+		word := firstWord(s[at:])
+		if at += len(word) - 1; !known.mayHave(word) {
+			continue
+		} else if isFound, isWanted := found[word]; isWanted && !isFound {
+			found[word], left = true, left-1
+		}
+	}
+	return found
+}
+
 // Surplus returns, in order, the words of one text that another lacks, and the further copies of those that it has.
 func Surplus(of, over string) []string {
 	d := newAligner()

@@ -162,20 +162,68 @@ func (r Raw) Decode() any {
 		return r.Tag() == TagTrue
 	case TagString:
 		return r.Text()
-	case TagArray:
-		array := make([]any, 0, r.count())
-		for _, item := range r.Items {
-			array = append(array, item.Decode())
-		}
-		return array
-	case TagObject:
-		object := make(map[string]any, r.count())
-		for key, item := range r.Items {
-			object[key] = item.Decode()
-		}
-		return object
+	case TagArray, TagObject:
+		v, _ := decodeFront(string(r))
+		return v
 	}
 	return r.Number()
+}
+
+// decodeFront returns the value at the front of s, and what follows it. It reads each byte once, however deep that lies.
+func decodeFront(s string) (_ any, rest string) {
+	if tag := Tag(s[0]); tag != TagArray && tag != TagObject {
+		n := Size(s)
+		return Raw(s[:n]).Decode(), s[n:]
+	}
+	count, width := Uvarint(s[1:])
+	if rest = s[1+width:]; Tag(s[0]) == TagArray {
+		array := make([]any, count)
+		for i := range array {
+			array[i], rest = decodeFront(rest)
+		}
+		return array, rest
+	}
+	object := make(map[string]any, count)
+	for range count {
+		length, width := Uvarint(rest)
+		key := rest[width : width+int(length)]
+		object[key], rest = decodeFront(rest[width+int(length):])
+	}
+	return object, rest
+}
+
+// IsCanonical reports whether r has just the bytes that [Encode] gives its value. A device may send the members of an object in any order.
+func (r Raw) IsCanonical() bool {
+	if tag := r.Tag(); tag <= TagTrue || tag == TagFloat {
+		return true
+	} else if !isShortest(string(r[1:])) {
+		return false
+	} else if tag != TagArray && tag != TagObject {
+		return true
+	}
+	last, rest := "", r.content()
+	for i := range r.count() {
+		if r.Tag() == TagObject {
+			length, width := Uvarint(rest)
+			key := rest[width : width+int(length)]
+			if !isShortest(rest) || i > 0 && key <= last {
+				return false
+			}
+			last, rest = key, rest[width+len(key):]
+		}
+		n := Size(rest)
+		if !Raw(rest[:n]).IsCanonical() {
+			return false
+		}
+		rest = rest[n:]
+	}
+	return true
+}
+
+// isShortest reports whether the number at the front of s has no needless byte.
+func isShortest(s string) bool {
+	_, width := Uvarint(s)
+	return width == 1 || s[width-1] != 0
 }
 
 // count returns how many items an array or an object has.
@@ -210,7 +258,15 @@ func SharedFor(r Raw) Shared {
 	if r.Tag() != TagArray {
 		return Shared{}
 	}
-	return make(Shared, r.count()+8)
+	return make(Shared, r.count()+2)
+}
+
+// Bytes returns how long all the items are when they are encoded.
+func (s Shared) Bytes() (bytes int) {
+	for raw := range s {
+		bytes += len(raw)
+	}
+	return bytes
 }
 
 // What [Raw.Decode] takes for each part of a value, in bytes, besides its text.

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -56,9 +57,19 @@ var (
 
 // Encode returns the binary form of v. For convenience it takes int and int64 as numbers.
 func Encode(v any) (Raw, error) {
-	b, err := Append(nil, v)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	b, err := Append((*buffer)[:0], v)
+	if cap(b) > cap(*buffer) && cap(b) <= maxBufferBytes {
+		*buffer = b
+	}
 	return Raw(b), err
 }
+
+// buffers are where values grow while they are encoded.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxBufferBytes = 64 << 10
 
 // Append appends the binary form of v to b.
 func Append(b []byte, v any) ([]byte, error) { return appendValue(b, v, 0) }

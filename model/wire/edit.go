@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -68,17 +69,25 @@ func AppendOp(op *lens.Op, b []byte) []byte {
 
 // ReadOp reads what [AppendOp] wrote.
 func ReadOp(op *lens.Op, r *Reader) {
-	var e Edit
+	e := opReaders.Get().(*Edit)
 	if e.Read(r, false) != nil || len(e.Ops) != 1 {
 		r.Fail()
-		return
+	} else {
+		*op = e.Ops[0]
 	}
-	*op = e.Ops[0]
+	clear(e.Ops)
+	*e = Edit{Ops: e.Ops[:0:min(cap(e.Ops), 1)]} // the op keeps its lists
+	opReaders.Put(e)
 }
+
+var opReaders = sync.Pool{New: func() any { return new(Edit) }}
 
 // CloneOp returns a copy of an op that shares no memory with it, nor with the bytes that it was decoded from.
 func CloneOp(op *lens.Op) (clone lens.Op) {
-	ReadOp(&clone, new(NewReader(Freeze(AppendOp(op, nil)))))
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	*buffer = AppendOp(op, (*buffer)[:0])
+	ReadOp(&clone, new(NewReader(string(*buffer))))
 	return clone
 }
 

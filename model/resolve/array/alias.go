@@ -34,9 +34,11 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 		r.doubtMatches(t, base, value)
 	}
 	var fresh []any
-	for _, item := range list(value) {
+	for i, item := range list(value) {
 		p := path{{key: items.ID(item)}}
-		if r.at(base, p) == nil && !r.returned[p.top()] && r.at(r.before[r.form], p) == nil && !r.hasGhost(p) {
+		if i < len(list(base)) && items.ID(list(base)[i]) == p.top() {
+			continue
+		} else if r.at(base, p) == nil && !r.returned[p.top()] && r.at(r.before[r.form], p) == nil && !r.hasGhost(p) {
 			fresh = append(fresh, item)
 		}
 	}

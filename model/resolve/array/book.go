@@ -1,6 +1,7 @@
 package array
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -19,7 +20,8 @@ import (
 //
 // An item that nobody has touched since the book was started has no entry.
 type Book struct {
-	buckets *[buckets]map[entryKey]*entry
+	// buckets divide the entries, so that a write copies few of them. There is only one until that is long.
+	buckets []bucket
 	// origin is the last write before the book was started. Its author stands for those of the items that have no entry.
 	origin    birth
 	isStarted bool
@@ -30,8 +32,8 @@ type Book struct {
 }
 
 const (
-	// buckets divides the entries, so that a write copies few of them.
-	buckets = 64
+	// A book whose one bucket has more than maxUndivided entries gets so many buckets.
+	maxUndivided, buckets = 32, 64
 	// maxClaimants is how many devices keep a claim on one thing. Older ones are not told of its loss.
 	maxClaimants = 64
 	// maxPast is how many former values of its fields an item remembers.
@@ -42,6 +44,26 @@ const (
 type entryKey struct {
 	family schema.Slot // its oldest form
 	id     string
+}
+
+func (k entryKey) compare(other entryKey) int {
+	if k.family != other.family {
+		return cmp.Compare(k.family, other.family)
+	}
+	return strings.Compare(k.id, other.id)
+}
+
+// A bucket is some entries, in order of key.
+type bucket []keyedEntry
+
+type keyedEntry struct {
+	key entryKey
+	*entry
+}
+
+// find returns where a key is, or would be.
+func (b bucket) find(key entryKey) (int, bool) {
+	return slices.BinarySearchFunc(b, key, func(e keyedEntry, key entryKey) int { return e.key.compare(key) })
 }
 
 // An entry is an outermost item, with the items inside it.
@@ -189,11 +211,11 @@ func (b Book) Dismiss(id lens.ConflictID) (_ Book, to lens.Address) {
 		return b, to
 	}
 	editor := b.edit()
-	for key, e := range b.buckets[bucketOf(entryKey{id: id.Item})] {
+	for _, e := range b.buckets[b.bucketOf(entryKey{id: id.Item})] {
 		for _, s := range slices.Backward(e.strays) {
 			if s.conflict() == id {
 				to = s.to
-				editor.entry(key).strays = slices.DeleteFunc(slices.Clone(e.strays), func(s stray) bool { return s.conflict() == id })
+				editor.entry(e.key).strays = slices.DeleteFunc(slices.Clone(e.strays), func(s stray) bool { return s.conflict() == id })
 				break
 			}
 		}
@@ -203,31 +225,74 @@ func (b Book) Dismiss(id lens.ConflictID) (_ Book, to lens.Address) {
 
 func (e *entry) hasLeft() bool { return e != nil && e.leftFor.ID != "" }
 
-func bucketOf(key entryKey) uint64 { return xxh3.HashString(key.id) % buckets }
+func (b Book) bucketOf(key entryKey) int {
+	if len(b.buckets) <= 1 {
+		return 0
+	}
+	return int(xxh3.HashString(key.id) % buckets)
+}
 
 func (b Book) get(key entryKey) *entry {
 	if b.buckets == nil {
 		return nil
 	}
-	return b.buckets[bucketOf(key)][key]
+	own := b.buckets[b.bucketOf(key)]
+	if i, ok := own.find(key); ok {
+		return own[i].entry
+	}
+	return nil
+}
+
+// sorted returns all the entries in a list of the caller's own.
+func (b Book) sorted() bucket {
+	all := slices.Concat(b.buckets...)
+	if len(b.buckets) > 1 {
+		slices.SortFunc(all, func(a, b keyedEntry) int { return a.key.compare(b.key) })
+	}
+	return all
 }
 
 // entries ranges over all the entries, in order of key.
 func (b Book) entries() iter.Seq2[entryKey, *entry] {
-	var keys []entryKey
-	for i := 0; b.buckets != nil && i < buckets; i++ {
-		keys = slices.AppendSeq(keys, maps.Keys(b.buckets[i]))
-	}
-	slices.SortFunc(keys, func(a, b entryKey) int {
-		if a.family != b.family {
-			return int(a.family) - int(b.family)
-		}
-		return strings.Compare(a.id, b.id)
-	})
+	all := b.sorted()
 	return func(yield func(entryKey, *entry) bool) {
-		for i := 0; i < len(keys) && yield(keys[i], b.get(keys[i])); i++ {
+		for i := 0; i < len(all) && yield(all[i].key, all[i].entry); i++ {
 		}
 	}
+}
+
+// Size returns about how many bytes the book takes when it is encoded.
+func (b Book) Size() (size int) {
+	const perEntry, perClaim, perID, perHash = 32, 24, 12, 8
+	for _, own := range b.buckets {
+		for _, e := range own {
+			size += perEntry
+			for _, n := range e.nodes {
+				size += perClaim*len(n.claims) + perHash*len(n.past) + perID*len(n.among)
+				for _, form := range n.ghost {
+					size += sizeOf(form.value)
+				}
+			}
+			size += perID * (len(e.aliases) + reach*len(e.places))
+			for _, s := range e.strays {
+				size += sizeOf(s.base) + sizeOf(s.value)
+			}
+		}
+	}
+	return size
+}
+
+// sizeOf returns about how many bytes a value takes when it is encoded.
+func sizeOf(v any) int {
+	text, _ := v.(string)
+	size := 4 + len(text)
+	for _, item := range list(v) {
+		size += sizeOf(item)
+	}
+	for name, inner := range object(v) {
+		size += len(name) + sizeOf(inner)
+	}
+	return size
 }
 
 // below ranges, in order of name, over the node with a name and those inside it.
@@ -264,36 +329,67 @@ func (e *entry) live(name string) iter.Seq2[string, *node] {
 // An editor changes a book, and copies each part of it before the first change.
 type editor struct {
 	Book
-	ownsBucket [buckets]bool
-	ownsEntry  map[*entry]bool
-	ownsNode   map[*node]bool
+	ownsBuckets bool
+	ownsBucket  [buckets]bool
+	ownEntries  owned[entry]
+	ownNodes    owned[node]
 }
 
-func (b Book) edit() *editor {
-	e := &editor{Book: b, ownsEntry: map[*entry]bool{}, ownsNode: map[*node]bool{}}
-	if e.buckets = new([buckets]map[entryKey]*entry); b.buckets != nil {
-		*e.buckets = *b.buckets
-	}
-	return e
+// owned is the parts that an editor has copied. A write has few, so those need no map.
+type owned[T any] struct {
+	few   [8]*T
+	count int
+	more  map[*T]bool
 }
+
+func (o *owned[T]) has(part *T) bool { return slices.Contains(o.few[:o.count], part) || o.more[part] }
+
+func (o *owned[T]) add(part *T) {
+	if o.count < len(o.few) {
+		o.few[o.count] = part
+		o.count++
+		return
+	} else if o.more == nil {
+		o.more = map[*T]bool{}
+	}
+	o.more[part] = true
+}
+
+func (b Book) edit() *editor { return &editor{Book: b} }
 
 // set stores an entry, or with nil deletes it.
 func (e *editor) set(key entryKey, to *entry) {
-	i := bucketOf(key)
-	if !e.ownsBucket[i] {
-		copied := make(map[entryKey]*entry, len(e.buckets[i])+1)
-		maps.Copy(copied, e.buckets[i])
-		e.buckets[i], e.ownsBucket[i] = copied, true
+	if !e.ownsBuckets {
+		own := make([]bucket, max(len(e.buckets), 1))
+		copy(own, e.buckets)
+		e.buckets, e.ownsBuckets = own, true
 	}
-	if e.buckets[i][key] = to; to == nil {
-		delete(e.buckets[i], key)
+	n := e.bucketOf(key)
+	own := e.buckets[n]
+	if !e.ownsBucket[n] {
+		own, e.ownsBucket[n] = append(make(bucket, 0, len(own)+1), own...), true
+	}
+	switch i, ok := own.find(key); {
+	case ok && to == nil:
+		own = slices.Delete(own, i, i+1)
+	case ok:
+		own[i].entry = to
+	case to != nil:
+		own = slices.Insert(own, i, keyedEntry{key, to})
+	}
+	if e.buckets[n] = own; len(e.buckets) == 1 && len(own) > maxUndivided {
+		e.buckets = make([]bucket, buckets)
+		for _, each := range own {
+			n := e.bucketOf(each.key)
+			e.buckets[n], e.ownsBucket[n] = append(e.buckets[n], each), true
+		}
 	}
 }
 
 // entry returns an entry that may be changed. Its slices may only be replaced or appended to.
 func (e *editor) entry(key entryKey) *entry {
 	old := e.get(key)
-	if e.ownsEntry[old] {
+	if e.ownEntries.has(old) {
 		return old
 	}
 	copied := &entry{}
@@ -302,7 +398,7 @@ func (e *editor) entry(key entryKey) *entry {
 		copied.strays = slices.Clip(old.strays)
 		copied.nodes, copied.aliases, copied.places = maps.Clone(old.nodes), maps.Clone(old.aliases), maps.Clone(old.places)
 	}
-	e.ownsEntry[copied] = true
+	e.ownEntries.add(copied)
 	e.set(key, copied)
 	return copied
 }
@@ -310,15 +406,16 @@ func (e *editor) entry(key entryKey) *entry {
 // node returns a node that may be changed, in an entry that may be.
 func (e *editor) node(in *entry, name string) *node {
 	old := in.nodes[name]
-	if e.ownsNode[old] {
+	if e.ownNodes.has(old) {
 		return old
 	}
 	copied := &node{}
 	if old != nil {
 		*copied = *old
-		copied.claims, copied.past = slices.Clone(old.claims), slices.Clone(old.past)
+		copied.claims, copied.past = append(make([]claim, 0, len(old.claims)+1), old.claims...), slices.Clip(old.past)
 	}
-	in.nodes[name], e.ownsNode[copied] = copied, true
+	in.nodes[name] = copied
+	e.ownNodes.add(copied)
 	return copied
 }
 

@@ -64,16 +64,12 @@ func (b Book) Encode(to *field.Encoder) {
 		e.Actor(w.by)
 		e.bool(w.stands)
 	})
-	var keys []entryKey
-	for key := range b.entries() {
-		keys = append(keys, key)
-	}
 	wishes := map[*wish]int{}
-	writeEach(e, keys, func(key entryKey) {
-		e.Uint(uint64(key.family))
-		e.Text(key.id)
-		e.entry(b.get(key))
-		e.places(b.get(key).places, wishes)
+	writeEach(e, b.sorted(), func(each keyedEntry) {
+		e.Uint(uint64(each.key.family))
+		e.Text(each.key.id)
+		e.entry(each.entry)
+		e.places(each.places, wishes)
 	})
 }
 

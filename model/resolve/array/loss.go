@@ -45,6 +45,9 @@ func (r *resolution) report(after forms) {
 		pair
 		id string
 	}
+	if len(r.losses) == 0 {
+		return
+	}
 	r.joinAuthors()
 	var pairs []pair
 	byPair, isTold := map[pair][]loss{}, map[pairAndItem]bool{}
@@ -244,7 +247,7 @@ func withNulls(t schema.Type, v, other any) any {
 	switch {
 	case v == nil || other == nil:
 	case items.IsList(t):
-		find := finder{}
+		find := newFinder()
 		return expr.MapItems(list(v), func(item any) any { return withNulls(*t.Of, item, find.child(other, items.ID(item))) })
 	case items.IsCut(t) || t.Kind == schema.Object:
 		spelled := maps.Clone(object(v))

@@ -62,7 +62,7 @@ func (p *patch) add(at path, item any, isList bool) {
 			return holder
 		}
 		array := p.adopt(append(p.own(list(holder)), item))
-		if indexes := p.finder[&array[0]]; indexes != nil {
+		if indexes := p.indexes[&array[0]]; indexes != nil {
 			indexes[items.ID(item)] = len(array) - 1
 		}
 		return array

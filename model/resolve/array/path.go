@@ -103,23 +103,46 @@ func keysOf(v any) []string {
 	return items.IDs(v)
 }
 
-// A finder looks items up, and indexes each long array once.
-type finder map[*any]map[string]int
+// A finder looks items up. It indexes a long array once it has searched as many times as that is worth.
+type finder struct{ *findings }
 
-// searched is the length up to which an array is searched and not indexed.
-const searched = 16
+type findings struct {
+	indexes map[*any]map[string]int
+	// last is where the last item was found. The forms of an array and its states mostly have an item in the same place.
+	last     int
+	searches int
+}
+
+func newFinder() finder { return finder{new(findings)} }
+
+const (
+	// searched is the length up to which an array is searched and not indexed.
+	searched = 16
+	// maxSearches is how often a finder searches longer ones.
+	maxSearches = 4
+)
 
 func (f finder) index(array []any, id string) int {
+	if f.last < len(array) && items.ID(array[f.last]) == id {
+		return f.last
+	}
+	i := f.search(array, id)
+	f.last = max(i, 0)
+	return i
+}
+
+func (f finder) search(array []any, id string) int {
 	if len(array) <= searched {
 		return items.Index(array, id)
+	} else if f.searches++; f.searches <= maxSearches {
+		return items.Index(array, id)
+	} else if f.indexes == nil {
+		f.indexes = map[*any]map[string]int{}
 	}
-	indexes := f[&array[0]]
+	indexes := f.indexes[&array[0]]
 	if len(indexes) != len(array) {
-		indexes = make(map[string]int, len(array))
-		for i, item := range array {
-			indexes[items.ID(item)] = i
-		}
-		f[&array[0]] = indexes
+		indexes = indexesOf(items.IDs(array))
+		f.indexes[&array[0]] = indexes
 	}
 	if i, ok := indexes[id]; ok {
 		return i
@@ -267,7 +290,7 @@ func union(t schema.Type, a, b any) any {
 	case a == nil || b == nil || !items.IsCut(t) && t.Kind != schema.Object:
 		return b
 	case items.IsList(t):
-		result, find := slices.Clone(list(a)), finder{}
+		result, find := slices.Clone(list(a)), newFinder()
 		for _, item := range list(b) {
 			if i := find.index(list(a), items.ID(item)); i >= 0 {
 				result[i] = union(*t.Of, result[i], item)

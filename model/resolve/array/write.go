@@ -82,7 +82,7 @@ type session struct {
 }
 
 func (s *Scene) start() *session {
-	return &session{Scene: s, finder: finder{}, book: s.Book.edit(), landing: map[*field.Actor]int{}}
+	return &session{Scene: s, finder: newFinder(), book: s.Book.edit(), landing: map[*field.Actor]int{}}
 }
 
 // Write resolves a write to a slot that the field [Field.Has].
@@ -137,7 +137,7 @@ func (s *session) resolution(f *Family, before forms, form int) *resolution {
 func (r *resolution) take(w *Write) {
 	r.note(w.ItemNotes)
 	r.winner = w.Winner
-	r.sight = map[Purpose]sight{Replace: byCursor, Undo: byRecord, Land: byBase}[w.Purpose]
+	r.sight = [...]sight{Replace: byCursor, Undo: byRecord, Land: byBase}[w.Purpose]
 	r.isUndo, r.adopts, r.recreates, r.revives = w.Purpose == Undo || w.Purpose == Land, w.Purpose == Land, w.Purpose == Recreate, r.by.WholeCopy
 }
 

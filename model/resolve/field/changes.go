@@ -185,9 +185,9 @@ func (g *Graph) holds(slot int, v any) bool {
 	return err == nil && g.slots[slot].Type.Holds(raw)
 }
 
-// canonical returns the bytes that [encode] gives a value. A device may send the members of an object in any order.
+// canonical returns the bytes that [encode] gives a value.
 func canonical(raw value.Raw) value.Raw {
-	if raw == "" || value.Tag(raw[0]) == value.TagString && len(raw) < 0x80 && int(raw[1]) == len(raw)-2 {
+	if raw == "" || raw.IsCanonical() {
 		return raw
 	}
 	return encode(raw.Decode())
@@ -195,7 +195,6 @@ func canonical(raw value.Raw) value.Raw {
 
 // encode returns the bytes of a value that a cell or a lens gave, which always has them.
 func encode(v any) value.Raw {
-	var buffer [64]byte
-	raw, _ := value.Append(buffer[:0], v)
-	return value.Raw(raw)
+	raw, _ := value.Encode(v)
+	return raw
 }

@@ -16,6 +16,8 @@ type lexicon struct {
 	words []threeway.Word
 	// places has the indexes of each word's copies. It is nil until it is needed.
 	places map[string][]int
+	// expected has the answers about some words that were searched for together.
+	expected map[string]bool
 }
 
 // lexiconOf returns the lexicon of a text, which lasts as long as the resolution.
@@ -40,8 +42,20 @@ func (x *lexicon) placesOf(word string) []int {
 	return x.places[word]
 }
 
+// searchesPerPass is about how many words can each be searched for in the time of one pass over all the words of a text.
+const searchesPerPass = 4
+
+// expect prepares for questions about some words.
+func (x *lexicon) expect(words []string) {
+	if len(words) > searchesPerPass && len(x.text) >= longText && x.places == nil {
+		x.expected = threeway.Among(x.text, words)
+	}
+}
+
 func (x *lexicon) has(word string) bool {
-	if x.asked++; x.asked <= few {
+	if has, ok := x.expected[word]; ok {
+		return has
+	} else if x.asked++; x.asked <= few {
 		return threeway.HasWord(x.text, word)
 	}
 	return x.placesOf(word) != nil

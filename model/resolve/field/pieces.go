@@ -43,15 +43,20 @@ func (s *snapshot) raw(slot int) value.Raw {
 	return f.raw
 }
 
+func (s *snapshot) words(slot int) *lexicon {
+	f := s.formsOf(slot)
+	if f.words == nil {
+		f.words = &lexicon{text: text(s.state[slot].Value)}
+	}
+	return f.words
+}
+
 // has reports whether a slot has a piece.
 func (s *snapshot) has(slot int, piece string) bool {
-	f := s.formsOf(slot)
-	if text, isText := s.state[slot].Value.(string); isText {
-		if f.words == nil {
-			f.words = &lexicon{text: text}
-		}
-		return f.words.has(piece)
+	if _, isText := s.state[slot].Value.(string); isText {
+		return s.words(slot).has(piece)
 	}
+	f := s.formsOf(slot)
 	if f.members == nil {
 		members := membersOf(s.state[slot].Value)
 		f.members = make(map[string]bool, len(members))

@@ -125,7 +125,10 @@ func (r *resolution) supersedes(earlier *claim) bool {
 func (r *resolution) claimPieces(c change) {
 	id := r.slots[c.slot].ID
 	added, removed := difference(c)
-	for _, piece := range distinct(removed) {
+	if removed = distinct(removed); c.rule == schema.MergeText {
+		r.before.words(c.slot).expect(removed)
+	}
+	for _, piece := range removed {
 		gone := removal{hashOf(id, piece), r.w.By, r.extentOf(c, piece)}
 		if gone.extent == absentCopy {
 			r.notePairs(c, piece)

@@ -133,6 +133,7 @@ func (all *heads) trim() {
 			all.drop(name)
 			continue
 		}
+		h.Head = h.AtRest()
 		// A large head is measured only now and then.
 		if all.bytes -= h.bytes; h.encoded != "" {
 			h.steps, h.bytes = keptHeadSteps, perHead+len(h.encoded)
