@@ -62,6 +62,7 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	write := s.itemWrite(w, scene.Now)
 	write.MeetsWhole = s.meetsWhole(own, w.Slot)
 	if f.items.Has(write.Slot) {
+		scene.WantsOnlyBook = s.logged != nil && s.note.items == ""
 		s.adopt(f, own, w, s.underLaterWholes(f, scene, f.items.Write(scene, write)))
 		return
 	} else if result, ok := f.items.Merge(scene, write); ok && !s.isHiddenByRival(write, scene.Now, result.Next) {

@@ -27,7 +27,7 @@ func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
 	}
 	m.clause = make([]int, len(old)+1)
 	for i, word := range old {
-		if m.clause[i+1] = m.clause[i]; endsClause(word) {
+		if m.clause[i+1] = m.clause[i]; mayEndClause(word) && endsClause(word) {
 			m.clause[i+1]++
 		}
 	}
@@ -90,8 +90,23 @@ func isContent(word string) bool {
 	return len(word) > 1 || !isSpace(word[0]) && !strings.Contains(punctuation, word)
 }
 
+// mayEndClause is a quick test of one word.
+func mayEndClause(word string) bool {
+	for i := range len(word) {
+		if word[i] != ' ' && mayStandApart[word[i]] {
+			return true
+		}
+	}
+	return false
+}
+
 func endsClause(s string) bool {
-	return strings.ContainsAny(s, punctuation+"\n") || strings.Contains(s, "、") || strings.Contains(s, "。")
+	for _, mark := range punctuation + "\n、。" {
+		if strings.ContainsRune(s, mark) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *moves) findAdditions() {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -26,6 +27,9 @@ type ResultWriter struct {
 
 // Add appends a result. It keeps nothing of it.
 func (w *ResultWriter) Add(result *Result) {
+	if len(w.b) >= streamedBytes && cap(w.b)-len(w.b) < len(w.b)/4 { // append alone would copy long results five times over
+		w.b = slices.Grow(w.b, 2*len(w.b))
+	}
 	w.b = AppendList(AppendString(AppendUint(w.b, result.Index-w.next), result.Code), result.Effects, AppendEffect)
 	if w.next = result.Index + 1; len(w.b) >= streamedBytes {
 		if w.stream == nil {

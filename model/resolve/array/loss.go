@@ -45,7 +45,8 @@ func (r *resolution) report(after forms) {
 		pair
 		id string
 	}
-	if len(r.losses) == 0 {
+	if len(r.losses) == 0 || r.WantsOnlyBook {
+		r.losses = nil
 		return
 	}
 	r.joinAuthors()

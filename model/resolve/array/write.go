@@ -17,6 +17,8 @@ type Scene struct {
 	Lineage field.Lineage
 	// Revision is that of the catalog by which the op is decided.
 	Revision uint64
+	// WantsOnlyBook says that the op's cell and conflicts are known, so a result need have nothing but its book.
+	WantsOnlyBook bool
 	// Crowded asks for a cell that lets a reader drop the earlier ones.
 	Crowded bool
 	// LastWriter returns the last op with a cell in the field, of another version than the op's if there is one.
@@ -95,6 +97,9 @@ func (f *Field) Write(scene *Scene, w *Write) Result {
 		base, r.sight, r.revives = r.before[r.form], byCursor, true
 	}
 	after, isPlain := r.resolve(base, w.Value)
+	if s.WantsOnlyBook && len(f.families) == 1 {
+		return Result{Book: s.book.Book}
+	}
 	return s.finish(family, after, r.form, isPlain, w)
 }
 
