@@ -45,7 +45,7 @@ func (t *Translator) FoldField(s *Slot, cells []Cell) Values {
 }
 
 // FoldFieldWith is [Translator.FoldField] for a caller who decodes similar arrays too.
-func (t *Translator) FoldFieldWith(s *Slot, cells []Cell, shared value.Shared) Values {
+func (t *Translator) FoldFieldWith(s *Slot, cells []Cell, shared *value.Shared) Values {
 	return t.foldSlots(s.graph, s.field, cells, shared)
 }
 
@@ -60,14 +60,14 @@ func (t *Translator) FoldEach(slots []*Slot, cells []Cell) []Value {
 	return values
 }
 
-func (t *Translator) foldFor(g *graph, slots []*Slot, cells []Cell, shared value.Shared) *fold {
+func (t *Translator) foldFor(g *graph, slots []*Slot, cells []Cell, shared *value.Shared) *fold {
 	var stack [stackWords]uint64
 	wanted := resize(slotSet(stack[:]), g.words())
 	wanted.add(slots...)
 	return t.foldWith(g, wanted, cells, shared)
 }
 
-func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell, shared value.Shared) Values {
+func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell, shared *value.Shared) Values {
 	f := t.foldFor(g, slots, cells, shared)
 	defer f.release()
 	values := make(Values, len(g.slots))
@@ -83,7 +83,7 @@ func (t *Translator) fold(g *graph, wanted slotSet, cells []Cell) *fold {
 	return t.foldWith(g, wanted, cells, nil)
 }
 
-func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared value.Shared) *fold {
+func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared *value.Shared) *fold {
 	f := t.planFold(g, wanted, cells)
 	t.runFold(f, g, shared)
 	return f
@@ -104,7 +104,7 @@ func (t *Translator) planFold(g *graph, wanted slotSet, cells []Cell) *fold {
 	return f
 }
 
-func (t *Translator) runFold(f *fold, g *graph, shared value.Shared) {
+func (t *Translator) runFold(f *fold, g *graph, shared *value.Shared) {
 	for i := range f.wanted.indexes {
 		f.values[i] = Value{Value: g.slots[i].initial.Decode()}
 	}

@@ -41,7 +41,7 @@ type fieldClaims struct {
 	book  field.Book
 	items array.Book
 	// decoded has the items that the last writes have decoded, since the next has most of them too. It is nil between runs of writes.
-	decoded value.Shared
+	decoded *value.Shared
 }
 
 // claimsOf derives whatever claims a record still lacks, and returns them.

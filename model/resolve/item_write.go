@@ -49,7 +49,7 @@ func (s *step) actorOf(own *fieldClaims, stamp *lens.Stamp) *field.Actor {
 // writeItems resolves a write to a field that has items, and updates own.
 func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	if s.shared = own.decoded; s.shared == nil {
-		s.shared = value.SharedFor(w.Value)
+		s.shared = new(value.Shared)
 	}
 	defer func() { // what is kept must be in proportion to what the writer has sent
 		if own.decoded = s.shared; s.shared.Bytes() > 2*len(w.Value) {

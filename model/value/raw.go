@@ -60,6 +60,12 @@ func size(s string, depth int) int {
 			}
 			at += width + int(length)
 		}
+		if at+1 < len(s) && Tag(s[at]) == TagString && s[at+1] < 0x80 && depth < MaxDepth { // most items are short texts
+			if at += 2 + int(s[at+1]); at > len(s) {
+				return 0
+			}
+			continue
+		}
 		item := size(s[at:], depth+1)
 		if item == 0 {
 			return 0
@@ -230,43 +236,6 @@ func isShortest(s string) bool {
 func (r Raw) count() uint64 {
 	count, _ := Uvarint(string(r[1:]))
 	return count
-}
-
-// Shared decodes arrays that have most of their items in common. It decodes each item once, so nobody may change one.
-// A nil Shared shares nothing.
-type Shared map[Raw]any
-
-// Decode is [Raw.Decode].
-func (s Shared) Decode(r Raw) any {
-	if s == nil || r.Tag() != TagArray {
-		return r.Decode()
-	}
-	array := make([]any, 0, r.count())
-	for _, raw := range r.Items {
-		item, ok := s[raw]
-		if !ok {
-			item = raw.Decode()
-			s[raw] = item
-		}
-		array = append(array, item)
-	}
-	return array
-}
-
-// SharedFor returns an empty [Shared] with room for arrays like one value.
-func SharedFor(r Raw) Shared {
-	if r.Tag() != TagArray {
-		return Shared{}
-	}
-	return make(Shared, r.count()+2)
-}
-
-// Bytes returns how long all the items are when they are encoded.
-func (s Shared) Bytes() (bytes int) {
-	for raw := range s {
-		bytes += len(raw)
-	}
-	return bytes
 }
 
 // What [Raw.Decode] takes for each part of a value, in bytes, besides its text.
