@@ -123,7 +123,9 @@ const (
 )
 
 func (f finder) index(array []any, id string) int {
-	if f.last < len(array) && items.ID(array[f.last]) == id {
+	if len(array) <= searched {
+		return items.Index(array, id)
+	} else if f.last < len(array) && items.ID(array[f.last]) == id {
 		return f.last
 	}
 	i := f.search(array, id)
@@ -132,9 +134,7 @@ func (f finder) index(array []any, id string) int {
 }
 
 func (f finder) search(array []any, id string) int {
-	if len(array) <= searched {
-		return items.Index(array, id)
-	} else if f.searches++; f.searches <= maxSearches {
+	if f.searches++; f.searches <= maxSearches {
 		return items.Index(array, id)
 	} else if f.indexes == nil {
 		f.indexes = map[*any]map[string]int{}
