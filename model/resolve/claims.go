@@ -46,10 +46,8 @@ type fieldClaims struct {
 
 // claimsOf derives whatever claims a record still lacks, and returns them.
 func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
-	if r.claims == nil && r.checkpoint != "" {
-		r.claims = decodeClaims(r.checkpoint)
-	} else if r.claims == nil {
-		r.claims = r.claimsOn(res.t, r.start())
+	if r.claims == nil {
+		r.claims = res.startingClaims(r)
 	}
 	if r.claims.offset == len(r.history) {
 		return r.claims
@@ -63,6 +61,14 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 	c.forgetDecoded()
 	c.offset, c.cells, r.claims = len(r.history), slices.Clip(c.cells), c
 	return c
+}
+
+// startingClaims returns the latest claims that a stored record has without any step being followed.
+func (res *Resolver) startingClaims(r *Record) *claims {
+	if r.checkpoint != "" {
+		return decodeClaims(r.checkpoint)
+	}
+	return r.claimsOn(res.t, r.start())
 }
 
 // forgetDecoded frees what only a run of writes needs. The claims must be the caller's own.
@@ -208,8 +214,9 @@ func (res *Resolver) Claims(table schema.Slot, r *Record) iter.Seq2[schema.Slot,
 	}
 }
 
-func (c *claims) encode() string {
-	var e field.Encoder
+func (c *claims) encode() string { return c.encodeWith(new(field.Encoder)) }
+
+func (c *claims) encodeWith(e *field.Encoder) string {
 	e.Uint(uint64(c.offset), uint64(len(c.fields)))
 	if e.Bytes = wire.AppendBool(e.Bytes, c.birth != nil); c.birth != nil {
 		e.Actor(c.birth)
@@ -219,9 +226,10 @@ func (c *claims) encode() string {
 		e.Actor(by)
 	}
 	for _, f := range c.fields {
+		e.NextField()
 		e.Uint(uint64(f.slot))
 		e.Book(f.book)
-		f.items.Encode(&e)
+		f.items.Encode(e)
 	}
 	return wire.Freeze(wire.AppendCells(e.Bytes, c.cells))
 }

@@ -77,26 +77,31 @@ func (res *Resolver) HeadOf(table schema.Slot, r *Record, slot schema.Slot) Head
 		h.claims = h.claims.scratch()
 	}
 	for _, raw := range own {
-		e := raw.decode()
-		h.restrict(e)
-		res.follow(table, h.claims, e)
+		res.followOnly(table, h.claims, raw, h.has)
 	}
 	return h
 }
 
 var peeks = sync.Pool{New: func() any { return new(wire.Edit) }}
 
-// restrict takes what is about other fields out of an ordinary entry, and reports whether anything is left.
-func (h Head) restrict(e *entry) bool {
-	e.op.Writes = keeping(e.op.Writes, func(w *lens.Write) bool { return h.has(w.Slot) })
-	e.effect.Cells = keeping(e.effect.Cells, func(c *lens.Cell) bool { return h.has(c.Slot) })
+// restrict takes what is about other slots out of an ordinary entry, and reports whether anything is left.
+func (e *entry) restrict(has func(schema.Slot) bool) bool {
+	e.op.Writes = keeping(e.op.Writes, func(w *lens.Write) bool { return has(w.Slot) })
+	e.effect.Cells = keeping(e.effect.Cells, func(c *lens.Cell) bool { return has(c.Slot) })
 	return len(e.op.Writes) > 0
+}
+
+// followOnly is [Resolver.follow] for those writes of an ordinary entry that are to some fields.
+func (res *Resolver) followOnly(table schema.Slot, c *claims, raw rawEntry, has func(schema.Slot) bool) {
+	if e := raw.decode(); e.restrict(has) {
+		res.follow(table, c, e)
+	}
 }
 
 // Follow returns a head after an ordinary step from the log. It keeps the step's strings.
 func (res *Resolver) Follow(h Head, s *lens.Step, revision uint64) Head {
 	e := &entry{revision: revision, stamp: s.Stamp, op: new(*s.Op), effect: *effectOf(s)}
-	if h.restrict(e) {
+	if e.restrict(h.has) {
 		e.op.Seen.Mine = slices.Clone(e.op.Seen.Mine)
 		h.claims = h.claims.scratch()
 		res.follow(s.Key.Table, h.claims, e)

@@ -87,8 +87,10 @@ func (res *Resolver) PackIn(arena *wire.Arena, table schema.Slot, r *Record) str
 	if !r.Exists() {
 		return ""
 	}
-	if res.prune(table, r); r.unchecked > checkpointEntries {
-		r.checkpoint, r.unchecked = res.claimsOf(table, r).encode(), 0
+	if r.NeedsCheckpoint() {
+		res.Checkpoint(table, r, nil)
+	} else {
+		res.prune(table, r)
 	}
 	b := arena.Room(32 + r.LedgerBytes())
 	for _, n := range [...]uint64{ledgerFormat, uint64(r.originals), r.last, r.sound, uint64(r.unchecked)} {

@@ -27,6 +27,7 @@ const (
 // A packer replaces pages. It keeps a page's range unless the page has grown or shrunk by much, since its conflicts can then stay.
 type packer struct {
 	shorten  Reviser // see [View.Fold]
+	loans    func() map[lens.Key][]resolve.Loan
 	view     *View
 	tail     *tail // nil in a revision
 	target   int   // the size of a page

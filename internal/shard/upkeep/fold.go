@@ -9,8 +9,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 )
 
 const (
@@ -65,7 +68,14 @@ func (u *Upkeep) trimIsDue(s *spaceState) bool {
 func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, name string) error {
 	var d dropping
 	rewrites := func(v *space.View) iter.Seq[*space.Rewrite] {
-		return d.each(v.Fold(u.config.RewriteBytes, d.reviser(v, v.Facts().Resolver.Shorten)))
+		resolver := v.Facts().Resolver
+		borrow := func(through uint64) (loans map[lens.Key][]resolve.Loan) {
+			if leader.Do(ctx, shard, name, func(tx *lead.Tx) error { loans = marks.Lend(tx, resolver, through); return nil }) != nil {
+				return nil // the fold does without
+			}
+			return loans
+		}
+		return d.each(v.Fold(u.config.RewriteBytes, d.reviser(v, resolver.Shorten), borrow))
 	}
 	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
 		d.note(tx)

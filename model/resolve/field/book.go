@@ -144,6 +144,15 @@ func (b Book) Join(other Book) Book {
 	return b
 }
 
+// Detached returns the same book, for use on another goroutine while this one is resolved against.
+func (b Book) Detached() Book {
+	b.removed, b.replaced, b.tallies = b.removed.detached(), b.replaced.detached(), slices.Clone(b.tallies)
+	for i := range b.tallies {
+		b.tallies[i].additions = b.tallies[i].additions.detached()
+	}
+	return b
+}
+
 // Claims ranges over the slot and the op of each claim, oldest first.
 func (b Book) Claims() iter.Seq2[uint32, *Actor] {
 	return func(yield func(uint32, *Actor) bool) {
@@ -189,6 +198,11 @@ func (j journal[E]) all() []E {
 		return nil
 	}
 	return j.list[:j.length]
+}
+
+// detached returns the same journal with an index of its own. Neither writes to the entries that they share.
+func (j journal[E]) detached() journal[E] {
+	return journal[E]{&entries[E]{list: slices.Clip(j.all())}, j.length}
 }
 
 // add appends an entry, in place of any that a discarded copy has added.

@@ -10,9 +10,21 @@ import (
 
 // An Encoder writes books, and whatever its caller appends to Bytes between them. It writes each actor only once.
 type Encoder struct {
-	Bytes  []byte
-	actors map[*Actor]int
+	Bytes []byte
+	// Reunites says that the fields were derived apart, so that an op which wrote several has an actor in each. Those are written as one.
+	Reunites bool
+	actors   map[*Actor]int
+	count    int
+	// written has the actors by their bytes, if it reunites them.
+	written map[string]writtenActor
+	field   int
 }
+
+// A writtenActor is the number of an actor, and the last field that has had it.
+type writtenActor struct{ number, field int }
+
+// NextField begins the books of another field.
+func (e *Encoder) NextField() { e.field++ }
 
 // A Decoder reads what an [Encoder] wrote.
 type Decoder struct {
@@ -36,9 +48,9 @@ func (e *Encoder) Actor(a *Actor) {
 		e.Uint(uint64(n))
 		return
 	} else if e.actors == nil {
-		e.actors = map[*Actor]int{}
+		e.actors, e.written = map[*Actor]int{}, map[string]writtenActor{}
 	}
-	e.actors[a] = len(e.actors) + 1
+	start := len(e.Bytes)
 	op := lens.Op{Create: a.Create, WholeCopy: a.WholeCopy, Program: a.Program, Seen: a.Seen}
 	if a.Repeats {
 		op.Again = &lens.Again{Key: a.Op, Former: a.Former}
@@ -50,6 +62,16 @@ func (e *Encoder) Actor(a *Actor) {
 	e.Uint(0)
 	e.Bytes = a.Kept.Append(late.Append(e.Bytes))
 	e.Bytes = wire.AppendOp(&op, wire.AppendStamp(e.Bytes, &a.Stamp))
+	known, isKnown := e.written[string(e.Bytes[start:])]
+	if isKnown && known.field < e.field {
+		e.written[string(e.Bytes[start:])], e.actors[a] = writtenActor{known.number, e.field}, known.number
+		e.Bytes = binary.AppendUvarint(e.Bytes[:start], uint64(known.number))
+		return
+	}
+	e.count++
+	if e.actors[a] = e.count; e.Reunites && !isKnown {
+		e.written[string(e.Bytes[start:])] = writtenActor{e.count, e.field}
+	}
 }
 
 // Actor reads an actor.
