@@ -2,6 +2,7 @@ package array
 
 import (
 	"cmp"
+	"hash/maphash"
 	"iter"
 	"maps"
 	"slices"
@@ -20,7 +21,7 @@ import (
 //
 // An item that nobody has touched since the book was started has no entry.
 type Book struct {
-	// buckets divide the entries, so that a write copies few of them. There is only one until that is long.
+	// buckets divide the entries, so that a write copies few of them. A small book has only one.
 	buckets []bucket
 	// origin is the last write before the book was started. Its author stands for those of the items that have no entry.
 	origin    birth
@@ -32,8 +33,8 @@ type Book struct {
 }
 
 const (
-	// A book whose one bucket has more than maxUndivided entries gets so many buckets.
-	maxUndivided, buckets = 32, 64
+	// Once a bucket has more than maxUndivided entries, its book gets growth times as many buckets, up to maxBuckets.
+	maxUndivided, growth, maxBuckets = 32, 16, 4096
 	// maxClaimants is how many devices keep a claim on one thing. Older ones are not told of its loss.
 	maxClaimants = 64
 	// maxPast is how many former values of its fields an item remembers.
@@ -229,8 +230,11 @@ func (b Book) bucketOf(key entryKey) int {
 	if len(b.buckets) <= 1 {
 		return 0
 	}
-	return int(xxh3.HashString(key.id) % buckets)
+	return int(maphash.String(bucketSeed, key.id) % uint64(len(b.buckets)))
 }
+
+// bucketSeed is secret, since writers choose the ids.
+var bucketSeed = maphash.MakeSeed()
 
 func (b Book) get(key entryKey) *entry {
 	if b.buckets == nil {
@@ -329,60 +333,71 @@ func (e *entry) live(name string) iter.Seq2[string, *node] {
 // An editor changes a book, and copies each part of it before the first change.
 type editor struct {
 	Book
-	ownsBuckets bool
-	ownsBucket  [buckets]bool
-	ownEntries  owned[entry]
-	ownNodes    owned[node]
+	ownsList   bool // of buckets
+	ownBuckets owned[bucket]
+	ownEntries owned[entry]
+	ownNodes   owned[node]
 }
 
 // owned is the parts that an editor has copied. A write has few, so those need no map.
 type owned[T any] struct {
 	few   [8]*T
 	count int
-	more  map[*T]bool
+	all   map[*T]bool // nil while they are few
 }
 
-func (o *owned[T]) has(part *T) bool { return slices.Contains(o.few[:o.count], part) || o.more[part] }
+func (o *owned[T]) has(part *T) bool {
+	if o.all != nil {
+		return o.all[part]
+	}
+	return slices.Contains(o.few[:o.count], part)
+}
 
 func (o *owned[T]) add(part *T) {
 	if o.count < len(o.few) {
 		o.few[o.count] = part
 		o.count++
 		return
-	} else if o.more == nil {
-		o.more = map[*T]bool{}
+	} else if o.all == nil {
+		o.all = lens.SetOf(o.few[:])
 	}
-	o.more[part] = true
+	o.all[part] = true
 }
 
 func (b Book) edit() *editor { return &editor{Book: b} }
 
 // set stores an entry, or with nil deletes it.
 func (e *editor) set(key entryKey, to *entry) {
-	if !e.ownsBuckets {
+	if !e.ownsList {
 		own := make([]bucket, max(len(e.buckets), 1))
 		copy(own, e.buckets)
-		e.buckets, e.ownsBuckets = own, true
+		e.buckets, e.ownsList = own, true
 	}
-	n := e.bucketOf(key)
-	own := e.buckets[n]
-	if !e.ownsBucket[n] {
-		own, e.ownsBucket[n] = append(make(bucket, 0, len(own)+1), own...), true
+	own := &e.buckets[e.bucketOf(key)]
+	if !e.ownBuckets.has(own) {
+		*own = append(make(bucket, 0, len(*own)+1), *own...)
+		e.ownBuckets.add(own)
 	}
 	switch i, ok := own.find(key); {
 	case ok && to == nil:
-		own = slices.Delete(own, i, i+1)
+		*own = slices.Delete(*own, i, i+1)
 	case ok:
-		own[i].entry = to
+		(*own)[i].entry = to
 	case to != nil:
-		own = slices.Insert(own, i, keyedEntry{key, to})
+		*own = slices.Insert(*own, i, keyedEntry{key, to})
 	}
-	if e.buckets[n] = own; len(e.buckets) == 1 && len(own) > maxUndivided {
-		e.buckets = make([]bucket, buckets)
-		for _, each := range own {
-			n := e.bucketOf(each.key)
-			e.buckets[n], e.ownsBucket[n] = append(e.buckets[n], each), true
-		}
+	if len(*own) > maxUndivided && len(e.buckets) < maxBuckets {
+		e.divide()
+	}
+}
+
+// divide spreads the entries over more buckets. Each of those is filled from one of the former, and so is in order.
+func (e *editor) divide() {
+	former := e.buckets
+	e.buckets = make([]bucket, growth*len(former))
+	for _, each := range slices.Concat(former...) {
+		n := e.bucketOf(each.key)
+		e.buckets[n] = append(e.buckets[n], each)
 	}
 }
 

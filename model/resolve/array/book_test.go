@@ -11,14 +11,14 @@ import (
 )
 
 func TestABookKeepsItsEntriesWhileLaterOnesChangeAndAreDivided(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		books, wanted := []Book{{}}, []map[entryKey]*entry{{}}
 		for range 150 {
 			from := max(len(books)-1-random.IntN(5)/3, 0)
 			editor, want := books[from].edit(), maps.Clone(wanted[from])
 			for range random.IntN(12) {
-				key := entryKey{schema.Slot(random.IntN(2)), fmt.Sprint(random.IntN(100))}
+				key := entryKey{schema.Slot(random.IntN(2)), fmt.Sprint(random.IntN(100 << (seed % 4)))}
 				if random.IntN(4) == 0 {
 					editor.set(key, nil)
 					delete(want, key)
@@ -39,7 +39,7 @@ func TestABookKeepsItsEntriesWhileLaterOnesChangeAndAreDivided(t *testing.T) {
 				t.Fatalf("seed %d: book %d has the keys %v", seed, i, keys)
 			}
 		}
-		if len(books[len(books)-1].buckets) != buckets {
+		if len(books[len(books)-1].buckets) < growth {
 			t.Errorf("seed %d: the book was never divided", seed)
 		}
 	}
