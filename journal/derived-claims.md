@@ -15,6 +15,7 @@ Whichever replica leads next must have exactly the same ones. Yet nearly all wri
 
 Claims are worked out by the code that decides, with the logged cell in place of its own result. So there is one set of rules, and a law checks that both ways give the same bytes.
 That law earned its keep: it found a follower that lost an item's alias. A packed ledger has its claims as of at most 32 entries ago, if they had been worked out.
+A fold now [borrows most of those from the leader](cost-of-resolving.md#claims-in-a-fold).
 
 The cost is deferred, not removed. In the first storm on a hot record, catching up with the writes that had taken shortcuts was half of the leader's time for deciding.
 Those steps now change the claims in place, and do not decode a plain value. Each fold also still packs a record's whole history again. To store that apart from the claims would end this, and was not built.
