@@ -59,3 +59,4 @@ In order, each push of `spaces-50` spent 160 ms on its 16 shards.
 `go run ./lab/sim/simulate -spans` sends such pushes through storms of faults, while senders and leaders die at any step, two shards are split, and a backup is taken, each just after some space has been staged.
 Readers look for an edit that shows before an earlier one. In the end the backup is restored, and every edit must count once.
 `go run ./lab/sim/mutate` plants bugs in the protocol, such as a read that does not wait and an arbiter that does not record its refusal. On real processes, `fleet faults --spans` catches the first of those as P5.
+Another test kills the arbiter's only node while a space is staged, and frees that space by the node's return, and by an unsafe recovery.
