@@ -25,9 +25,11 @@ const (
 	// A node looks for pages to join every joinEvery, if it has used more than busyShare of its cores since it last looked.
 	joinEvery = 5 * time.Second
 	busyShare = 0.1
-	// It rests for restPerJoin times as long as the kernel has taken, whenever that comes to shortestRest.
-	restPerJoin  = 15
-	shortestRest = 5 * time.Millisecond
+	// It rests for restPerJoin times as long as the kernel has taken, whenever that comes to shortestRest. While it uses more than
+	// pressedShare of its cores, edits need them, and it rests for pressedRestPerJoin times as long.
+	restPerJoin, pressedRestPerJoin = 15, 100
+	pressedShare                    = 0.7
+	shortestRest                    = 5 * time.Millisecond
 )
 
 // keepJoiningPages does that until ctx ends, unless the system's huge pages are turned off or have another size.
@@ -35,10 +37,9 @@ func keepJoiningPages(ctx context.Context) {
 	if !hasHugePages() {
 		return
 	}
-	busy := time.Duration(busyShare * float64(runtime.GOMAXPROCS(0)) * float64(joinEvery))
-	for before := usedCPU(); pause.For(ctx, joinEvery); before = usedCPU() {
-		if usedCPU()-before > busy {
-			joinPages(ctx)
+	for cpu := newCPUMeter(); pause.For(ctx, joinEvery); {
+		if cpu.share() > busyShare {
+			joinPages(ctx, cpu)
 		}
 	}
 }
@@ -48,6 +49,24 @@ func hasHugePages() bool {
 	return err == nil && !bytes.Contains(setting, []byte("[never]")) && os.Getpagesize()*smallPages == hugePageBytes
 }
 
+// A cpuMeter tells what part of its cores the process has lately used.
+type cpuMeter struct {
+	since time.Time
+	used  time.Duration // until then
+	last  float64
+}
+
+func newCPUMeter() *cpuMeter { return &cpuMeter{since: time.Now(), used: usedCPU()} }
+
+// share measures over a second at least.
+func (m *cpuMeter) share() float64 {
+	if elapsed := time.Since(m.since); elapsed >= time.Second {
+		used := usedCPU()
+		*m = cpuMeter{time.Now(), used, float64(used-m.used) / float64(elapsed) / float64(runtime.GOMAXPROCS(0))}
+	}
+	return m.last
+}
+
 func usedCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a wrong argument
@@ -55,15 +74,20 @@ func usedCPU() time.Duration {
 }
 
 // joinPages makes a huge page of each stretch that is all in use. A kernel older than 6.1 refuses, and nothing changes.
-func joinPages(ctx context.Context) {
+func joinPages(ctx context.Context, cpu *cpuMeter) {
 	var owed time.Duration
 	for at := range ownStretches {
 		began := time.Now()
 		if isResident(at) && join(at) == unix.ENOMEM {
 			return // the machine has no huge page to spare for now
 		}
-		if owed += restPerJoin * time.Since(began); owed > shortestRest {
-			if !pause.For(ctx, min(owed, joinEvery)) {
+		if cpu.share() > pressedShare {
+			owed += pressedRestPerJoin * time.Since(began)
+		} else {
+			owed += restPerJoin * time.Since(began)
+		}
+		if owed > shortestRest {
+			if !pause.For(ctx, min(owed, time.Second)) {
 				return
 			}
 			owed = 0

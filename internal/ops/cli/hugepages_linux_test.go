@@ -22,7 +22,7 @@ func TestJoiningPagesTakesNoMemoryThatWasNotInUse(t *testing.T) {
 	given := used[hugePageBytes+hugePageBytes/2:]
 	must.Do(t, unix.Madvise(given, unix.MADV_DONTNEED)) // as Go gives memory back
 
-	joinPages(t.Context())
+	joinPages(t.Context(), newCPUMeter())
 	if !isResident(whole) || isResident(whole+hugePageBytes) {
 		t.Errorf("the stretch in use is resident: %t; the one that is half in use: %t", isResident(whole), isResident(whole+hugePageBytes))
 	}
