@@ -26,6 +26,8 @@ const (
 const (
 	// Query is the price of asking a shard a question, or of checking a signature.
 	Query = 250 * time.Microsecond
+	// NewSpace is the price of a space's first edit, beside that of any edit. Every replica then keeps the space in memory, and looks after it.
+	NewSpace = 2 * time.Millisecond
 
 	perFrame    = 10 * time.Microsecond
 	perReadByte = 10 * time.Nanosecond

@@ -3,6 +3,7 @@ package decide
 import (
 	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -273,6 +274,9 @@ func (w *work) addToLog(e *edit, code lens.Code, effects []lens.Effect, notes []
 			mover = ""
 		}
 		files.Expect(w.tx, w.run.Space, mover, files.Mentions{}.Add(e.body))
+	}
+	if w.position() == 1 {
+		w.reply.Work += budget.NewSpace
 	}
 	s := &w.log
 	if s.count == 0 {

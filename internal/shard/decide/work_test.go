@@ -5,8 +5,10 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 )
@@ -21,6 +23,19 @@ func TestASmallWriteIsChargedForItsMergeWithALargeText(t *testing.T) {
 	if reply := bo.sendRuns(bo.run(bo.edit(update("j", `"notes": "Valve: Seized"`)))); reply.Work <= 0 {
 		t.Errorf("the reply %q charges no work", verdicts(reply))
 	}
+}
+
+// One push can begin a thousand spaces in a few commits, and each is then a cost to every replica.
+func TestTheFirstEditOfASpaceIsChargedForTheSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // so that no time is charged
+		ana := newRig(t, quota.Default).tablet("ana")
+		for i, isCharged := range []bool{true, false} {
+			reply := ana.sendRuns(ana.run(ana.edit(create(fmt.Sprint("j", i), `"notes": "Seized"`))))
+			if reply.Work >= budget.NewSpace != isCharged {
+				t.Errorf("edit %d is charged %v", i+1, reply.Work)
+			}
+		}
+	})
 }
 
 // A new leader or a new version has every busy space read its tail again, and each waits for the others.
