@@ -13,4 +13,6 @@ is made up for at the next launch" in `js/client/test/storage/adapters.test.ts`.
 **Cost.** Each erasure rewrites the device's file, cached photos included, and needs free disk of that size meanwhile. A
 synchronous driver blocks for that long.
 
+Most erasures [no longer need that](../erasing-without-vacuum.md).
+
 **Review.** Without `VACUUM` the first test finds the erased value, and without the one at launch the second fails.

@@ -329,7 +329,7 @@ test("a sync fails until the erased values have left the file", async () => {
   const { prototype } = BetterSqlite;
   const { prepare } = prototype;
   const cramped = vi.spyOn(prototype, "prepare").mockImplementation(function (this: unknown, sql) {
-    if (/VACUUM|checkpoint/.test(sql)) throw new Error("the disk is full");
+    if (/VACUUM|shapeshift_spare|checkpoint/.test(sql)) throw new Error("the disk is full");
     return prepare.call(this, sql);
   });
   onTestFinished(() => cramped.mockRestore());

@@ -6,12 +6,15 @@
 
 import { decodeUtf8 } from "../base/platform.js";
 
-/** A row of the table in which the SDK keeps its rows. */
+/** A row of the tables in which the SDK keeps its rows. */
 export interface SqlRow {
   bucket: string;
   key: string;
   value: string | Uint8Array;
 }
+
+/** The bucket under which the padded table has the parts of files. */
+export const FILE_PARTS = "~files";
 
 /** A file that can be read in pieces. */
 export interface Bytes {
@@ -20,7 +23,7 @@ export interface Bytes {
 }
 
 /** SQLite's default, which the SDK does not change. */
-const PAGE_BYTES = 4096;
+export const PAGE_BYTES = 4096;
 const TABLE_LEAF = 13;
 const [JOURNAL_HEADER_BYTES, FRAME_HEADER_BYTES] = [32, 24];
 /** The most and the least of a row that its leaf holds, if the rest is on other pages. */
@@ -50,18 +53,28 @@ export class Pages {
   }
 
   *rows(): Iterable<SqlRow> {
-    for (const [bucket, key, value] of this.records(3))
-      if (typeof bucket === "string" && typeof key === "string") yield { bucket, key, value };
+    for (const row of this.stored()) if (row.bucket !== FILE_PARTS) yield row;
   }
 
   /** Yields the parts of files. */
   *parts(): Iterable<{ key: string; part: Uint8Array }> {
-    for (const [key, part] of this.records(2))
-      if (typeof key === "string" && typeof part !== "string") yield { key, part };
+    for (const { bucket, key, value } of this.stored())
+      if (bucket === FILE_PARTS && typeof value !== "string") yield { key, part: value };
   }
 
-  /** Yields the records that have this many columns, all of text or bytes. */
-  private *records(columns: number): Iterable<(string | Uint8Array)[]> {
+  /** Tells the tables apart by their columns: two for files, three for small rows, and four for padded ones. */
+  private *stored(): Iterable<SqlRow> {
+    for (const record of this.records()) {
+      const [bucket, key, ...rest] = record.length === 2 ? [FILE_PARTS, ...record] : record;
+      if (typeof bucket !== "string" || typeof key !== "string") continue;
+      if (rest.length === 1) yield { bucket, key, value: rest[0] };
+      else if (rest.length === 2 && +rest[0] <= rest[1].length && typeof rest[1] !== "string")
+        yield { bucket, key, value: rest[1].subarray(0, +rest[0]) };
+    }
+  }
+
+  /** Yields the records whose columns are all of text or bytes. */
+  private *records(): Iterable<(string | Uint8Array)[]> {
     for (let number = 2; number <= this.count; number++) {
       const page = this.page(number);
       const cells = page[0] === TABLE_LEAF ? Math.min(integer(page, 3, 2), PAGE_BYTES / 4) : 0;
@@ -72,7 +85,7 @@ export class Pages {
         } catch {
           continue; // this one is damaged
         }
-        if (record.length === columns) yield record;
+        yield record;
       }
     }
   }

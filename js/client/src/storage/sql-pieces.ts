@@ -14,8 +14,8 @@ const PIECES = "~";
 
 export const isOfPieces = (bucket: string) => `${bucket}`.startsWith(`${PIECES}bodies `);
 
-/** Selects or deletes the pieces that `piecesIn` names. */
-export const SOME_PIECES = "FROM shapeshift_rows WHERE bucket=? AND key BETWEEN ? AND ?";
+/** The condition for the pieces that `piecesIn` names. */
+export const SOME_PIECES = "bucket=? AND key BETWEEN ? AND ?";
 
 /** A row that is encrypted as a whole has no colon in the name of its bucket. */
 export const isInPieces = (bucket: string) => /^bodies .*:/.test(bucket);

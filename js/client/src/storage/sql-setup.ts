@@ -15,9 +15,14 @@ export interface SqlDriver {
 
 export type Connect = () => SqlDriver | Promise<SqlDriver>;
 
+export type Query = <T>(statement: string, parameters?: SqlValue[]) => Promise<T[]>;
+
 /** How long to wait for another process that is writing to the file. */
 const BUSY_TIMEOUT_MS = 5000;
 const BUSY_PAUSE_MS = 20;
+
+export const CREATE_ROWS = `CREATE TABLE IF NOT EXISTS shapeshift_rows (
+    bucket TEXT NOT NULL, key TEXT NOT NULL, value BLOB NOT NULL, PRIMARY KEY (bucket, key))`;
 
 const SETUP = [
   `PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`,
@@ -27,8 +32,7 @@ const SETUP = [
   "PRAGMA fullfsync = ON",
   // Otherwise the records of a space that has been removed would stay in the file's free pages.
   "PRAGMA secure_delete = ON",
-  `CREATE TABLE IF NOT EXISTS shapeshift_rows (
-    bucket TEXT NOT NULL, key TEXT NOT NULL, value BLOB NOT NULL, PRIMARY KEY (bucket, key))`,
+  CREATE_ROWS,
   "CREATE TABLE IF NOT EXISTS shapeshift_revision (id INTEGER PRIMARY KEY, revision INTEGER)",
   "CREATE TABLE IF NOT EXISTS shapeshift_files (key TEXT PRIMARY KEY, part BLOB NOT NULL)",
 ];

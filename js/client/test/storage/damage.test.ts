@@ -120,6 +120,7 @@ describe.each([
   test.each([
     ["header", ""],
     ["root of its rows", "shapeshift_rows"],
+    ["root of its large rows", "shapeshift_padded"],
     ["root of its files", "shapeshift_files"],
     ["index of its files", "sqlite_autoindex_shapeshift_files_1"],
   ])("that has lost the %s keeps long edits and photos, and takes more", async (_, name) => {

@@ -151,12 +151,12 @@ describe.each(ON_DEMAND)("%s", (_, make) => {
   });
 
   test.each([
-    ["damaged", "UPDATE shapeshift_rows SET value = zeroblob(length(value))"],
-    ["missing", "DELETE FROM shapeshift_rows"],
+    ["damaged", "UPDATE shapeshift_padded SET value = zeroblob(length(value))"],
+    ["missing", "DELETE FROM shapeshift_padded"],
   ])("finds records that are %s, although the app reads none", async (_, harm) => {
     const file = newFile();
     const storage = await filled(make(file));
-    const largest = "SELECT rowid FROM shapeshift_rows ORDER BY length(value) DESC LIMIT 1";
+    const largest = "SELECT min(rowid) FROM shapeshift_padded WHERE bucket GLOB '~bodies *'";
     query(file, `${harm} WHERE rowid = (${largest}) RETURNING key`);
     const { db } = await launch(1, { schema, storage });
     await until(db, () => db.details.storage);
@@ -226,7 +226,7 @@ test("a record is read without the rest of its chunk, and a lost piece costs onl
   expect(bytes).toBeLessThan(4 * NOTES.length);
   await db.close();
 
-  query(file, "DELETE FROM shapeshift_rows WHERE key = '0000000000000009 000020' RETURNING key");
+  query(file, "DELETE FROM shapeshift_padded WHERE key = '0000000000000009 000020' RETURNING key");
   const damaged = await launch(1, { schema, storage: sqlite(file) });
   const lost = Array.from({ length: RECORDS }, (_, i) => damaged.jobs.get(`${i}`)).filter(
     (r) => !r,
@@ -248,11 +248,11 @@ test("encrypted records are read in part or whole, and no segment can pass for a
   const row = [`bodies ${SPACE}`, "0000000000000009"] as const;
   const before = opened.read(...row).slice(3000, 9000);
   expect(opened.readPart(...row, [3000, 9000])).toEqual(before);
-  const sibling = `SELECT value FROM shapeshift_rows s WHERE s.bucket = r.bucket AND s.key = substr(r.key, 1, 33) || '000003'`;
+  const sibling = `SELECT value FROM shapeshift_padded s WHERE s.bucket = r.bucket AND s.key = substr(r.key, 1, 33) || '000003'`;
   await opened.revision();
   query(
     file,
-    `UPDATE shapeshift_rows AS r SET value = (${sibling}) WHERE key GLOB '* 000002' RETURNING key`,
+    `UPDATE shapeshift_padded AS r SET value = (${sibling}) WHERE key GLOB '* 000002' RETURNING key`,
   );
   expect(opened.readPart(...row, [3000, 9000])).toBe(0);
   expect(opened.readPart(...row, [3000, 7000])).toEqual(before.subarray(0, 4000));

@@ -1,0 +1,117 @@
+// An erasure takes every old copy out of a SQLite file, and writes little of the file to do so.
+
+import Database from "better-sqlite3";
+import fc from "fast-check";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, test } from "vitest";
+import type { RowWrite } from "../../src/index.js";
+import { sql } from "../../src/storage/sql.js";
+import { scratchDir } from "../support/device.js";
+
+const MARK = /mk\d{5};/g;
+
+/** Opens a file whose bulk will stay, and notes the statements that are run on it. */
+async function opened(file = join(scratchDir(), "tablet.db")) {
+  const [db, statements] = [new Database(file), [] as string[]];
+  const query = (text: string, parameters: unknown[]) => {
+    statements.push(text);
+    const statement = db.prepare(text.replace("synchronous = FULL", "synchronous = OFF"));
+    return statement.reader ? statement.all(parameters) : (statement.run(parameters), []);
+  };
+  const storage = await sql(() => ({ query, querySync: query, close: () => db.close() })).open();
+  let { revision } = await storage.load();
+  const commit = async (writes: RowWrite[], erases?: boolean) => {
+    await storage.commit(revision++, writes, erases);
+    await storage.sweep!();
+  };
+  await commit([["bulk", "", new Uint8Array(12 << 20)]]);
+  const marks = () => {
+    const bytes = [file, `${file}-wal`].map((name) => readFileSync(name, "latin1"));
+    return new Set(bytes.join().match(MARK));
+  };
+  return { storage, commit, marks, statements };
+}
+
+test.each([1, 2, 3])(
+  "nothing is left of what was deleted or replaced in history %i",
+  async (seed) => {
+    const { storage, commit, marks, statements } = await opened();
+    const draws = fc.sample(fc.noBias(fc.nat(1e6)), { seed, numRuns: 60_000 });
+    const draw = (n: number) => draws.pop()! % n;
+    const [rows, parts] = [new Map<string, RowWrite>(), new Map<string, Uint8Array>()];
+    let made = 0;
+    const marked = () => {
+      const length = 8 + draw([300, 300, 5000, 20_000][draw(4)]);
+      return new Uint8Array(Buffer.alloc(length, `mk${10_000 + ++made};`));
+    };
+    for (let round = 1; round <= 90; round++) {
+      const writes = new Map<string, RowWrite>();
+      for (let n = 0; n < 60; n++) {
+        const bucket = ["queue", "chunks a:b", "bodies a:b", `indexes a:${"é".repeat(90)}`][
+          draw(4)
+        ];
+        const key = `${draw(150)}`.padStart(4, "0");
+        const value = draw(3) === 0 ? undefined : marked();
+        const isText = value && bucket === "queue" && draw(2);
+        writes.set(bucket + key, [bucket, key, isText ? [`${Buffer.from(value)}`] : value]);
+      }
+      for (let n = 0; n < 10; n++) {
+        const [key, part] = [`${draw(60)}`, draw(3) === 0 ? undefined : marked()];
+        await storage.files!.put(key, part);
+        if (part) parts.set(key, part);
+        else parts.delete(key);
+      }
+      for (const [name, write] of writes) rows.set(name, write);
+      await commit([...writes.values()], round % 10 === 0);
+      if (round % 10 !== 0) continue;
+      const values = [
+        ...[...rows.values()].flatMap(([, , v]) => (v ? [v] : [])),
+        ...parts.values(),
+      ];
+      const text = values
+        .map((v) => (Array.isArray(v) ? v[0] : Buffer.from(v as Uint8Array)))
+        .join();
+      const kept = new Set(text.match(MARK));
+      expect([...marks()].filter((mark) => !kept.has(mark))).toEqual([]);
+    }
+    expect(statements).not.toContain("VACUUM");
+
+    const hex = (v: any) => (Array.isArray(v) ? v[0] : v && Buffer.from(v).toString("hex"));
+    const loaded = new Map((await storage.load()).rows.map(([b, k, v]) => [b + k, v]));
+    for (const [name, [, , value]] of rows) expect(hex(loaded.get(name))).toBe(hex(value));
+    for (const [key, part] of parts) expect(hex(await storage.files!.get(key))).toBe(hex(part));
+    await storage.close();
+  },
+);
+
+test("a file that is mostly erased shrinks", async () => {
+  const { storage, commit, statements } = await opened();
+  await commit([["bulk", "", undefined]], true);
+  expect(statements).toContain("VACUUM");
+  await storage.close();
+});
+
+test("the parts of files that an earlier release stored are read, and need a VACUUM once deleted", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  await (await opened(file)).storage.close();
+  const raw = new Database(file);
+  raw
+    .exec("DROP TABLE shapeshift_padded; INSERT INTO shapeshift_files VALUES ('a', x'07')")
+    .close();
+  const { storage, commit, statements } = await opened(file);
+  const vacuums = async () => {
+    await commit([["queue", "", {}]], true);
+    return statements.filter((text) => text === "VACUUM").length;
+  };
+  expect([await vacuums(), await vacuums(), ...(await storage.files!.get("a"))!]).toEqual([
+    1, 1, 7,
+  ]);
+  await storage.files!.put("a", undefined);
+  expect([await vacuums(), await vacuums(), await storage.files!.get("a")]).toEqual([
+    2,
+    2,
+    undefined,
+  ]);
+  await storage.close();
+});
