@@ -34,11 +34,12 @@ const reserved = [
   ...inputs.filter((file) => DECLARATIONS.test(file)),
   ...sources.filter((file) => PUBLIC_CLASSES.test(file)).map((file) => output(file, "d.ts")),
 ];
-const members = shortMemberNames(sources.map(read), reserved.map(read));
+const compiled = sources.map((file) => shortenPrivateNames(read(file), read(output(file))));
+const members = shortMemberNames(sources.map(read), reserved.map(read), compiled.join("\n"));
 const constants = exportedConstants(sources.map((file) => read(output(file))));
 
-for (const file of sources) {
-  const code = renameMembers(shortenPrivateNames(read(file), read(output(file))), members);
+for (const [i, file] of sources.entries()) {
+  const code = renameMembers(compiled[i], members);
   writeFileSync(output(file), declareAsConstants(inlineConstants(code, constants)));
 }
 for (const file of ["upgrade/frozen.js", "upgrade/frozen.d.ts"])

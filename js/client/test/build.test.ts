@@ -35,6 +35,11 @@ test("shortening private names changes nothing that a class does", () => {
   expect("doubled" in after).toBe(false);
 });
 
+test("a private member is renamed with the shared ones only if it has kept its name", () => {
+  const source = "class Pump { private kept = 1; private gone = 2; same(b) { return b.kept } }";
+  expect([...shortMemberNames([source], [], "this.e + b.kept").keys()]).toEqual(["kept", "same"]);
+});
+
 test("a member is renamed only if its name means nothing else", () => {
   const names = ["drain", "ofPlatform", "inInterface", "inObject", "inString", "field", "given"];
   const source = `
