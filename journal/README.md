@@ -161,6 +161,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Fifty thousand records on a tablet](device-index.md) | How can a large store open and answer without freezing the screen? *Partly replaced.* |
 | [Records and indexes on a device's disk](records-on-disk.md) | How can 500,000 records open quickly, behind reads that are synchronous? |
 | [A quick return](a-quick-return.md) | How does a real device take a backlog in time that grows only with that, and why is the queue still a row for each edit? |
+| [Sums and joins on a device](sums-and-joins.md) | How are 200,000 jobs added up without reading one, and kept up to date? |
+| [Erasing without VACUUM](erasing-without-vacuum.md) | How does a deleted value leave a SQLite file that is not rewritten? |
 | [Where a tablet's return spends its time](a-tablets-return.md) | What did records on disk cost a return, and how fast are Chromium, Hermes and PouchDB? |
 | [Text search on a device](text-search.md) | Why does each chunk have an index of its words, in place of SQLite's FTS or a library? |
 | [A list of every record](long-results.md) | How can a synchronous query return 50,000 records within 100 ms? |

@@ -65,6 +65,9 @@ Each is wanted just after a server has answered, and if its chunk cannot be fetc
 [Other shapes of a return](shapes-of-a-return.md) added about 300 bytes, and won back 200 by moving the rest of those three into the chunk.
 Short names for the members of interfaces that are never stored gained only 356 bytes, and no type check could prove them safe. That step is in the commit "Shorten the names of inner interfaces".
 
+[Sums and joins](sums-and-joins.md) are added by the main entry, and take about 3,400 bytes there. The core pays about 80 for `in` and one refusal. A private member that its class also reads from something other than `this` now gets a
+short name like a shared one, which won back 110. More letters for the shared names gained nothing by themselves.
+
 ## What would reach 90
 
 Not built: loading the connection, the wire format and the compressors on demand would take roughly a quarter off the first file. But every app needs them a moment later, so nobody would download less,

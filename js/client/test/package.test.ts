@@ -67,6 +67,17 @@ photos.watch({ parent: "a", orderBy: ["-taken_at", { url: "asc" }] }, (rows) => 
 inspections.list({ where: { "site.city": "York", priority: { gte: 2 } }, orderBy: "site.street" });
 inspections.list({ where: (record) => record.title > "M" });
 inspections.list({ where: { or: [{ title: { contains: "a" } }, { inspectors: { contains: "Ana" } }] } });
+const [group] = inspections.aggregate({ by: ["status", "site.city"], sum: "priority" });
+group.sum.priority.toFixed(group.count) + group.by["site.city"]?.length;
+photos.watch({ with: { of: [inspections, "inspection_id"] } }, ([row]) => row.record.url + "" + row.of?.title.length);
+// @ts-expect-error: it was not asked for
+group.sum.pressure_kpa;
+// @ts-expect-error: an array makes no group
+inspections.aggregate({ by: "inspectors" });
+// @ts-expect-error: it may be missing
+photos.list({ with: { of: [inspections, "inspection_id"] } })[0].of.title;
+// @ts-expect-error: a number holds no id
+inspections.list({ with: { photo: [photos, "priority"] } });
 // @ts-expect-error: a number contains nothing
 inspections.list({ where: { or: [{ priority: { contains: 1 } }] } });
 // @ts-expect-error: title is required

@@ -5,6 +5,7 @@ import { expect, test, vi } from "vitest";
 import type { Query } from "../src/api/types.js";
 import { install, NOBODY, prune, RESOLVE, text } from "../src/lens/index.js";
 import type { Fields, Op, Shape, Source, StoredRecord } from "../src/lens/index.js";
+import { Aggregate } from "../src/queries/aggregate.js";
 import { Lenses } from "../src/replica/lenses.js";
 import { bodies, chunks, initialize } from "../src/store/layout.js";
 import { addReader } from "../src/store/readers.js";
@@ -151,7 +152,7 @@ test.each([
     const world = new World(schema());
     const { view } = world;
     const collections = world.shapes.filter((shape) => !shape.list);
-    const watched = new Map<Shape, Result>();
+    const [watched, grouped] = [new Map<Shape, Result>(), new Map<Shape, Aggregate>()];
     for (const { event, changes, read, table, id } of rounds) {
       if (event === "edit") world.edit(changes[0]);
       else if (event !== "verdict") world.arrive(changes, event === "download");
@@ -172,6 +173,10 @@ test.each([
       if (read !== "watch") continue;
       if (!watched.has(shape)) view.observe(shape, watched.set(shape, result).get(shape)!.expire);
       expect(watched.get(shape)!.read()).toEqual(matching);
+      const groups = new Aggregate(view, shape.name, { where: query.where, by: "id" });
+      if (!grouped.has(shape)) view.observe(shape, grouped.set(shape, groups).get(shape)!.expire);
+      const expected = matching.map(({ id }) => ({ by: { id }, count: 1, sum: {} }));
+      expect(grouped.get(shape)!.read()).toEqual(expected);
     }
   });
   fc.assert(property, { seed: 1, numRuns: 300 });

@@ -1,6 +1,8 @@
 // React bindings. Each hook renders again only when what it returns has changed.
 
 import type { Collection, CollectionTypes, Database, Frozen, Query } from "@shapeshift-sync/client";
+import type { Aggregation, Group, GroupPath, SumPath } from "@shapeshift-sync/client";
+import type { Joined, JoinQuery, References } from "@shapeshift-sync/client";
 import type { FileStatus, SchemaTypes, Space, Untyped } from "@shapeshift-sync/client";
 import { createContext, createElement, useContext, useEffect, useMemo, useState } from "react";
 import { useSyncExternalStore } from "react";
@@ -31,10 +33,15 @@ export function useSpace<C extends SchemaTypes<C> = Untyped>(name: string): Spac
 }
 
 /** The query may be written inline. A `where` function should keep its identity between renders. */
+export function useQuery<T extends CollectionTypes, With extends References<T["record"]>>(
+  collection: Collection<T>,
+  query: JoinQuery<T["record"], With>,
+): readonly Joined<T["record"], With>[];
 export function useQuery<T extends CollectionTypes>(
   collection: Collection<T>,
-  query: Query<T["record"]> = {},
-): readonly Frozen<T["record"]>[] {
+  query?: Query<T["record"]>,
+): readonly Frozen<T["record"]>[];
+export function useQuery(collection: Collection, query: Query<any> = {}): readonly unknown[] {
   const result = useForQuery(collection, query, liveResult);
   return useSyncExternalStore(result.subscribe, result.read, result.read);
 }
@@ -85,6 +92,47 @@ function liveCount<T extends CollectionTypes>(
   };
 }
 
+/** Returns the count and the sums of each group. What to count may be written inline, as for `useQuery`. */
+export function useAggregate<
+  T extends CollectionTypes,
+  By extends GroupPath<T["record"]> = never,
+  Summed extends SumPath<T["record"]> = never,
+>(
+  collection: Collection<T>,
+  aggregation: Aggregation<T["record"], By, Summed> = {},
+): readonly Group<T["record"], By, Summed>[] {
+  const { subscribe, read } = useForQuery(collection, aggregation, () => {
+    let groups = collection.aggregate(aggregation);
+    let isFirst = true;
+    const take = (onChange: () => void) => (next: typeof groups) => {
+      // The first call usually repeats what was rendered, and a new array would render it again.
+      const isSame = isFirst && JSON.stringify(next) === JSON.stringify(groups);
+      isFirst = false;
+      if (isSame) return;
+      groups = next;
+      onChange();
+    };
+    return {
+      read: () => groups,
+      subscribe(onChange: () => void) {
+        isFirst = true;
+        return collection.watchAggregate(aggregation, take(onChange));
+      },
+    };
+  });
+  return useSyncExternalStore(subscribe, read, read);
+}
+
+/** Tells apart the collections that a query joins, which JSON cannot. */
+const collectionNumbers = new WeakMap<object, number>();
+let collectionsSeen = 0;
+
+function withNumbers(_: string, value: any): unknown {
+  if (typeof value?.watchOne !== "function") return value;
+  if (!collectionNumbers.has(value)) collectionNumbers.set(value, ++collectionsSeen);
+  return collectionNumbers.get(value);
+}
+
 /** Makes something anew only when the collection, or what the query says, has changed. */
 function useForQuery<T extends CollectionTypes, Made>(
   collection: Collection<T>,
@@ -92,7 +140,7 @@ function useForQuery<T extends CollectionTypes, Made>(
   make: (collection: Collection<T>, query: Query<T["record"]>) => Made,
 ): Made {
   const filter = typeof query.where === "function" ? query.where : undefined;
-  const key = JSON.stringify(query);
+  const key = JSON.stringify(query, withNumbers);
   // oxlint-disable-next-line react-hooks/exhaustive-deps -- the filter and the key are the query
   return useMemo(() => make(collection, query), [collection, filter, key]);
 }

@@ -6,7 +6,14 @@ import { afterEach, expect, test, vi } from "vitest";
 import { launch, SPACE } from "../../client/test/support/device.js";
 import { scripted, verdicts } from "../../client/test/support/script.js";
 import { ShapeshiftProvider, useConflicts, useDetails, useFile, usePending } from "../src/index.js";
-import { useQuery, useRecord, useRejected, useSpace, useStatus } from "../src/index.js";
+import {
+  useAggregate,
+  useQuery,
+  useRecord,
+  useRejected,
+  useSpace,
+  useStatus,
+} from "../src/index.js";
 
 afterEach(cleanup);
 
@@ -31,6 +38,26 @@ test("a list renders when its result changes, and only then", async () => {
   expect([container.textContent, renders]).toEqual(["Pump,Valve", 2]);
   rerender(app("done"));
   expect(container.textContent).toBe("Main");
+});
+
+test("sums and joins render when they change, or when another collection is joined", async () => {
+  const { db, inspections, photos } = await launch(5);
+  await inspections.create({ id: "a", title: "Valve", status: "open", priority: 2 });
+  await photos.create({ inspection_id: "a" });
+  let renders = 0;
+  function Board({ from }: { from: typeof inspections }) {
+    renders++;
+    const [{ by, sum }] = useAggregate(inspections, { by: "status", sum: "priority" });
+    const [{ of }] = useQuery(photos, { with: { of: [from, "inspection_id"] } });
+    return `${by.status} ${sum.priority} ${of?.title}`;
+  }
+  const { container, rerender } = render(<Board from={inspections} />);
+  await act(() => inspections.create({ status: "open", title: "Main", priority: 5 }));
+  expect([container.textContent, renders]).toEqual(["open 7 Valve", 2]);
+  await act(() => inspections.update("a", { title: "Pump" }));
+  expect([container.textContent, renders]).toEqual(["open 7 Pump", 3]);
+  rerender(<Board from={db.space("south:crew-1").inspections} />);
+  expect(container.textContent).toBe("open 7 undefined");
 });
 
 test("the hooks follow an edit from the call to its rejection", async () => {

@@ -20,3 +20,9 @@ export function instantKeys(value: unknown): unknown {
   while (fraction[digits - 1] === "0") digits--;
   return `${ms / 1000 + OFFSET_SECONDS}${fraction.slice(0, digits)}`;
 }
+
+/** Undoes `instantKeys`, for one timestamp. It gives the instant in UTC. */
+export function instantOfKey(key: string): string {
+  const [seconds, fraction] = [+key.slice(0, 12) - OFFSET_SECONDS, key.slice(12)];
+  return new Date(seconds * 1000).toISOString().replace(".000", fraction && `.${fraction}`);
+}

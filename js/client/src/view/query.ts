@@ -21,10 +21,14 @@ const contains = (value: unknown, part: unknown) =>
     ? value.some((item) => equal(item, part))
     : typeof value === "string" && plainLetters(value).includes(plainLetters(`${part}`));
 
+/** Only an array or an object has to be compared with each. */
+const isAmong = (value: unknown, all: Set<unknown>) =>
+  all.has(value) || (Object(value) === value && [...all].some((each) => equal(value, each)));
+
 const OPERATORS = new Map<string, (value: unknown, operand: unknown) => boolean>([
   ["eq", equal],
   ["ne", (value, operand) => !equal(value, operand)],
-  ["in", (value, operand) => (operand as unknown[]).some((each) => equal(value, each))],
+  ["in", (value, operand) => isAmong(value, operand as Set<unknown>)],
   ["gt", (value, bound) => ordered(value, bound, (sign) => sign > 0)],
   ["gte", (value, bound) => ordered(value, bound, (sign) => sign >= 0)],
   ["lt", (value, bound) => ordered(value, bound, (sign) => sign < 0)],
@@ -50,8 +54,17 @@ export class Plan {
 
   constructor(
     private readonly shape: Shape,
-    { where, orderBy, after, offset = 0, limit = Infinity, parent }: Query<any>,
+    {
+      where,
+      orderBy,
+      after,
+      offset = 0,
+      limit = Infinity,
+      parent,
+      with: joins,
+    }: Query<any> & { with?: unknown },
   ) {
+    if (joins) throw invalid('"with" cannot be used here');
     if (parent !== undefined && !shape.link && !shape.source?.parent)
       throw invalid(`${shape.name} has no parent`);
     if (!(limit >= 0)) throw invalid("a limit cannot be negative");
@@ -104,7 +117,11 @@ export class Plan {
         const kind = typeAt(this.shape, path)?.kind;
         if (holds === contains && path !== "id" && !/string|enum|array|json/.test(`${kind}`))
           throw invalid(`"${path}" is not text or an array`);
-        const operand = keyMaker(this.shape, path)(given);
+        let operand = keyMaker(this.shape, path)(given);
+        if (operator === "in") {
+          if (!Array.isArray(operand)) throw invalid('"in" takes a list');
+          operand = new Set(operand);
+        }
         tests.push((row) => holds(row[column], operand));
       }
     }

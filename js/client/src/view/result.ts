@@ -16,7 +16,7 @@ const MAX_SINGLE_CHANGES = 256;
 /** How many matches a live query keeps beyond its limit, so that one which leaves has a successor at hand. */
 export const SPARE_MATCHES = 64;
 /** A result that would have to make more documents than this makes them when they are read. */
-const MAX_EAGER_DOCUMENTS = 2048;
+export const MAX_EAGER_DOCUMENTS = 2048;
 
 export class Result {
   readonly plan: Plan;

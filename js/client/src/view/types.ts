@@ -40,7 +40,7 @@ export type Path<R> = {
         : `${K}.${Path<R[K]>}`;
 }[keyof R & string];
 
-type At<R, P> = P extends keyof R
+export type At<R, P> = P extends keyof R
   ? R[P]
   : P extends `${infer K extends keyof R & string}.${infer Rest}`
     ? At<R[K], Rest>
