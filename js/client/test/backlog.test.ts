@@ -6,6 +6,7 @@ import { SightBuilder } from "../src/replica/sight.js";
 import { memory } from "../src/storage/memory.js";
 import { UNREADABLE } from "../src/storage/storage.js";
 import { Rows } from "../src/store/rows.js";
+import { Store } from "../src/store/store.js";
 import { Table } from "../src/store/table.js";
 import { backUp, intercept, launch } from "./support/device.js";
 import { jobs as jobsAt } from "./support/schemas.js";
@@ -152,4 +153,24 @@ test("a delete after a relaunch looks only at the edited records below it", asyn
   await jobs.delete("7");
   expect(looks.mock.calls.length).toBeLessThan(20);
   expect(jobs.count()).toBe(299);
+});
+
+test("a transaction starts again if another tab commits between its stages", async () => {
+  const storage = memory();
+  const [mine, theirs] = [await Store.open(storage), await Store.open(storage)];
+  const count = (tx) => tx.put("counters", "n", { last: (tx.get("counters", "n")?.last ?? 0) + 1 });
+  const raw = await storage.open();
+  const seen: number[] = [];
+  await mine.transact((tx) => {
+    if (mine.revision === 0) {
+      const writes = [["counters", "n", { last: 10 }]] as const;
+      void raw.commit(0, writes);
+      raw.tabs.post({ type: "commit", revision: 1, writes });
+    }
+    count(tx);
+    tx.stages.push(() => seen.push(tx.get("counters", "n").last));
+  });
+  await theirs.refresh();
+  expect([seen, theirs.rows.get("counters", "n")]).toEqual([[11], { last: 11 }]);
+  await Promise.all([mine.close(), theirs.close()]);
 });
