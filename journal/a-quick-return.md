@@ -3,8 +3,17 @@
 **Problem.** The fleet's figures come from simulated devices, but a technician waits for the SDK. On SQLite, a device with 50,000 records and 2,000 edits of its own, which had missed 20,000, took over 30 s to sync.
 With 20,000 edits of its own it had not finished after nine minutes. [The profiles](a-tablets-return.md) blamed the reading of records, and the queue.
 
-**Result.** Those take about 1.6 s and 4 s now. A small return takes about 0.55 s, against 1.2, **which is still twice as long as PowerSync's client takes in Node.** In Chromium the SDK is the quicker of the two at both sizes.
-The longest block of the app's thread is 40 to 60 ms in Node and 45 to 80 in Chromium, against a target of 50.
+**Result.** Nothing stalls, and the large returns are as quick as PowerSync's client or quicker. **A small return in Node still takes twice as long as that does, and some blocks of the app's thread pass the target of 50 ms.**
+
+| Case, in ms | Before | Now | Its longest block | PowerSync's client |
+|---|---|---|---|---|
+| SQLite: 5,000 / 2,000 / 2,000 | 750 to 1,340 | 470 to 630 | 41 to 57 | 210 to 290 |
+| 50,000 / 2,000 / 20,000 | Over 30,000 | 1,450 to 1,990 | 40 to 80 | 2,320 to 2,620 |
+| 50,000 / 20,000 / 20,000 | Never finished | 3,660 to 4,410 | 59 to 68 | 4,400 |
+| Chromium, with the wait for a core: 5,000 / 2,000 / 2,000 | 1,070 | 420 to 790 | 46 to 89 | 1,080 |
+| 50,000 / 2,000 / 20,000 | 2,850 | 1,380 to 1,690 | 65 to 70 | 6,110 |
+
+Apart from the first row, the times from before are from another day. Slowed four times, the smallest case took 3.8 s on both storages, with blocks of 160 and 240 ms, and PowerSync's client in Node took 1.3 s.
 
 A case is records / own edits / missed edits. Every figure is from `make bench-tablet` on three cores of a busy machine, which also ran the node. The load average was between 20 and 90 on 32 cores, and runs of one build differ by up to a third.
 So a time leaves out how long the app's thread waited for a core, and **a difference under a tenth means nothing.**
@@ -54,7 +63,7 @@ We did not build the rest, after reading in the profile what it could save.
 - **The wire form is not all of an edit.** It lacks what the device needs to show one, and the notes of forms. The SDK has no decoder for it, and JSON is parsed by native code, which is quicker than JavaScript that has not been compiled yet.
 - **No pending edit has to be converted.** Every row of format 5 is a row of format 6, so the conversion is two small rows, which go with the first commit that fits. There is no state that a kill could leave half done.
 
-The cost is that a launch still reads the queue, at about 15 µs an edit. It no longer makes a document of each edited record, unless the edits change a field that the app's queries use. With 20,000 pending, it takes 0.5 s where it took 3.
+The cost is that a launch still reads the queue, at about 15 µs an edit. It no longer makes a document of each edited record, unless the edits change a field that the app's queries use. With 20,000 pending, it takes 0.5 s where it took 3. An encrypted store decrypts each edit by itself, and takes 1 s with 6,000.
 
 A row of verdicts is never trusted after a repair. The search of a damaged file can bring back a deleted one, which would mark as applied the edits that a restore had queued again.
 
