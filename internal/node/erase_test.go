@@ -171,7 +171,7 @@ func TestErasuresAreAppliedAgainAfterARestore(t *testing.T) {
 	must.Get(first.Move(first.ctx, crew, "inspections", "old", 1, "south:crew"))
 	run(first, "erase", "record", "south:crew", "inspections", "old", "--version", "5")
 	run(first, "erase", "record", crew, "inspections", "new", "--version", "5")
-	list := filepath.Join(dir, "erasures.ndjson")
+	list := filepath.Join(t.TempDir(), "erasures.ndjson") // a restore would find it beside the backup
 	first.check(os.WriteFile(list, []byte(run(first, "erase", "list")), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
