@@ -748,6 +748,7 @@ has not had that yet. Most of these fixes were to the first core, which has been
 - [One rejected HTTP edit could make every replica write 600 times its size](spellings-of-parent-fill-memory.md)
 - [Two corrections to an address merge, and the street is gone](split-merge-drops-part.md)
 - [A space that is being split gets no restore point at an unsafe recovery](split-space-misses-a-restore-point.md)
+- [A split that was waiting for its parent copied it after `cluster abandon` had emptied it](split-copies-a-parent-that-abandon-emptied.md)
 - [A write over a stand-in cut a text in another way, if another edit was pending](stand-in-is-written-first.md)
 - [A technician was told of a conflict with an edit that had left her change alone](standing-change-shown-as-lost.md)
 - [A device shows only the difference that it wrote to a field which starts from another](started-field-shows-difference.md)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -27,6 +28,15 @@ func (s *site) away(n *local.Node) *site {
 
 func (s *site) awaitShards(count int) {
 	s.eventually("the split is finished", func() bool { return must.Get(s.Cluster(s.ctx)).Shards == count })
+}
+
+// awaitAttempt returns once a new shard's leader has had time to begin the split, and so is waiting for the parent.
+func (s *site) awaitAttempt(child uint32) {
+	s.eventually("the new shard has a leader", func() bool {
+		shards := must.Get(s.Cluster(s.ctx)).Placement
+		return len(shards) > int(child) && shards[child].Leader != ""
+	})
+	time.Sleep(500 * time.Millisecond)
 }
 
 func TestAbandonFillsAParentBeforeItsSplitGoesOn(t *testing.T) {
@@ -82,6 +92,7 @@ func TestASplitWaitsUntilARestoreHasFilledItsParentAgain(t *testing.T) {
 	s := start(t, local.Config{Nodes: 3, Shards: 1, Replicas: 1})
 	s.run(true, "Restored backup", "restore", dir)
 	s.putBack(map[*local.Node]string{s.stallSplit(0): ""})
+	s.awaitAttempt(1)
 	s.abandon(false, "To refill from backup")
 	s.eventually("the split has tried", func() bool {
 		return must.Get(s.Cluster(s.ctx)).Shards == 2 || slices.ContainsFunc(s.cluster.Nodes, func(n *local.Node) bool {

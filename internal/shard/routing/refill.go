@@ -25,6 +25,7 @@ func refillID(epoch uint64, way rune) command.Backup {
 
 // refill fills the shards that have missed their split, and then has each drop what it has beyond its range.
 func (c *Client) refill(ctx context.Context) error {
+	epoch := c.node.Identity().Epoch
 	in, err := c.TakeInventory(ctx)
 	if err != nil {
 		return err
@@ -33,7 +34,7 @@ func (c *Client) refill(ctx context.Context) error {
 	}
 	ranges := c.node.Ranges()
 	for _, split := range in.splits {
-		if err := c.fill(ctx, split); err != nil {
+		if err := c.fill(ctx, split, epoch); err != nil {
 			return err
 		}
 	}
