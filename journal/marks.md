@@ -89,5 +89,8 @@ in its log is compared with the resolver's on records that were never stored. Of
 - Whether an id was taken depended on when its record had last been pruned.
 - In about one history in 75, an array behind a `convert` gave other values or conflicts if its record had been decoded afresh. That was in the resolver, and showed with the shortcuts off too.
 
+A later run on 360 new seeds found that a simple delete lacked the note which the full steps write when its base rests on a rejected restore. Such deletes now go to the resolver.
+Seeds 2026 and 4038 also fail, with the shortcuts off too. We have not traced those, so either the shard or the test's own model of rejections may be wrong.
+
 One difference remains by design. For a field that does not merge, the marks trust the base of an author who had seen everything and has had no rejection here. If that base is false, and the write
 equals the present value, the shortcut logs a cell that the full steps would leave out.
