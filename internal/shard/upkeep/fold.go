@@ -80,6 +80,10 @@ func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, na
 	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
 		d.note(tx)
 		u.trim(tx)
+		// Marks gather every record that has ever been used. They cost least to make afresh now, when the tail is short.
+		if tx.Folded() == tx.Layout().Newest && u.isShortOfMemory() {
+			tx.DropMemos()
+		}
 	})
 }
 

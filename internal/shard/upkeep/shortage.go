@@ -1,7 +1,8 @@
 package upkeep
 
 // A leader keeps the tails of its busy spaces in memory. If those outgrow their bound it drops some, and must read each again for its
-// next edit. So a shortage first ends a storm's delay of folds, and has them come sooner. It then ends their rests, and at last slows backlogs.
+// next edit. So a shortage first ends a storm's delay of folds, has them come sooner, and has each drop its space's marks.
+// It then ends their rests, and at last slows backlogs.
 
 // A shortage is zero while the leader's busy spaces take under three quarters of its memory.
 type shortage struct {
@@ -30,4 +31,10 @@ func (u *Upkeep) measureShortage(used, bound int) {
 		}
 	}
 	u.shortage.lag = lagPerExcess * min(u.shortage.excess, float64(dueBytes)/float64(bound))
+}
+
+func (u *Upkeep) isShortOfMemory() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.shortage.excess > 0
 }

@@ -118,6 +118,21 @@ func TestALeaderThatIsShortOfMemoryFoldsSooner(t *testing.T) {
 	}
 }
 
+func TestAFoldDropsItsSpacesMemosOnlyWhileMemoryIsShort(t *testing.T) {
+	for bytes, isKept := range map[int]bool{4 * interval: true, 5 * interval: false} {
+		s := shardtest.New(t, nil, shardtest.Config{MemoBytes: 6 * interval})
+		s.Settle()
+		remember(s, bytes)
+		grow(s, crew, 2*interval)
+		s.Leading().Store.Measure(time.Hour)
+		s.Fold(crew)
+		var found bool
+		if s.Do(crew, func(tx *lead.Tx) { _, found = lead.FindMemo[*memo](tx) }); found != isKept {
+			t.Errorf("with %d bytes in use, that the memo is kept is %v", bytes, found)
+		}
+	}
+}
+
 func TestAStormEndsAtHalfTheRateThatBeganIt(t *testing.T) {
 	s := shardtest.New(t, nil, shardtest.Config{})
 	store := s.Leading().Store
