@@ -363,8 +363,8 @@ func (c *Client) update(change func() error) error {
 	return err
 }
 
-// settle commits an event, or takes it back.
-func (c *Client) settle() error {
+// absorbAndPlace draws in memory the consequences of an event.
+func (c *Client) absorbAndPlace() {
 	if c.shown.HasNewLingerers() {
 		c.placeSoon()
 	}
@@ -374,6 +374,11 @@ func (c *Client) settle() error {
 		}
 	}
 	c.savePlaces()
+}
+
+// settle commits an event, or takes it back.
+func (c *Client) settle() error {
+	c.absorbAndPlace()
 	err := c.makingRoom(c.commit)
 	if err == nil {
 		for _, s := range c.spaces {

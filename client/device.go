@@ -130,6 +130,10 @@ func (c *Client) takeFrame(name string, handle func(*Client, *Space) error) erro
 	} else if err := c.makingRoom(c.commitEntries); err != nil {
 		return err
 	}
+	return c.applyFrame(s, handle)
+}
+
+func (c *Client) applyFrame(s *Space, handle func(*Client, *Space) error) error {
 	s.admit()
 	if err := handle(c, s); err != nil {
 		return fmt.Errorf("%s: %w", s.name, err)
@@ -138,8 +142,30 @@ func (c *Client) takeFrame(name string, handle func(*Client, *Space) error) erro
 	return nil
 }
 
-func (d *device) Change(change *wire.Change) error {
-	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+func (d *device) Change(change *wire.Change) error { return d.onFeed(change.Space, advancing(change)) }
+
+// Changes does in memory just what Change would do for each, and commits once.
+func (d *device) Changes(changes []*wire.Change) error {
+	c := (*Client)(d)
+	var refusal error
+	err := c.update(func() error {
+		if err := c.makingRoom(c.commitEntries); err != nil {
+			return err
+		}
+		for i := 0; i < len(changes) && refusal == nil; i++ {
+			if s := c.spaces[changes[i].Space]; s != nil && s.followed {
+				refusal = c.applyFrame(s, advancing(changes[i]))
+				c.absorbAndPlace()
+			}
+		}
+		return nil // so that those before a refusal are saved before the app sees them
+	})
+	return cmp.Or(refusal, err)
+}
+
+// advancing returns the handler of a change.
+func advancing(change *wire.Change) func(*Client, *Space) error {
+	return func(c *Client, s *Space) error {
 		if err := c.admitChange(change); err != nil {
 			return err
 		}
@@ -162,7 +188,7 @@ func (d *device) Change(change *wire.Change) error {
 		}
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return slices.Contains(news.Touched, key) })
 		return nil
-	})
+	}
 }
 
 // recognise takes the device's own edits in the log of a space for their verdicts. A rejected edit that an admin

@@ -18,6 +18,7 @@ The median was 0.41 s and the p99 0.52 to 0.57 s, so the rest is the time to dec
 
 The Go client's `Sync` did wait for the verdicts before it sent its barrier, and then asked about erasures 32 records at a time. The barrier now travels beside the edits, and the call ends once the feeds have brought those.
 A second barrier still follows any edit that was rejected, or that has no place in a feed. The questions share one frame.
+Without TLS, a return with 20 edits fell from 4.2 round trips to 3.4, and one with 600 from 4.6 to 3.7 (`BenchmarkReturn` in `client`).
 
 ## What was not built
 

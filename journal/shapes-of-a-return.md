@@ -27,3 +27,8 @@ A capability bit alone would not do, since the device sends before it has heard 
 Feeds now start once those frames are read, and each small page allows one more pull, up to 64. That takes 0.29 s, and the nodes' CPU fell from 370 ms to 100.
 
 We did not build one read of all a shard's heads. A read of several spaces needs a snapshot of the shard, for which a replica must write back its buffer. It would also need a gate, and could save at most 0.09 s.
+
+## Many small changes, in the Go client
+
+It saved each change in a commit of its own, so 200 missed moves cost 400 syncs of its file. The changes of one message now share a commit, up to 256 of them or 64 kB.
+2,000 edits to moved jobs took 0.8 to 1.1 s, and take 0.66, against 0.34 for the plain return. If a full storage refuses such a commit, the client saves changes one by one until its next barrier.

@@ -73,6 +73,12 @@ func (c *connection) read(b []byte, reader io.Reader) ([]byte, error) {
 // A frame that was joined from parts is handled as a message of its own.
 func (c *connection) handleMessage(message string, joined bool) error {
 	for message != "" {
+		if wire.IsSnapshot(message) {
+			if err := c.saveGathered(); err != nil {
+				c.useful = false
+				return err
+			}
+		}
 		if steps, rest := c.cutLastSteps(message); len(steps) > 1 {
 			err := c.endDownloads(steps)
 			if c.useful = err == nil; err != nil {
@@ -108,10 +114,19 @@ func (c *connection) handleMessage(message string, joined bool) error {
 		message = rest
 	}
 	c.change = wire.Change{} // or it would pin the buffer
-	return nil
+	err := c.saveGathered()
+	c.useful = c.useful && err == nil
+	return err
 }
 
 func (c *connection) handle(f wire.Frame) error {
+	switch f.(type) {
+	case *wire.Change, *wire.ShortChange, *wire.Segment:
+	default:
+		if err := c.saveGathered(); err != nil {
+			return err
+		}
+	}
 	c.trace(false, f)
 	if c.unsaved != nil {
 		return c.finishPushes(f)
@@ -132,6 +147,9 @@ func (c *connection) handle(f wire.Frame) error {
 		c.noteBehind(f)
 		return nil
 	case *wire.Change:
+		if _, ok := c.device.(Joiner); ok && !c.savesSingly {
+			return c.gather(*f)
+		}
 		return saveFeed(c, f.Space, f, (*feed).takeChange, c.deliverChange)
 	case *wire.Segment:
 		return f.EachChange(func(change *wire.Change) error { return c.handle(change) })
@@ -434,6 +452,7 @@ func (c *connection) synced(f *wire.Synced) {
 	if f.Early {
 		return
 	}
+	c.savesSingly = false
 	if c.syncAnswered = f.ID; f.ID >= c.coverID && c.covered > c.answered {
 		c.answer(c.covered)
 	}

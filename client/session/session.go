@@ -87,10 +87,12 @@ type Deferrer interface {
 	Stalled()
 }
 
-// A Joiner is a [Device] that installs together the downloads that end together, since a record may have moved between their spaces.
+// A Joiner is a [Device] that saves several frames at once.
 type Joiner interface {
-	// EndDownloads takes the last steps of several downloads, in place of Snapshot.
+	// EndDownloads takes the last steps of several downloads, in place of Snapshot, since a record may have moved between their spaces.
 	EndDownloads([]*wire.Snapshot) error
+	// Changes takes changes that came together, in place of Change, so that they can share a commit.
+	Changes([]*wire.Change) error
 }
 
 // An Asker is a [Device] that sends edits again only to ask for their present verdicts.
@@ -126,6 +128,8 @@ type Session struct {
 	device Device
 	route  route
 	wake   chan struct{}
+	// savesSingly lasts from a failure to save changes together until the next barrier. A storage that is nearly full may take some of them.
+	savesSingly bool
 
 	mu       sync.Mutex
 	feeds    []*feed
