@@ -33,8 +33,9 @@ even within one group. `docs/spaces.md` advises keeping a job's price in a secon
 | Before | 47; 139 ms | 24; 57 s |
 | One pass | 53; 152 ms | 153; 959 ms, with a generator that was 125 ms late |
 | And joined runs are compressed before the transaction begins | 47; 123 ms, and 57; 193 ms | 63; 253 ms, and 60; 234 ms |
+| With the other changes of this release, three times in turn | 46; 119 ms, 44; 127 ms, and 40; 119 ms | 77; 359 ms, 61; 207 ms, and 68; 243 ms |
 
-The rest of that gap is partly real work. Each edit to a depot reaches 300 devices and not 10, and a returning device has the depot's edits to fetch.
+So the target of 1.5 times is missed: the p99 is 1.6 to 3.0 times as long. That gap is partly real work. Each edit to a depot reaches 300 devices and not 10, and a returning device has the depot's edits to fetch.
 
 ## The entry
 
@@ -52,6 +53,9 @@ A joined change is not the run that the device sent, so it comes back whole and 
 Compressing the joined edits was a quarter of the time for which a push held its depot, until it moved out of the transaction.
 
 A subject's budget still charged each run as a commit. With 30,000 edits in turn, that slowed the return to 1.7 times the plain one. A run that will be joined now costs what an edit does, and the ratio is 1.3.
+
+**The commits had also been a limit.** With them gone, one token made 120,000 new spaces in 15 s and not 6,000. The node then took 1.6 GB, and another group's ack p99 was up to 1.5 s (`go run ./lab/bench/node -attacks spaces contain`).
+Each further space of a push now has a price of its own, and a new one twice that. The token then gets 9,000, the node takes 0.2 GB, and the p99 is 27 to 34 ms, against 23 before all this.
 
 A forbidden run never shares a pass with another group. Otherwise any token could keep a stranger's space waiting for heavy work in its own.
 

@@ -319,7 +319,7 @@ func (w *work) flush() {
 		change.Edits = wire.MakeEdits(s.bodies...)
 	}
 	if w.tx.Head() == 0 {
-		w.written += quota.SpaceBytes
+		w.written, w.reply.Work = w.written+quota.SpaceBytes, w.reply.Work+budget.Space
 	}
 	w.tx.Append(&change, s.notes...)
 	s.count, s.bytes, s.bodies, s.notes = 0, 0, s.bodies[:0], s.notes[:0]

@@ -10,15 +10,16 @@ import (
 // more edit does.
 func (s *Submission) Price() time.Duration {
 	edits, bytes := s.Size()
-	joined := 0
-	if len(s.Runs) > stretchRuns {
-		joined = min(countContinuing(s.Runs), len(s.Runs)-stretchRuns)
+	if len(s.Runs) <= 1 {
+		return budget.Edits(len(s.Runs), edits, bytes)
 	}
-	return budget.Edits(len(s.Runs)-joined, edits+joined, bytes)
+	spaces, continuing := survey(s.Runs)
+	joined := min(continuing, max(len(s.Runs)-stretchRuns, 0))
+	return budget.Edits(len(s.Runs)-joined, edits+joined, bytes) + time.Duration(spaces-1)*budget.Space
 }
 
-// countContinuing returns how many runs take up their space's last, after a run for another space.
-func countContinuing(runs []Run) (count int) {
+// survey returns how many spaces some runs are for, and how many of the runs take up their space's last, after one for another space.
+func survey(runs []Run) (spaces, continuing int) {
 	type sequel struct {
 		writer, seq uint64
 		version     uint32
@@ -26,9 +27,9 @@ func countContinuing(runs []Run) (count int) {
 	next := map[string]sequel{}
 	for i, run := range runs {
 		if i > 0 && next[run.Space] == (sequel{run.Writer, run.Seq, run.Version}) && runs[i-1].Space != run.Space && !run.Forbidden {
-			count++
+			continuing++
 		}
 		next[run.Space] = sequel{run.Writer, run.Seq + uint64(run.Count()), run.Version}
 	}
-	return count
+	return len(next), continuing
 }

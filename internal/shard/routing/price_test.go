@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -18,6 +19,10 @@ func TestOnlyRunsThatWillBeJoinedAreCheap(t *testing.T) {
 		return s.Price().Seconds()
 	}
 	joined := price(func(int, *routing.Run) {})
+	// They share a commit, so nothing but their price keeps one token from making spaces by the thousand (P17).
+	if got := price(func(i int, run *routing.Run) { run.Space = fmt.Sprint(a, i) }); got < 10*joined {
+		t.Errorf("runs for as many spaces cost %.3f s, and those that are joined %.3f s", got, joined)
+	}
 	for name, change := range map[string]func(int, *routing.Run){
 		"of many writers": func(i int, run *routing.Run) { run.Writer += uint64(i) },
 		"with gaps":       func(_ int, run *routing.Run) { run.Seq *= 2 },
