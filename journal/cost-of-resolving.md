@@ -74,19 +74,21 @@ After that the profile is flat: no function of ours has more than 2% of the time
 - A head is derived without decoding the entries of other fields, and the scratch memory of a step is reused.
 - A value is found to be canonical without being decoded.
 - A write to an array that is only followed builds neither its cell nor its conflicts.
-- Decoded items last through a run of writes to one field, if they are at most twice what the writer has sent. In a backlog of ticks in lists of 50, this took the leader from 110 µs an edit to 70.
+- Decoded items last through a run of writes to one field, if they are at most twice what the writer has sent. In a backlog of ticks in lists of 50, this and the others took the leader from 110 µs an edit to 70.
 
 ## What failed
 
-- **Keeping every head,** and not only those that have had four steps, saved 5% of the time in heads and took 27% more memory for the marks. Most heads are needed only once.
+- **Keeping every head,** and not only those that have had four steps, saved 3% of the time in heads and took 27% more memory for the marks. Most heads are needed only once.
 - **A wider window for packing results** would take the crew's download from 128 bytes an edit to 115. Nodes and Go clients of 0.3 refuse it. The quicker level of zstd saves a third of the packing, and adds 8% to every download.
 - **Runs four times as long** gave 118 bytes an edit, and no clear gain in time.
 
 ## What is left
 
-**The crew.** With three nodes and the generator on eight cores, its p99 was 8.3 s in one run.
-The one goroutine that decides the space is busy for about 3.4 s of that. It waits about 1 s for the busiest texts, and 0.8 s for results to be packed, and it rests while each of about 390 transactions commits.
-Even without merging the crew takes 3.7 s, so a quicker merge cannot reach the target. The next transaction must be decided while the last commits.
+**The crew.** With three nodes and the generator on eight cores, its p99 is 6.0 and 5.4 s, and the servers use 43 and 38 CPU seconds. A run between those two, of the code before this work, had 8.9 s and 58.
+That code also lacked the other changes of the same time, to commits and to reading records. When the machine's load was 160, the crew took 20 s without this work and 26 s with it, on mostly idle cores. We took that for the disk, but did not prove it.
+
+In an earlier run of 8.3 s, the one goroutine that decides the space was busy for 3.4 s. In the replay it also waits about 1 s for the busiest texts, and 0.8 s for results to be packed. It rests while each transaction commits.
+Even without merging the crew took 3.7 s, so a quicker merge alone cannot reach the target. The next transaction must be decided while the last commits.
 
 **Arrays** are over half of the time in heads. Their items are Go maps, which every lens copies. To get near the floor, the resolver must work on encoded items, and touch only those that a write changes.
 
