@@ -30,13 +30,31 @@ To pass them in through the database's constructor cost the core 60 bytes more t
 
 ## Figures
 
-They are from `lab/bench/tablet/screens.mjs`, on SQLite with 2,000 pending edits to `minutes`. The machine was busy, and each range covers three runs. The first query is that of a new process, which has never run it before.
+They are from `lab/bench/tablet/screens.mjs`, on SQLite with 2,000 pending edits to `minutes`. The machine was busy, and a range covers three or four runs.
+*First* is the first query of a new process that has never run it. *Next launch* is one run of a process that has.
 
-| Query | First, ms | Again | After an edit | Peak MB |
-|---|---|---|---|---|
-| Minutes by status | 257–339 | 38 | 2 | 150–170 |
-| Converted metres by technician | 121–206 | 34–49 | 2–5 | 150 |
-| Decimal prices by status | 122–201 | 54–66 | 3 | 150 |
-| Minutes by asset, which makes 200,000 groups | 1,360–1,840 | 1,140–1,490 | 52 | 340 |
-| 50 jobs with their assets | 56–78 | 9–14 | 3 | 113 |
-| 500 jobs by id | 265–349 | 35–43 | 2 | 185 |
+| Query | First, ms | Next launch | Again | After an edit | Peak MB |
+|---|---|---|---|---|---|
+| Minutes by status | **257–361** | 105 | 35–38 | 2–3 | 150–180 |
+| Converted metres by technician | 121–206 | 167 | 34–50 | 2–5 | 150 |
+| Decimal prices by status | 96–153 | 130 | 54–72 | 2–4 | 150 |
+| Minutes by asset, which makes 200,000 groups | **1,360–1,840** | **1,030** | **1,020–1,490** | 40–56 | 330–360 |
+| 50 jobs with their assets | 41–78 | 42 | 9–14 | 1–4 | 110–140 |
+| 500 jobs with their assets | 138–196 | 157 | 23–31 | 2–3 | 140 |
+| 500 jobs by id, one run | 92 | 98 | 2 | 2 | 144 |
+
+Two cases miss the target. A sum of a field that 2,000 pending edits have changed must read those records, which takes 60 ms in SQLite and twice that in code that is not compiled yet. From the next launch on, `open` does that in slices.
+And a group costs about 5 µs to make, sort and freeze, so the target holds up to perhaps 20,000 groups.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| `in` keeps its values in a set: 2,000 ids among 100,000 | 3.5–4.5 s | 72 ms |
+| Up to 2,048 ids are looked up, with no pass over the index: 500 among 200,000, first | 265–349 ms | 92 ms |
+| A decimal's digits are parsed from its key as a number, and not from its text as a big integer: again | 150 ms | 54–72 ms |
+
+## A stored index for each order was not built
+
+A cold open to a sorted page takes 75 to 130 ms with 50,000 records, and 234 ms with 500,000. With 2,000 pending edits those are 176 and 299. The target is 50 ms for all.
+We had guessed that a stored, sorted index was most of the way there. But at 500,000 the query is only 35 ms of the profile. The rest is to load and check every chunk's head and ranges (about 130 ms), and the collector (43).
+The pending edits add 50 to 65 ms, to parse and lay them. And where many records have been replaced since their download, finding what they replaced took another 260 ms.
+So such an index pays only together with heads that stay on disk, stored marks of what is replaced, and a queue that is parsed on demand.

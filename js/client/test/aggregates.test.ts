@@ -8,6 +8,7 @@ import { open as openCore } from "../src/core.js";
 import { DecimalSum, NumberSum } from "../src/queries/exact-sum.js";
 import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
+import { Columns } from "../src/view/columns.js";
 import { decimalKeys, decimalOfKey } from "../src/view/decimals.js";
 import { startCluster } from "./support/cluster.js";
 import { doom, launch, scratchDir, SPACE } from "./support/device.js";
@@ -146,6 +147,20 @@ test("a sum reads no record but those that change, and tells only of a change to
   const [[before], [after], ...more] = listener.mock.calls;
   expect([after.map((group: any) => group.sum.minutes), more]).toEqual([[4000, 4003, 4000], []]);
   expect(after[0]).toBe(before[0]);
+});
+
+test("a few ids are looked up, and many are found in the index", async () => {
+  const { jobs, made } = await large(6000);
+  const columns = vi.spyOn(Columns.prototype, "get");
+  onTestFinished(() => columns.mockRestore());
+  const few = { id: { in: ["7", "none", "10", "7", "9", 7, null] }, status: "1" };
+  expect(jobs.list({ where: few }).map(({ id }: any) => id)).toEqual(["10", "7"]);
+  expect(columns).not.toHaveBeenCalled();
+  expect(jobs.count({ where: { or: [few, { id: "0" }] } })).toBe(3);
+  made.mockClear();
+  const many = Array.from({ length: 5000 }, (_, i) => `${2 * i}`);
+  expect(jobs.count({ where: { id: { in: many } } })).toBe(3000);
+  expect(made).not.toHaveBeenCalled();
 });
 
 test("a long join makes few records at first, and shows no later change", async () => {

@@ -1,4 +1,5 @@
-// Times a dispatcher's screens on SQLite: sums, joins and lookups. Each is the first query of a new process, and is checked.
+// Times a dispatcher's screens on SQLite: sums, joins and lookups. Each is checked. `first` is the first query of a process that has never run it,
+// and `next launch` that of one which ran it before. `edit` is how long an edit takes to show.
 //   node lab/bench/tablet/screens.mjs [JOBS] [PENDING]
 
 import assert from "node:assert/strict";
@@ -11,7 +12,7 @@ import { pathToFileURL } from "node:url";
 const [jobCount = 200_000, pending = 2000] = process.argv
   .slice(2, 4)
   .map(Number);
-const [given, screen] = process.argv.slice(4);
+const [given, screen, isLast] = process.argv.slice(4);
 const BINARY = process.env.SHAPESHIFT_BIN ?? path.resolve("bin/shapeshift");
 const [JOBS, ASSETS, TILE] = ["depot:jobs", "depot:assets", "tiles:1"];
 const assetCount = 1.5 * jobCount;
@@ -138,16 +139,21 @@ async function show({ query, list, check }) {
   const first = await timed(watch);
   const again = await timed(() => watch()());
   const [peak, shown] = [process.resourceUsage().maxRSS >> 10, result];
+  if (!isLast) {
+    await db.close();
+    check(shown);
+    return { first };
+  }
   await jobs.update("r1", { minutes: 5 });
   const edit = await timed(
     () => void jobs.update("r0", { minutes: 5, price: "1", cable_m: 1 }),
   );
   const leave = await timed(() => db.leave(TILE));
-  check(shown);
   await db.close();
+  check(shown);
   return {
     open: Math.round(opening),
-    first,
+    "next launch": first,
     again,
     edit,
     leave,
@@ -224,7 +230,9 @@ else {
     fs.fsyncSync(file);
     fs.closeSync(file);
     const args = [process.argv[1], jobCount, pending, dir, name].map(String);
-    table[name] = JSON.parse(execFileSync(process.execPath, args));
+    const run = (...more) =>
+      JSON.parse(execFileSync(process.execPath, [...args, ...more]));
+    table[name] = { ...run(), ...run("last") };
   }
   console.log(
     `In ms, on a file of ${fs.statSync(`${dir}/tablet.db`).size >> 20} MB:`,

@@ -60,7 +60,7 @@ export class Groups {
     group.count += sign;
     group.isStale = true;
     for (let i = 0; i < terms.length; i++) {
-      const value = row[terms[i].column];
+      const value = row[terms[i].column] ?? null;
       if (value !== null) group.sums[i].add(value as never, sign);
     }
   }
@@ -87,11 +87,11 @@ export class Groups {
     const { keys } = this;
     let level = this.tree;
     for (let i = 0; i < keys.length - 1; i++) {
-      const value = row[keys[i].column];
+      const value = row[keys[i].column] ?? null;
       if (!level.has(value)) level.set(value, new Map());
       level = level.get(value) as Tree;
     }
-    const value = keys.length > 0 ? row[keys[keys.length - 1].column] : null;
+    const value = keys.length > 0 ? (row[keys[keys.length - 1].column] ?? null) : null;
     let group = level.get(value) as Group | undefined;
     if (!group) level.set(value, (group = this.start(row)));
     return group;
@@ -99,7 +99,7 @@ export class Groups {
 
   private start(row: Row): Group {
     const group: Group = {
-      values: this.keys.map(({ column }) => row[column]),
+      values: this.keys.map(({ column }) => row[column] ?? null),
       count: 0,
       sums: this.terms.map(({ Sum }) => new Sum()),
       shown: undefined,

@@ -45,6 +45,8 @@ export class Plan {
   lead!: number;
   /** The app's own function, which needs the whole document. */
   readonly filter?: (record: Fields) => boolean;
+  /** The ids that an `in` allows, if every match must pass it. */
+  ids?: string[];
   /** The result is the matches from `start` up to `end`. */
   readonly start: number;
   readonly end: number;
@@ -121,6 +123,8 @@ export class Plan {
         if (operator === "in") {
           if (!Array.isArray(operand)) throw invalid('"in" takes a list');
           operand = new Set(operand);
+          if (column === 0 && tests === this.tests)
+            this.ids = [...(operand as Set<unknown>)].filter((id) => typeof id === "string");
         }
         tests.push((row) => holds(row[column], operand));
       }

@@ -200,6 +200,7 @@ export class Result {
     const needsLists = shape.lists.some((child) => plan.paths.includes(child.list!.path));
     if (shape.sources) return view.composed(shape, query.deleted).keys();
     if (query.parent !== undefined) return view.childIds(shape, query.parent);
+    if (plan.ids && plan.ids.length <= MAX_EAGER_DOCUMENTS) return plan.ids;
     if (needsLists || !isIndexed(shape)) return all();
     return query.deleted ? hiddenIds(view, shape) : undefined;
   }

@@ -12,10 +12,11 @@ import { scratchDir } from "../support/device.js";
 const MARK = /mk\d{5};/g;
 
 /** Opens a file whose bulk will stay, and notes the statements that are run on it. */
-async function opened(file = join(scratchDir(), "tablet.db")) {
+async function opened(file = join(scratchDir(), "tablet.db"), refused?: RegExp) {
   const [db, statements] = [new Database(file), [] as string[]];
   const query = (text: string, parameters: unknown[]) => {
     statements.push(text);
+    if (refused?.test(text)) throw new Error("database or disk is full");
     const statement = db.prepare(text.replace("synchronous = FULL", "synchronous = OFF"));
     return statement.reader ? statement.all(parameters) : (statement.run(parameters), []);
   };
@@ -114,4 +115,23 @@ test("the parts of files that an earlier release stored are read, and need a VAC
     undefined,
   ]);
   await storage.close();
+});
+
+test("a file that has no room for the padded table does without, until another process has made it", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  const cramped = await opened(file, /CREATE TABLE IF NOT EXISTS shapeshift_padded/);
+  const marked = (mark: string) => new Uint8Array(Buffer.alloc(9000, mark));
+  await cramped.commit([["chunks a:b", "1", marked("mk00001;")]]);
+  await cramped.storage.files!.put("a", marked("mk00002;"));
+
+  const roomy = await opened(file);
+  await roomy.commit([["chunks a:b", "2", marked("mk00003;")]]);
+  const { revision, rows } = await cramped.storage.load();
+  const keys = rows.filter(([bucket]) => bucket === "chunks a:b").map(([, key]) => key);
+  expect([keys, cramped.marks().size]).toEqual([["1", "2"], 3]);
+  await cramped.storage.files!.put("a", undefined);
+  const deletes = keys.map((key): RowWrite => ["chunks a:b", key, undefined]);
+  await cramped.storage.commit(revision, deletes, true);
+  expect([...cramped.marks()]).toEqual([]);
+  await Promise.all([cramped.storage.close(), roomy.storage.close()]);
 });
