@@ -178,7 +178,7 @@ func (j *Judge) Judge(records *lens.State) Tally {
 			continue
 		}
 		for _, o := range e.decode() {
-			if lives[o.Key] == nil && e.position != 0 && OnlyPlaces(j.Last, o.Op) {
+			if (lives[o.Key] == nil || j.restsOnRejected(o)) && e.position != 0 && OnlyPlaces(j.Last, o.Op) {
 				continue
 			}
 			j.ops[o.key], lives[o.Key] = o, append(lives[o.Key], o)
@@ -208,6 +208,12 @@ func OnlyPlaces(t *lens.Translator, op *lens.Op) bool {
 	}
 	s := t.Slot(op.Writes[0].Slot)
 	return s != nil && s.IsOrder()
+}
+
+// restsOnRejected reports whether an op is for a record whose create was rejected. Any record with its id is then another, as in another space.
+func (j *Judge) restsOnRejected(o *op) bool {
+	create := j.edits[lens.Numbered{Writer: o.Needs.Writer, Seq: o.Needs.Seq}]
+	return !o.Needs.IsZero() && create != nil && create.rejected
 }
 
 // rejectedBefore returns the ops on a record that the author of another op had had rejected by then.
