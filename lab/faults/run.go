@@ -53,6 +53,8 @@ const (
 	// recoveryLimit is how long the cluster may take over anything once nothing is broken. It tells
 	// stuck from slow, on a busy machine too.
 	recoveryLimit = 2 * time.Minute
+	// noticeLimit is how long the notice of a conflict may take to reach another space. Nothing shows that one is on its way.
+	noticeLimit = 3 * time.Second
 
 	historyFile = "history.jsonl.zst"
 )
@@ -326,6 +328,9 @@ func (r *run) settle(ctx context.Context, n *nemesis) error {
 	}
 	if err := n.await(ctx, "every push to be decided", n.atRest); err != nil {
 		return fmt.Errorf("once the devices had drained: %w", err)
+	}
+	if r.config.Moves {
+		sleep(ctx, noticeLimit)
 	}
 	return r.eachDevice(ctx, (*device).settle)
 }
