@@ -45,11 +45,31 @@ func (r *replay) checkDecision(p *place, logged []lens.Op) {
 	case p.Code == "" && (!r.hasAll(t, logged, asked) || e.Launch != 0 && !slices.EqualFunc(ops, logged, sameOp(e.Space, p.In))):
 		r.fail(Durable, "an edit is not logged as it was written", e, p)
 	case p.Code == "" || slices.Contains(grounds, p.Code) || slices.Contains(excuses, p.Code):
+	case p.Code == lens.IDTaken && slices.ContainsFunc(ops, func(op lens.Op) bool { return op.Create && r.mayBeKept(t, p, op.Address) }):
 	case slices.Contains(grounds, hasLeft):
 		r.fail(WorkIsKept, "an edit was rejected by a space that its record had left", e, p, e.verdict)
 	default:
 		r.fail(OneVerdict, fmt.Sprintf("an edit was rejected as %s, and the grounds for that are %v", p.Code, grounds), r.story(id, e, p, e.verdict)...)
 	}
+}
+
+// mayBeKept reports whether the space of a place may be keeping an id for a device's create that is decided later. That create must have
+// been made by then, in this space, below a record that had moved.
+func (r *replay) mayBeKept(t *lens.Translator, p *place, a lens.Address) bool {
+	for _, e := range r.edits {
+		if e.Launch == 0 || e.Start > p.Time || cmp.Or(a.Home, p.Space) == p.In {
+			continue
+		}
+		for _, op := range e.made() {
+			isBelowMoved := func(link schema.Link) bool {
+				return r.hasMoved(lens.Key{Table: link.Table, ID: op.Text(link.Slot)}, r.position)
+			}
+			if op.Create && op.Key == a.Key && op.Home == "" && slices.ContainsFunc(t.LinksOf(e.Version, op.Table), isBelowMoved) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasLeft stands among an edit's grounds if it should have followed a record to another space.
