@@ -26,6 +26,8 @@ type head struct {
 	steps   int    // how many it has had
 	bytes   int    // as counted in heads.bytes
 	isUsed  bool   // by the present work
+	// sharesRecord says that it may point into the bytes of its record's ledger, and so keep all of those.
+	sharesRecord bool
 	// While it has a forecast, another goroutine may be setting Head and encoded.
 	forecast *forecast
 }
@@ -81,7 +83,7 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 	}
 	if !areOrdinary {
 		p := s.page(l.key)
-		l.record = p.WithoutConflicts(l.key)
+		l.record, h.sharesRecord = p.WithoutConflicts(l.key), true
 		l.places, areOrdinary = s.tail.onField(p.AsOf, last, l.field)
 		if h.steps += len(l.places) + s.tail.passed/passesPerStep + l.record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
 			s.install(l.record, l.places, &lens.Step{Key: l.key})
@@ -133,7 +135,10 @@ func (all *heads) trim() {
 			all.drop(name)
 			continue
 		}
-		h.Head = h.AtRest()
+		if h.sharesRecord && h.encoded == "" {
+			h.Head, h.encoded = resolve.Head{}, h.Encode()
+		}
+		h.Head, h.sharesRecord = h.AtRest(), false
 		// A large head is measured only now and then.
 		if all.bytes -= h.bytes; h.encoded != "" {
 			h.steps, h.bytes = keptHeadSteps, perHead+len(h.encoded)

@@ -1,0 +1,46 @@
+package decide_test
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+)
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// Each record has a long history of one field, and a contested write to another whose head is too large to be kept as bytes.
+func TestAHeadDoesNotKeepTheHistoryThatItCameFrom(t *testing.T) {
+	const records, writes, titleBytes = 8, 20, 40 << 10
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	for i := range records {
+		ana.push(ana.edit(create(fmt.Sprint(i), text("notes", 0, 1000))))
+	}
+	bo := r.tablet("bo")
+	for i := range records {
+		for n := range writes {
+			ana.push(ana.edit(update(fmt.Sprint(i), text("title", n, titleBytes))))
+		}
+		ana.push(ana.edit(update(fmt.Sprint(i), text("notes", 1, 1000))))
+	}
+	r.Fold(crew)
+	r.Do(crew, (*lead.Tx).DropMemos)
+	for i := range records {
+		bo.push(bo.edit(update(fmt.Sprint(i), text("notes", 2, 1000))))
+	}
+	before := liveHeap()
+	r.Do(crew, (*lead.Tx).DropMemos)
+	if held := before - liveHeap(); held > records*writes*titleBytes/4 {
+		t.Errorf("the marks held %d bytes", held)
+	}
+	runtime.KeepAlive([]any{ana, bo})
+}
