@@ -32,3 +32,19 @@ By reasoning, a whole download is 7% larger on average, and carries twice as man
 
 A storm used to put folds off until twice the usual tail, which is now the usual tail itself. If it stopped there, a third of all spaces would fall due during a storm of two minutes. So it waits for three quarters of the size.
 Backlogs are slowed once the tails that wait are one and a quarter times the size, where it was once.
+
+## Memory in a long storm
+
+We played `storm-15-minutes.yaml` at a 48th of its size and with doubled backlogs, on one node of one core, with 1 GiB for marks. That is 20,000 edits a second, or twice the storm for a core, with no other replicas.
+The machine was busy, and the node seldom got over 90% of its core. **It did not keep up for 15 minutes.** Each row adds to the one before, and is one run.
+
+| | What happened |
+|---|---|
+| Only the longer interval | Marks reached their bound after 4.5 minutes. The leader then dropped busy spaces, and had to read their tails again |
+| A storm puts no fold off once the log's own size says that tails are short of memory | The same. That size was too low a measure |
+| The measure is what busy spaces really hold. From three quarters of the bound, folds stop resting, and then backlogs slow down | Fold debt was level, at about 16,000 edits a second. Marks still crept up |
+| Folds also come sooner, down to the former interval | Marks reached their bound after 8.5 minutes. Two thirds of them were of records and heads, which never shrank |
+| A fold also drops its space's marks | No better. Large heads, derived afresh, each kept the whole ledger that they came from: 750 MB that no bound counted |
+| A head is encoded once after it is derived | A test shows that those bytes are gone |
+
+The brake is still too weak for a node that has no CPU to spare: it pauses backlogs in proportion to the lag, and the lag from a shortage has a limit. To stop them altogether at the bound is the next thing to try.
