@@ -43,6 +43,6 @@ Reading a piece from both tables takes 11.6 µs, against 11.0 from one.
 
 ## What is left
 
-VACUUM is still used when free pages and small rows make a third of the file, since only it shrinks a file. It is also used where the argument above fails: with another page size, with SQLCipher, and after a part of a file that an earlier release stored is deleted.
-The large rows of an earlier release stay among the small ones until they are replaced, so such a store is swept no faster than before.
+VACUUM is still used when free pages and small rows make a third of the file, since only it shrinks a file. It is also used where the argument above fails: with another page size, and with SQLCipher.
+A file of an earlier release needs it once. That sweep first moves its large rows and its photos to the padded table, a few in each transaction, so it writes the file twice. We did not do that at the first launch, which must stay quick.
 The name of a space that has been left may stay in a gap of the padded table's index. No value does.

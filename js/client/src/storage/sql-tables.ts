@@ -7,7 +7,7 @@
 
 import { entry } from "../base/data.js";
 import { encodeUtf8 } from "../base/platform.js";
-import { PAGE_BYTES } from "./pages.js";
+import { PAGE_BYTES, type SqlRow } from "./pages.js";
 import { CREATE_ROWS, type Query, type SqlValue } from "./sql-setup.js";
 
 export type StoredRow = [bucket: string, key: string, value: SqlValue];
@@ -28,6 +28,10 @@ const MAX_NAME_LENGTH = 1000;
 
 /** Four parameters a row stay within the 999 that old builds of SQLite allow. */
 const ROWS_PER_STATEMENT = 64;
+
+const UNPADDED = `SELECT rowid AS at, bucket, key, value FROM shapeshift_rows
+  WHERE rowid > ? AND typeof(value) = 'blob' AND length(value) >= ${MIN_PADDED_BYTES}
+  AND length(CAST(bucket || key AS BLOB)) <= ${MAX_NAME_LENGTH} ORDER BY rowid LIMIT ${ROWS_PER_STATEMENT}`;
 
 const REWRITE = [
   "CREATE TABLE shapeshift_spare AS SELECT * FROM shapeshift_rows",
@@ -93,6 +97,13 @@ export class Tables {
   /** The values must be bytes. */
   putPadded(rows: readonly StoredRow[]): Promise<void> {
     return this.replace("shapeshift_padded", rows.map(padded));
+  }
+
+  /** Moves the next large rows that lie among the small ones, as an earlier release left them. It returns the rowid of the last. */
+  async padAfter(rowid: number): Promise<number | undefined> {
+    const rows = await this.query<SqlRow & { at: number }>(UNPADDED, [rowid]);
+    await this.put(rows.map(({ bucket, key, value }) => [bucket, key, value]));
+    return rows.at(-1)?.at;
   }
 
   /** Writes the table of small rows anew. The pages that it had are zeroed. */

@@ -93,27 +93,33 @@ test("a file that is mostly erased shrinks", async () => {
   await storage.close();
 });
 
-test("the parts of files that an earlier release stored are read, and need a VACUUM once deleted", async () => {
+test("a file of an earlier release needs one VACUUM, and keeps its rows and the parts of its files", async () => {
   const file = join(scratchDir(), "tablet.db");
-  await (await opened(file)).storage.close();
-  const raw = new Database(file);
-  raw
-    .exec("DROP TABLE shapeshift_padded; INSERT INTO shapeshift_files VALUES ('a', x'07')")
-    .close();
+  const earlier = await opened(file, /CREATE TABLE IF NOT EXISTS shapeshift_padded/);
+  const large = (i: number) => new Uint8Array(50_000).fill(i);
+  const rows = Array.from({ length: 150 }, (_, i): RowWrite => [
+    "chunks a:b",
+    `${100 + i}`,
+    large(i),
+  ]);
+  await earlier.commit(rows);
+  for (const i of [1, 2]) await earlier.storage.files!.put(`${i}`, large(i));
+  await earlier.storage.close();
+
   const { storage, commit, statements } = await opened(file);
   const vacuums = async () => {
     await commit([["queue", "", {}]], true);
     return statements.filter((text) => text === "VACUUM").length;
   };
-  expect([await vacuums(), await vacuums(), ...(await storage.files!.get("a"))!]).toEqual([
-    1, 1, 7,
-  ]);
-  await storage.files!.put("a", undefined);
-  expect([await vacuums(), await vacuums(), await storage.files!.get("a")]).toEqual([
-    2,
-    2,
-    undefined,
-  ]);
+  expect([await vacuums(), await vacuums()]).toEqual([1, 1]);
+  await storage.files!.put("1", undefined);
+  expect([await vacuums(), await storage.files!.get("1")]).toEqual([1, undefined]);
+  const loaded = (await storage.load()).rows.filter(([bucket]) => bucket === "chunks a:b");
+  const values = [...loaded.map(([, , value]) => value), await storage.files!.get("2")];
+  const expected = [...rows.map(([, , value]) => value), large(2)];
+  expect(values.map((v, i) => Buffer.compare(v as Uint8Array, expected[i] as Uint8Array))).toEqual(
+    expected.map(() => 0),
+  );
   await storage.close();
 });
 
