@@ -55,7 +55,7 @@ Compressing the joined edits was a quarter of the time for which a push held its
 A subject's budget still charged each run as a commit. With 30,000 edits in turn, that slowed the return to 1.7 times the plain one. A run that will be joined now costs what an edit does, and the ratio is 1.3.
 
 **The commits had also been a limit.** With them gone, one token made 120,000 new spaces in 15 s and not 6,000. The node then took 1.6 GB, and another group's ack p99 was up to 1.5 s (`go run ./lab/bench/node -attacks spaces contain`).
-Each further space of a push now has a price of its own, and a new one twice that. The token then gets 9,000, the node takes 0.2 GB, and the p99 is 27 to 34 ms, against 23 before all this.
+Each further space of a push now has a price of its own, and a new one four times that. The token then gets 9,000, the node takes 0.2 GB, and the p99 is 27 to 34 ms, against 23 before all this.
 
 A forbidden run never shares a pass with another group. Otherwise any token could keep a stranger's space waiting for heavy work in its own.
 

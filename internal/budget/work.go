@@ -26,10 +26,10 @@ const (
 const (
 	// Query is the price of asking a shard a question, or of checking a signature.
 	Query = 250 * time.Microsecond
-	// Space is the price of each further space that a push changes: a transaction, and its upkeep. One that is new costs as much again.
+	// Space is the price of each further space that a push changes: a transaction, and its upkeep.
 	Space = time.Millisecond
 	// NewSpace is the price of a space's first edit, beside that of any edit. Every replica then keeps the space in memory, and looks after it.
-	NewSpace = 2 * time.Millisecond
+	NewSpace = 3 * time.Millisecond
 
 	perFrame    = 10 * time.Microsecond
 	perReadByte = 10 * time.Nanosecond

@@ -275,9 +275,6 @@ func (w *work) addToLog(e *edit, code lens.Code, effects []lens.Effect, notes []
 		}
 		files.Expect(w.tx, w.run.Space, mover, files.Mentions{}.Add(e.body))
 	}
-	if w.position() == 1 {
-		w.reply.Work += budget.NewSpace
-	}
 	s := &w.log
 	if s.count == 0 {
 		s.first, s.isAsCame = e.index, e.index == 0
@@ -319,7 +316,7 @@ func (w *work) flush() {
 		change.Edits = wire.MakeEdits(s.bodies...)
 	}
 	if w.tx.Head() == 0 {
-		w.written, w.reply.Work = w.written+quota.SpaceBytes, w.reply.Work+budget.Space
+		w.written, w.reply.Work = w.written+quota.SpaceBytes, w.reply.Work+budget.NewSpace
 	}
 	w.tx.Append(&change, s.notes...)
 	s.count, s.bytes, s.bodies, s.notes = 0, 0, s.bodies[:0], s.notes[:0]
