@@ -77,13 +77,16 @@ Huge pages were the other half of that fault, since each first touch cleared 2 M
 | Joined, with the joining included | 479, 530 |
 
 Joining takes up to a sixteenth of a core while the heap grows. In one storm of the slice that was 4% of all CPU, so a node that uses over 70% of its cores now gives it a hundredth. It needs Linux 6.1.
-New memory is dear on this machine, about 1 ms a megabyte with the joining, so over a storm of only 20 s the extra room and the huge pages together may do little more than pay for themselves. We did not run the slice without them.
+
+**The extra room has not been shown to gain anything in all.** Side by side with `GOGC=100` in one node's storm, the collector took 2.8 and 2.9 µs an edit against 5.2 and 4.6, but the process used 18.2 and 17.7 CPU seconds against 18.1 and 17.0.
+Over a storm of 90 s it was 5.0 against 7.2 µs, and 82.4 s against 81.4. New memory is dear on this machine, at about 1 ms a megabyte with the joining, and that ate the gain.
+We kept it because that cost is paid once and the gain goes on, which no run here was long enough to show. If a long one does not, `collector.go` should go. Most of the collector's fall in the first table must have other causes, such as less overload.
 
 `make bench-contain` held in all twenty cases, on three cores. The worst p99 was 183 ms, in `moves`. In `bytes` it was 69 ms, and a node grew to 1.9 GB. With `GOMEMLIMIT` at 1,000 MiB, it grew to 1,007.
-In the sweep of overload, twice the capacity passed, and so did eight times with a kill, at 1.6 GB. Its slowest window was 1,782 verdicts a second, against a limit of 1,713.
+In the sweep of overload, no node passed 1.7 GB. Four of its six loads were run, and passed: 2, 4, and 2 and 8 with a kill. In the last, the slowest window had 1,782 verdicts a second, against a limit of 1,713.
 
 Once a push's runs for many spaces shared their commits, `spaces` broke P17, with a p99 of up to 1.5 s. One token began 70,000 to 120,000 spaces in 15 s, where commits had held it to 6,000, and a node grew to 1.5 GB.
-A run's price covered its CPU, but not that every replica keeps each space. A space's first edit now costs 2 ms more. The token then began 15,360, and the p99 was 38 and 69 ms, at 290 MB.
+A run's price covered its CPU, but not that every replica keeps each space. With 2 ms more for a space's first edit, the token began 15,360, and the p99 was 38 and 69 ms, at 290 MB. [The price is now higher still](one-entry.md).
 
 ## Rules
 
