@@ -13,6 +13,8 @@ import { CREATE_ROWS, type Query, type SqlValue } from "./sql-setup.js";
 export type StoredRow = [bucket: string, key: string, value: SqlValue];
 export type Statement = [text: string, parameters: SqlValue[]];
 
+export const ONE_ROW = "bucket=? AND key=?";
+
 /** The size is text, as all columns must be for pages.ts. It comes first, so that it is in the leaf. */
 const CREATE_PADDED = `CREATE TABLE IF NOT EXISTS shapeshift_padded (
   bucket TEXT NOT NULL, key TEXT NOT NULL, size TEXT NOT NULL, value BLOB NOT NULL, PRIMARY KEY (bucket, key))`;
