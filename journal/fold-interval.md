@@ -36,7 +36,7 @@ Backlogs are slowed once the tails that wait are one and a quarter times the siz
 ## Memory in a long storm
 
 We played `storm-15-minutes.yaml` at a 48th of its size and with doubled backlogs, on one node of one core, with 1 GiB for marks. That is 20,000 edits a second, or twice the storm for a core, with no other replicas.
-The machine was busy, and the node seldom got over 90% of its core. **It did not keep up for 15 minutes.** Each row adds to the one before, and is one run.
+The machine was busy, and the node seldom got over 90% of its core. **No run has shown that it keeps up for 15 minutes.** Each row adds to the one before, and is one run.
 
 | | What happened |
 |---|---|
@@ -45,6 +45,6 @@ The machine was busy, and the node seldom got over 90% of its core. **It did not
 | The measure is what busy spaces really hold. From three quarters of the bound, folds stop resting, and then backlogs slow down | Fold debt was level, at about 16,000 edits a second. Marks still crept up |
 | Folds also come sooner, down to the former interval | Marks reached their bound after 8.5 minutes. Two thirds of them were of records and heads, which never shrank |
 | A fold also drops its space's marks | No better. Large heads, derived afresh, each kept the whole ledger that they came from: 750 MB that no bound counted |
-| A head is encoded once after it is derived | A test shows that those bytes are gone |
+| A head is encoded once after it is derived | After 7 minutes, when we stopped it unchecked, marks were level at seven eighths of their bound, and the node had 2.7 GB. It took 18,000 edits a second, and 44 devices were waiting |
 
-The brake is still too weak for a node that has no CPU to spare: it pauses backlogs in proportion to the lag, and the lag from a shortage has a limit. To stop them altogether at the bound is the next thing to try.
+The brake may still be too weak for a node that has no CPU to spare: it pauses backlogs in proportion to the lag, and the lag from a shortage has a limit. To stop them altogether at the bound is the next thing to try.
