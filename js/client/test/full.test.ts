@@ -1,6 +1,8 @@
 // A device whose storage has no room, on a server that says only what a test tells it to.
 
 import { describe, expect, test } from "vitest";
+import { ALONE } from "../src/storage/storage.js";
+import { Reserve } from "../src/store/reserve.js";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { quota } from "./support/quota.js";
 import { fernhollow } from "./support/schemas.js";
@@ -211,4 +213,25 @@ describe("after a restore, a device whose storage can record nothing", () => {
     const { relay } = await full(true, can);
     expect([relay.sent("push")[0].runs[0].seq, await applyAll(relay)]).toEqual([1, 51]);
   });
+});
+
+test.each([
+  ["share a row while the reserve is there", false],
+  ["take none of the last room once it has been released", true],
+])("after a relaunch, a backlog's verdicts %s", async (_, isReleased) => {
+  const [server, storage] = [scripted(), quota(Infinity)];
+  const before = await launch(1, { storage });
+  for (let i = 0; i < 100; i++) await before.inspections.create({ title: "Valve" });
+  await before.db.close();
+  const raw = await storage.open();
+  if (isReleased) await new Reserve(raw.files, ALONE).release();
+  storage.limit = storage.used + 15_000;
+  await launch(1, { storage, ...server.options });
+  const line = await server.accept();
+  await line.welcome();
+  await pass(10);
+  await line.say(verdicts([{ through: 100 }]));
+  await pass(10);
+  const { rows } = await raw.load();
+  expect(rows.some(([bucket]) => bucket === "verdicts")).toBe(!isReleased);
 });

@@ -15,19 +15,30 @@ export class Reserve {
   /** As far as this tab has heard. */
   private held = false;
   private refused = false;
+  /** It was there when the storage was opened, and has not been released since. */
+  private wasFound = false;
 
   constructor(
     private readonly parts: FileParts | undefined,
     private readonly tabs: Tabs,
   ) {
     tabs.listen((message) => {
-      if ((message as { type: string }).type === RELEASED) this.held = false;
+      if ((message as { type: string }).type === RELEASED) this.held = this.wasFound = false;
     });
   }
 
   /** A storage with no place for files has no reserve to miss. */
   get missing(): boolean {
     return !!this.parts && !this.held;
+  }
+
+  /** Reports whether the storage may be down to the last of its room. */
+  get isSpent(): boolean {
+    return this.missing && !this.wasFound;
+  }
+
+  async look(): Promise<void> {
+    this.wasFound = !!(await this.parts?.get(MARK).catch(() => {}));
   }
 
   /**
@@ -55,7 +66,7 @@ export class Reserve {
 
   async release(): Promise<void> {
     if (!this.parts) return;
-    this.held = false;
+    this.held = this.wasFound = false;
     for (const key of [MARK, PART]) await this.parts.put(key, undefined);
     this.tabs.post({ type: RELEASED });
   }

@@ -18,8 +18,11 @@ function addsOnlyVerdict(before?: QueuedEdit, after?: QueuedEdit): boolean {
   return names.length === Object.keys(before).length + 1 && names.every(isKept);
 }
 
-/** Ends a transaction. It returns the keys of the edits whose rows need not be written. */
-export function shareVerdicts(tx: Transaction): Set<string> {
+/**
+ * Ends a transaction. It returns the keys of the edits whose rows need not be written. A storage that `isCramped` gets no
+ * shared row, which could just fit, and leave no room for the commit that deletes those edits.
+ */
+export function shareVerdicts(tx: Transaction, isCramped: boolean): Set<string> {
   const changed = tx.changed(QUEUE);
   const undone = changed.filter((key) => tx.get(QUEUE, key) && !tx.get(QUEUE, key)!.applied);
   for (const [name, { keys, applied }] of changed.length > 0 ? tx.all(VERDICTS) : []) {
@@ -32,7 +35,7 @@ export function shareVerdicts(tx: Transaction): Set<string> {
   const keys = changed
     .filter((key) => addsOnlyVerdict(tx.before.get(QUEUE, key), tx.get(QUEUE, key)))
     .sort();
-  if (keys.length < MIN_SHARED || tx.get(VERDICTS, keys[0])) return new Set();
+  if (isCramped || keys.length < MIN_SHARED || tx.get(VERDICTS, keys[0])) return new Set();
   tx.put(VERDICTS, keys[0], { keys, applied: keys.map((key) => tx.get(QUEUE, key)!.applied!) });
   return new Set(keys);
 }
