@@ -11,9 +11,9 @@ func Carries(base, theirs, ours string) bool {
 	return kept > 0 && distance < other || len(Surplus(strings.Join(added, " "), strings.Join(Surplus(ours, theirs), " "))) < len(added)
 }
 
-// compareWords counts the words that two texts share in order, and those that only one of them has.
+// compareWords counts the words that two texts share in order, and those that only one of them has. Spaces at the end are no word.
 func compareWords(a, b string) (shared, others int) {
-	these, those := Words(a), Words(b)
+	these, those := Words(strings.TrimRight(a, spaces)), Words(strings.TrimRight(b, spaces))
 	for _, pair := range PairWords(these, those) {
 		if pair >= 0 {
 			shared++

@@ -30,6 +30,12 @@ vectors:
     - rejected: record_missing
     - ana v1 updates: {status: blocked}
     - conflicts: []
+  a space at the end is no word:
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {status: "fully approved "}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana v1 updates: {status: "still blocked "}
+    - conflicts: []
+    - v1 reads: {status: "still blocked "}
   a number is chosen whole, even if it goes on from a rejected one:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
