@@ -29,7 +29,7 @@ func (n *nemesis) losePowerAndANode(ctx context.Context) {
 		for shard, o := range n.offices {
 			needsAbsent := slices.ContainsFunc(status.Placement[shard].Replicas, func(r cluster.ReplicaStatus) bool { return r.Address == absent })
 			if !needsAbsent && !o.ackedSince(began) {
-				return false, fmt.Errorf("%s takes no edits", o.space)
+				return false, o.stalled()
 			}
 		}
 		return true, nil

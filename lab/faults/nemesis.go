@@ -272,7 +272,7 @@ func exited(node *local.Node) error {
 func (n *nemesis) ackedSince(t time.Time) error {
 	for _, o := range n.offices {
 		if !o.ackedSince(t) {
-			return fmt.Errorf("%s takes no edits", o.space)
+			return o.stalled()
 		}
 	}
 	return nil

@@ -34,6 +34,7 @@ type office struct {
 	mu      sync.Mutex
 	lastAck time.Time
 	longest time.Duration // of the gaps since stall was last called
+	delay   error         // what has last held it up, since its last ack
 }
 
 func (r *run) newOffice(index int, space string) *office {
@@ -51,6 +52,7 @@ func (r *run) nodeAt(url string) *admin.Client {
 func (o *office) write(ctx, load context.Context) error {
 	for ; load.Err() == nil; sleep(load, writeInterval) {
 		if o.seq > backlogEdits && !o.witness.Saw(o.id(o.seq-backlogEdits)) {
+			o.heldUp(errors.New("the witness is behind"))
 			continue
 		}
 		request := o.draft()
@@ -106,6 +108,7 @@ func (o *office) send(ctx context.Context, request model.Edits) error {
 		case ctx.Err() != nil || !isDelay(err):
 			return err
 		}
+		o.heldUp(err)
 		sleep(ctx, writeInterval/10)
 	}
 }
@@ -128,7 +131,20 @@ func (o *office) acked(verdicts []model.Verdict) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.longest, o.lastAck = max(o.longest, time.Since(o.lastAck)), time.Now()
+	o.longest, o.lastAck, o.delay = max(o.longest, time.Since(o.lastAck)), time.Now(), nil
+}
+
+func (o *office) heldUp(by error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.delay = by
+}
+
+// stalled describes a space from which the office gets no acks.
+func (o *office) stalled() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return errors.Join(fmt.Errorf("%s takes no edits", o.space), o.delay)
 }
 
 func (o *office) ackedSince(t time.Time) bool {

@@ -191,7 +191,7 @@ func (r *run) run(ctx context.Context, result *Result) error {
 	limit := recoveryLimit
 	if err != nil {
 		limit /= 10
-		err = errors.Join(err, n.keepStatus(ctx))
+		err = errors.Join(err, n.keepStatus(ctx), r.halt(ctx, n, limit))
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -343,10 +343,26 @@ func (r *run) eachDevice(ctx context.Context, step func(*device, context.Context
 	return group.Wait()
 }
 
-func (r *run) close() (err error) {
+// halt stops the edits of a run that has failed. One that was decided after its log had been read would seem lost.
+func (r *run) halt(ctx context.Context, n *nemesis, limit time.Duration) error {
+	r.killDevices()
+	for deadline := time.Now().Add(limit); ; sleep(ctx, awaitInterval) {
+		if err := n.atRest(ctx); err == nil {
+			return nil
+		} else if ctx.Err() != nil || time.Now().After(deadline) {
+			return fmt.Errorf("the logs may grow while they are checked: %w", err)
+		}
+	}
+}
+
+func (r *run) killDevices() {
 	for _, d := range r.devices {
 		d.kill()
 	}
+}
+
+func (r *run) close() (err error) {
+	r.killDevices()
 	if r.cluster != nil {
 		err = r.cluster.Kill()
 	}
