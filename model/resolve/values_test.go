@@ -26,6 +26,16 @@ const (
 
 func TestEveryEditDoesWhatItsAuthorMeantOnAnySchema(t *testing.T) { holdTo(t, 60, playValues) }
 
+// A colleague's part shows beside a pending write. The split is then rolled back, and the next write replaces the whole knowingly.
+func TestAPartThatShowedThroughIsSeenAfterARollback(t *testing.T) {
+	if broken := try(&trial{seed: 50102}, playValues); broken != nil {
+		t.Error(broken.law, broken.detail)
+	}
+	if broken := try(&trial{seed: 50102, bug: seesEverything}, playValues); broken == nil || broken.law != lossesAreTold {
+		t.Errorf("with losses that nobody is told of, the judge says %v", broken)
+	}
+}
+
 func TestTheLawsOfValuesCatchPlantedBugs(t *testing.T) {
 	catch(t, playValues,
 		plantedBug{"a write replaces the whole value", hasNoBase, valuesAreRight},
@@ -168,9 +178,10 @@ func (j *valuesJudge) setFacts(change fieldChange, edit *meaning) {
 	surely, perhaps := j.involved(c, edit)
 	written := slices.Concat(slices.DeleteFunc(j.groups(change.name, perhaps), isLeft)...)
 	for _, group := range slices.DeleteFunc(j.groups(change.name, surely), isLeft) {
+		isStale := slices.ContainsFunc(group, func(s *spelling) bool { return !slices.Equal(j.allowed(s), []string{piece(change.shown, s)}) })
 		for _, s := range group {
 			own := &owner{author: edit.author, at: edit.at, spelling: s, value: piece(change.value, s), version: edit.version, whole: len(group) > 1, doubtful: !slices.Contains(written, s)}
-			j.setFact(own, piece(change.shown, s), edit)
+			j.setFact(own, piece(change.shown, s), isStale, edit)
 		}
 	}
 }
@@ -210,7 +221,8 @@ func pieceOf(v any, index int) string {
 }
 
 // setFact makes the change of a new owner. One who is doubtful may or may not have written the fact.
-func (j *valuesJudge) setFact(own *owner, shown string, edit *meaning) {
+// isStale says that some fact which is written with it may not have had the value that was on show.
+func (j *valuesJudge) setFact(own *owner, shown string, isStale bool, edit *meaning) {
 	s, value, whole := own.spelling, own.value, own.whole
 	k, old := j.of(s.fact), map[*spelling][]string{}
 	for _, other := range s.fact.spellings {
@@ -231,7 +243,7 @@ func (j *valuesJudge) setFact(own *owner, shown string, edit *meaning) {
 		values := j.allowed(o.spelling)
 		stays := slices.Contains(values, o.value)
 		if !stays || len(values) > 1 {
-			showedThrough := !whole && o.at <= edit.knew.cursor && !edit.knew.typed[s.fact] && o.spelling == s && o.value == shown
+			showedThrough := (!whole || !isStale) && o.at <= edit.knew.cursor && !edit.knew.typed[s.fact] && o.spelling == s && o.value == shown
 			j.lose(s.fact, o, edit, !stays && !showedThrough && (!o.whole || !slices.Contains(old[s], shown)))
 		}
 		o.doubtful = o.doubtful || !stays || len(values) > 1 || whole && o.whole || j.lenient && o.spelling != s
