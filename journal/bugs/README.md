@@ -1539,3 +1539,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
 - [An item that comes back undoes an order or a removal in silence](items-that-come-back.md)
+- [Five failures of the fault suite and of the laws, none of them a lost edit](doubts-in-the-fault-suite.md)
