@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A leader's copy of a busy record has every value that was written since the log was last folded.
@@ -54,6 +55,27 @@ func TestASummaryFollowsAnOldAppsWriteWithoutTheRecord(t *testing.T) {
 		judge.Record = func(lens.Key) *lens.Record { isRead = true; return nil }
 		if judge.Edit(update(1, "notes", "done"), nil, lens.Stamp{}); isRead == isAllowed {
 			t.Errorf("to judge an edit by %s, the record was read: %t", subject, isRead)
+		}
+	}
+}
+
+// Random histories have no such result. But the rules judge results, and must not depend on which ones the resolver gives.
+func TestAnUpdateWhoseResultDeletesOrRestoresIsJudgedAsThat(t *testing.T) {
+	catalog := must.Get(migration.Catalog("../../examples/fernhollow/migrations"))
+	entry, _, err := migration.Rules(catalog, "rules", []byte(`{version: 1, rules: [{name: fixed, collection: inspections, on: [create, delete], allow: id == "other"}]}`))
+	must.Do(t, err)
+	book := must.Get(rules.After(catalog, entry))
+	ops := must.Get(must.Get(lens.New(catalog)).Resolve(1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{"notes": "done"}}}))
+	deleted := func(is value.Raw) []lens.Cell { return []lens.Cell{{Set: lens.Set{Slot: lens.DeletedSlot, Value: is}}} }
+	for was, becomes := range map[value.Raw]value.Raw{lens.False: lens.True, lens.True: lens.False} {
+		record := &lens.Record{Born: 1, Cells: deleted(was)}
+		judge := rules.Judge{Book: book, Record: func(lens.Key) *lens.Record { return record }}
+		judge.Summary = func(key lens.Key) rules.Summary { return book.Summarize(key, record) }
+		if verdict := judge.Edit(ops, nil, lens.Stamp{}); verdict.Code != "" {
+			t.Errorf("the update alone: %+v", verdict)
+		}
+		if verdict := judge.Edit(ops, []lens.Effect{{Cells: deleted(becomes)}}, lens.Stamp{}); verdict.Code != lens.RuleRefused {
+			t.Errorf("an update whose result sets deleted to %v: %+v", becomes.Decode(), verdict)
 		}
 	}
 }

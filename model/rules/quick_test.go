@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -28,14 +29,14 @@ func TestTheQuickStepsGiveTheVerdictsOfTheFullOnes(t *testing.T) {
 		c := &court{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 1)).IntN, tally: &all}
 		c.play()
 	}
-	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 || all.advanced < 200 {
+	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 || all.advanced < 200 || all.settled < 200 {
 		t.Error("the histories are too dull")
 	}
 }
 
 // A tally counts verdicts: those that a rule allowed with no record read, those that were not allowed, and those on results with cells.
-// It also counts the summaries that were brought up to date without their records.
-type tally struct{ unread, refused, merged, advanced int }
+// It also counts the summaries that were brought up to date without their records, and the verdicts on edits that settle conflicts.
+type tally struct{ unread, refused, merged, advanced, settled int }
 
 type court struct {
 	t       *testing.T
@@ -75,6 +76,7 @@ func (c *court) play() {
 			for range 4 {
 				c.writeAgain(past[c.dice(len(past))])
 			}
+			c.settle(step.Version)
 		}
 	}
 }
@@ -88,13 +90,33 @@ func (c *court) writeAgain(step story.Step) {
 	}
 }
 
+// settle settles a conflict of one record, if that has any.
+func (c *court) settle(version uint32) {
+	c.send(func(d *story.Device) (*pending.Edit, error) {
+		d.Pull()
+		keys := c.server.Keys()
+		for i := 0; i < 4 && len(keys) > 0; i++ {
+			key := keys[c.dice(len(keys))]
+			if open := d.Record(key.Table, key.ID).Clone().Conflicts; len(open) > 0 {
+				return d.Settle(version, key, open[c.dice(len(open))].ID(), c.dice(4) > 0)
+			}
+		}
+		return nil, nil
+	})
+}
+
 func (c *court) edit(version uint32, named []lens.NamedOp) {
+	c.send(func(d *story.Device) (*pending.Edit, error) { return d.Edit(version, named, false) })
+}
+
+// send has some device make an edit and send it, and then judges that under each book.
+func (c *court) send(makeEdit func(*story.Device) (*pending.Edit, error)) {
 	d := c.devices[c.dice(len(c.devices))]
 	if d.PullCatalog(); c.dice(2) == 0 {
 		d.Pull()
 	}
 	before := c.records()
-	if made, err := d.Edit(version, named, false); err != nil || made == nil || d.Send(made, "").Code != "" {
+	if made, err := makeEdit(d); err != nil || made == nil || d.Send(made, "").Code != "" {
 		return
 	}
 	for len(c.books) < 6 {
@@ -171,6 +193,9 @@ func (c *court) judge(book *keptBook, ops []lens.Op, effects []lens.Effect, stam
 		c.refused++
 	case isUnread && book.Concerns(&ops[0]):
 		c.unread++
+	}
+	if ops[0].Settle != nil {
+		c.settled++
 	}
 	if len(effects) > 0 && len(effects[0].Cells) > 0 {
 		c.merged++
