@@ -102,3 +102,6 @@ Each quick way has a test against the plain one: alignments, rivals, searches fo
 We also hashed every result and every derived claim in the resolver's laws, on the code before and after. They agreed on 137,000 decisions from new seeds, and on 166,000 about arrays.
 
 The test of checkpoints found an older fault in 3 of 400 histories. If an earlier launch had edits pending, the full steps note the value of a formula that a write ends, and the shortcut did not. It now declines such a write.
+
+A second reading found no fault. Checkpoints agreed on 120 new histories, which used 3,256 lent heads. `items.Cut` pairs items by place if their ids agree, which would differ from pairing by id only if an id were repeated.
+Such a write is invalid, and a trap for it never fired in the tests of items, lenses and the resolver.

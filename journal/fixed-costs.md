@@ -93,6 +93,8 @@ A run's price covered its CPU, but not that every replica keeps each space. With
 To judge an update, the judge read the record, copied and pruned its cells, and translated the rule's fields before and after, to learn whether the rule applied. But that matters only if the rule's test fails.
 So one update of a record with no parent now takes [quick steps](../model/rules/quick.go), which test every rule that *may* apply, and can only allow. An input comes from the update's own cells if they decide it, or from a summary that the leader keeps for each record.
 `TestTheQuickStepsGiveTheVerdictsOfTheFullOnes` plays random rules on random histories, and agreed on 300 of them.
+A second reading removed eleven of their conditions, one at a time, and that test noticed eight. It now settles conflicts too, and agreed on 300 histories again. The guard for a result that deletes has a test of its own, since no history gave one.
+No test yet needs the conditions that send settled conflicts and formulas to the record.
 
 | One node in a storm, µs an edit | Rules, without reading the record |
 |---|---|

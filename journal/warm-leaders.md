@@ -54,3 +54,8 @@ After a fold, both the leader and the deputy unpack the new pages, at about 2 µ
 
 The third replica is not kept warm. It leads only if the deputy fails before the node that came back is ready, and then pays the cold price above.
 A space that nobody has edited since the node started is not warmed either. Its first edit reads its tail, which takes about 1 µs for each edit there.
+
+## A second reading
+
+`TestWhatIsKeptOfASpaceDoesNotOutliveARevision` expires histories under two warm replicas that take turns to lead, and compares every result with the resolver's. It found no difference in 144 histories.
+It fails if the scratch file or the leader's marks survive a revision. It does not notice a standby that survives one, which only the test of a rewritten log does. Splits and restores were read, and not played.

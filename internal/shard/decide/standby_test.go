@@ -10,7 +10,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -55,6 +58,46 @@ func TestADeputysMarksGiveTheResultsOfTheFullSteps(t *testing.T) {
 	if !t.Failed() && taken < int(*seedCount) {
 		t.Errorf("a leader went on from its standby only %d times", taken)
 	}
+}
+
+// A revision changes pages in a way that the log does not show. No leader may go on from the heads or the unpacked pages that it had.
+func TestWhatIsKeptOfASpaceDoesNotOutliveARevision(t *testing.T) {
+	revised := 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			h := newHistory(t, seed)
+			_, warm := h.withStandbys()
+			h.afterRun = func() {
+				if !h.oneIn(8) {
+					return
+				}
+				h.Fold(crew)
+				warm(0)
+				warm(1)
+				revised += h.forgetHistories()
+				h.Lead(h.dice(2))
+			}
+			h.play()
+		})
+	}
+	if !t.Failed() && revised < 10*int(*seedCount) {
+		t.Errorf("only %d records were revised", revised)
+	}
+}
+
+// forgetHistories has both the shard and its model forget all that a folded space's records can, and returns how many have changed.
+func (h *history) forgetHistories() (changed int) {
+	must.Do(h.T, h.Leading().Store.Revise(h.T.Context(), h.Leader, shardtest.ID, crew, func(v *space.View) space.Reviser {
+		return func(key lens.Key, r *resolve.Record) bool {
+			v.Facts().Resolver.Expire(key.Table, h.full.records[key], v.Folded())
+			isChanged := v.Facts().Resolver.Expire(key.Table, r, v.Folded())
+			if isChanged {
+				changed++
+			}
+			return isChanged
+		}
+	}))
+	return changed
 }
 
 func TestANewLeaderReadsOnlyTheRecordThatIsEdited(t *testing.T) {
