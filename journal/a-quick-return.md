@@ -84,7 +84,7 @@ These still grow. The first read of one of those lists takes 12 to 40 µs an ite
 
 ## Blocks
 
-A transaction of the feed now has stages, and the screen has its turn between them: installing, settling the queue, building chunks, the commit, and telling the views. If another tab commits meanwhile, it starts again.
+A transaction of the feed now has stages, and the screen has its turn between them: installing, settling the queue, building chunks, the commit, and telling the views. If another tab commits meanwhile, it starts again, without those pauses.
 A save has no stages, since Android stops timers in the background, and a save that waited for one might never be made. Each push is built in a task of its own, and the first of several is half the size, since it was the longest block in Chromium.
 
 ## Catching up by records

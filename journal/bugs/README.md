@@ -1540,3 +1540,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
 - [An item that comes back undoes an order or a removal in silence](items-that-come-back.md)
 - [Five failures of the fault suite and of the laws, none of them a lost edit](doubts-in-the-fault-suite.md)
+- [A tab that kept saving without the lock stopped another's sync](saves-starve-a-staged-transaction.md)

@@ -1,6 +1,7 @@
 // Work that is done for each edit must not grow with the queue, or a backlog costs its square.
 
 import { expect, onTestFinished, test, vi } from "vitest";
+import { Pace } from "../src/base/pace.js";
 import { Replica } from "../src/replica/replica.js";
 import { SightBuilder } from "../src/replica/sight.js";
 import { memory } from "../src/storage/memory.js";
@@ -173,4 +174,20 @@ test("a transaction starts again if another tab commits between its stages", asy
   await theirs.refresh();
   expect([seen, theirs.rows.get("counters", "n")]).toEqual([[11], { last: 11 }]);
   await Promise.all([mine.close(), theirs.close()]);
+});
+
+test("a transaction with stages ends, although a writer that takes no locks commits in each of its pauses", async () => {
+  const storage = memory();
+  const [mine, raw] = [await Store.open(storage), await storage.open()];
+  onTestFinished(() => void vi.restoreAllMocks());
+  vi.spyOn(Pace.prototype, "spend").mockImplementation(async () => {
+    const writes = [["counters", "theirs", { last: 1 }]] as const;
+    const found = await raw.commit(await raw.revision(), writes);
+    raw.tabs.post({ type: "commit", revision: found + 1, writes });
+  });
+  await mine.transact((tx) => {
+    tx.stages.push(() => tx.put("counters", "mine", { last: 1 }));
+  });
+  expect(mine.rows.get("counters", "mine")).toEqual({ last: 1 });
+  await mine.close();
 });

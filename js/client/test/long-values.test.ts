@@ -127,7 +127,7 @@ function withHistory(count = 30) {
       { slot: 2, value: `${"é😀".repeat(200)}word ${n}.${"x".repeat(600)}` },
       { slot: 3, value: times(100, (i) => ({ i, done: i === n })) },
     ];
-    return [numbered(n + 1), { space: SPACE, ops: [{ id: "ab"[n % 2], writes }] }];
+    return [numbered(n + 1), { space: SPACE, ops: [{ id: "abc"[n < 160 ? n % 2 : 2], writes }] }];
   });
   addToHistory(tx, edits);
   return { tx, edits, row: [...tx.all(history(SPACE))][0][1] };
@@ -145,5 +145,5 @@ test("a decided edit is never rebuilt from the wrong value if an earlier one is 
   const damaged = row.slice();
   damaged[Buffer.from(row).indexOf(`${numbered(65)}[`) + 20] ^= 1;
   tx.put(history(SPACE), numbered(1), damaged);
-  expect([...takeHistory(tx)]).toEqual(edits.slice(0, 64));
+  expect([...takeHistory(tx)]).toEqual(edits.filter((_, n) => n < 64 || n >= 160));
 });
