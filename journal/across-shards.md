@@ -60,3 +60,10 @@ In order, each push of `spaces-50` spent 160 ms on its 16 shards.
 Readers look for an edit that shows before an earlier one. In the end the backup is restored, and every edit must count once.
 `go run ./lab/sim/mutate` plants bugs in the protocol, such as a read that does not wait and an arbiter that does not record its refusal. On real processes, `fleet faults --spans` catches the first of those as P5.
 Another test kills the arbiter's only node while a space is staged, and frees that space by the node's return, and by an unsafe recovery.
+
+## A second reading
+
+We built a server whose senders wait 0.9 s after staging, and took a real backup in that time. It held the staged row. We restored it into one shard and into three, with an erasure to repeat in the staged space.
+The stage was dropped, the erasure went through, and after the tablet's return every record was there, with no edit rejected. That was a trial by hand, and is not a test.
+A quarantine of the arbiter was only read: a ruling is made regardless of it. A full disk during a stage has not been tried.
+The reading found one stall, between [two devices of one subject](bugs/one-subject-stalls-its-own-span.md).

@@ -1541,3 +1541,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An item that comes back undoes an order or a removal in silence](items-that-come-back.md)
 - [Five failures of the fault suite and of the laws, none of them a lost edit](doubts-in-the-fault-suite.md)
 - [A tab that kept saving without the lock stopped another's sync](saves-starve-a-staged-transaction.md)
+- [Two devices of one subject held up each other's pushes across shards](one-subject-stalls-its-own-span.md)

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,7 @@ import (
 // The node that takes an edit charges for its work only when the leader has answered. By then a subject could have sent a costly edit to
 // every shard, or have hung up. So the leader keeps accounts too: it decides one subject's large edits one at a time, and charges at once.
 
-// slowWorkPoll is how often the request that has a subject's turn looks whether its slow small edits are done.
+// slowWorkPoll is how often the request that has a subject's turn looks whether its slow small edits are done, and whether it is in the way.
 const slowWorkPoll = 5 * time.Millisecond
 
 // Bytes returns the size of the run's edits, once they are unpacked.
@@ -31,13 +32,22 @@ func (run *Run) Bytes() int {
 // A doer has the leader run some work, as [lead.Leader.DoAcross] does.
 type doer func(work func([]*lead.Tx) error) error
 
-// inTurn has a doer run a function that decides so many bytes of a request, and returns how much work that was.
+// A workplace is some spaces of a shard, and how to have work done on them.
+type workplace struct {
+	shard  uint32
+	spaces []string
+	do     doer
+	// holdsStages says that spaces on other shards may be staged until the work is done.
+	holdsStages bool
+}
+
+// inTurn has a workplace run a function that decides so many bytes of a request, and returns how much work that was.
 //
 // A small edit to a large value is costly too, and only its progress shows that. So small runs also take the subject's turn, if its
 // others are proving slow when they come to begin. They wait outside the transaction, where they hold up nobody else.
-func (d *Decider) inTurn(ctx context.Context, do doer, q *Request, bytes int, f func([]*lead.Tx) (time.Duration, error)) error {
+func (d *Decider) inTurn(ctx context.Context, at workplace, q *Request, bytes int, f func([]*lead.Tx) (time.Duration, error)) error {
 	if q.Unmetered {
-		return do(func(txs []*lead.Tx) error {
+		return at.do(func(txs []*lead.Tx) error {
 			_, err := f(txs)
 			return err
 		})
@@ -45,14 +55,14 @@ func (d *Decider) inTurn(ctx context.Context, do doer, q *Request, bytes int, f 
 	account := d.accounts.Open(strings.Clone(q.Subject)) // the account outlasts the request
 	defer account.Close()
 	if bytes >= quota.LargeValueBytes {
-		return d.alone(ctx, do, account, f)
+		return d.alone(ctx, at, q.Subject, account, f)
 	}
 	timed := func(txs []*lead.Tx) (time.Duration, error) {
 		defer account.BeginLight()()
 		return f(txs)
 	}
 	mustWait := false
-	err := do(func(txs []*lead.Tx) (err error) {
+	err := at.do(func(txs []*lead.Tx) (err error) {
 		if mustWait = account.IsLightWorkSlow(); !mustWait {
 			_, err = timed(txs)
 		}
@@ -61,28 +71,97 @@ func (d *Decider) inTurn(ctx context.Context, do doer, q *Request, bytes int, f 
 	if err != nil || !mustWait {
 		return err
 	}
-	return d.alone(ctx, do, account, timed)
+	return d.alone(ctx, at, q.Subject, account, timed)
 }
 
 // alone runs f once the subject has no other heavy job, and charges for it.
-func (d *Decider) alone(ctx context.Context, do doer, account *budget.Account, f func([]*lead.Tx) (time.Duration, error)) error {
-	done, err := account.TurnToCompute(ctx)
-	if err != nil {
-		return ctx.Err()
+func (d *Decider) alone(ctx context.Context, at workplace, subject string, account *budget.Account, f func([]*lead.Tx) (time.Duration, error)) error {
+	for {
+		done, err := d.awaitTurn(ctx, at, subject, account)
+		if err != nil {
+			return ctx.Err()
+		}
+		t := turn{end: sync.OnceFunc(done)}
+		stopWatching := t.giveWayWhen(ctx, func() bool {
+			return d.stagers.has(subject) && slices.ContainsFunc(at.spaces, d.config.Leader.Replica(at.shard).IsStaged)
+		})
+		err = at.do(func(txs []*lead.Tx) error {
+			if !t.settle(used) {
+				return nil
+			}
+			defer t.end()
+			work, err := f(txs)
+			account.Spend(work)
+			return err
+		})
+		stopWatching()
+		if t.end(); err != nil || t.settle(used) {
+			return err
+		}
 	}
-	for account.IsLightWorkSlow() && pause.For(ctx, slowWorkPoll) {
+}
+
+func (d *Decider) awaitTurn(ctx context.Context, at workplace, subject string, account *budget.Account) (done func(), err error) {
+	if at.holdsStages {
+		d.stagers.add(subject, 1)
+		defer d.stagers.add(subject, -1)
 	}
-	var hasBegun atomic.Bool
-	end := sync.OnceFunc(done)
-	err = do(func(txs []*lead.Tx) error {
-		hasBegun.Store(true)
-		defer end()
-		work, err := f(txs)
-		account.Spend(work)
-		return err
-	})
-	if !hasBegun.Load() {
-		end()
+	done, err = account.TurnToCompute(ctx)
+	for err == nil && account.IsLightWorkSlow() && pause.For(ctx, slowWorkPoll) {
 	}
-	return err
+	return done, err
+}
+
+// A turn is a job's hold on its subject's turn. A job that waits for a staged space gives way to the subject's shares whose senders have
+// staged something, since the release may wait for one of those. It then does nothing in its transaction, and waits for another turn.
+type turn struct {
+	fate atomic.Int32 // 0 until it is settled
+	end  func()
+}
+
+// The fates of a turn.
+const (
+	used = iota + 1
+	givenUp
+)
+
+// settle gives the turn a fate unless it has one, and reports whether it now has this one.
+func (t *turn) settle(fate int32) bool {
+	return t.fate.CompareAndSwap(0, fate) || t.fate.Load() == fate
+}
+
+// giveWayWhen ends the turn if it is in the way before it is used.
+func (t *turn) giveWayWhen(ctx context.Context, isInTheWay func() bool) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for pause.For(ctx, slowWorkPoll) && t.fate.Load() == 0 {
+			if isInTheWay() && t.settle(givenUp) {
+				t.end()
+			}
+		}
+	}()
+	return stop
+}
+
+// stagers counts, by subject, the shares that wait for a turn while their senders may have spaces staged.
+type stagers struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func (s *stagers) add(subject string, n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.counts == nil {
+		s.counts = map[string]int{}
+	}
+	if s.counts[subject] += n; s.counts[subject] == 0 {
+		delete(s.counts, subject)
+	}
+}
+
+func (s *stagers) has(subject string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counts[subject] > 0
 }

@@ -30,6 +30,8 @@ type plan struct {
 	bytes  int    // of those runs, unpacked
 	// isWhole says that nothing is to be kept unless all can be decided.
 	isWhole bool
+	// holdsStages is as in [workplace].
+	holdsStages bool
 }
 
 // A track is a run, or several that have been joined.

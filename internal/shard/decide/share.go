@@ -86,7 +86,7 @@ func (d *Decider) decideShare(ctx context.Context, shard uint32, s *Share) (repl
 	} else if len(p.steps) < len(s.Runs) {
 		return ShareReply{Clear: len(p.steps)}, nil
 	}
-	p.isWhole = true
+	p.isWhole, p.holdsStages = true, len(s.Staged) > 0 || s.IsOutOfOrder
 	reply.Reply, err = d.carryOut(ctx, shard, &s.Request, p, func(work func([]*lead.Tx) error) (err error) {
 		if s.Arbiter != "" {
 			reply.Staged, err = d.config.Leader.Stage(ctx, shard, p.spaces, s.Staging, work)

@@ -67,10 +67,11 @@ func (d *Decider) survey(ctx context.Context, shard uint32, encoded []byte) ([]b
 	}
 	var s surveyor
 	now := d.config.Now()
+	spaces := []string{q.Runs[0].Space}
 	do := func(work func([]*lead.Tx) error) error {
-		return d.config.Leader.DoAcross(ctx, shard, []string{q.Runs[0].Space}, work)
+		return d.config.Leader.DoAcross(ctx, shard, spaces, work)
 	}
-	err := d.inTurn(ctx, do, &q, bytes, func(txs []*lead.Tx) (time.Duration, error) {
+	err := d.inTurn(ctx, workplace{shard: shard, spaces: spaces, do: do}, &q, bytes, func(txs []*lead.Tx) (time.Duration, error) {
 		c, err := d.compiled(shard, txs[0])
 		if err != nil {
 			return 0, err

@@ -140,25 +140,26 @@ func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error)
 // stage has some shares staged, in effect one after another until one is left undecided. If they are many it tries them all at once, and
 // goes on in order from the first that would have had to wait for another sender.
 func (k *carrier) stage(ctx context.Context, shares []share, arbiter string) error {
+	first := 0
 	if len(shares) >= minSharesAtOnce && !k.spans.hasMetRival {
 		k.eachAtOnce(len(shares), func(i int) {
 			k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter, IsOutOfOrder: true}})
 		})
-		first := slices.IndexFunc(shares, share.isUndecided)
+		first = slices.IndexFunc(shares, share.isUndecided)
 		if first < 0 || !space.Is(shares[first].err, space.ErrStaged) {
 			return nil
 		}
-		shares, k.spans.hasMetRival = shares[first:], true
-		if err := k.release(ctx, partsOf(shares), lead.Withdrawn); err != nil {
-			shares[0].err = err
+		k.spans.hasMetRival = true
+		if err := k.release(ctx, partsOf(shares[first:]), lead.Withdrawn); err != nil {
+			shares[first].err = err
 			return err
 		}
-		for i := range shares {
+		for i := first; i < len(shares); i++ {
 			shares[i].reply, shares[i].err = decide.ShareReply{}, nil
 		}
 	}
-	for i := range shares {
-		if k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter}}); shares[i].isUndecided() {
+	for i := first; i < len(shares); i++ {
+		if k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter}, Staged: partsOf(shares[:i])}); shares[i].isUndecided() {
 			break
 		}
 	}

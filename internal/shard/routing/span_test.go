@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -9,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -107,14 +110,19 @@ func TestAReadWaitsForAStagedSpaceWhoseSenderHasGone(t *testing.T) {
 	}
 }
 
-// The senders stage the same spaces at once, among plain edits to those. If two waited for each other, nothing here would end that.
-func TestRivalSpansOnManyShardsAllTakeEffect(t *testing.T) {
-	const senders, pushes, turns = 6, 5, 4
-	n := startPatientNode(t, time.Hour)
+func (n *node) oneOnEachShard() []string {
 	names := make([]string, n.Count())
 	for i := 0; slices.Contains(names, ""); i++ {
 		names[n.Of(fmt.Sprint(i, ":crew"))] = fmt.Sprint(i, ":crew")
 	}
+	return names
+}
+
+// The senders stage the same spaces at once, among plain edits to those. If two waited for each other, nothing here would end that.
+func TestRivalSpansOnManyShardsAllTakeEffect(t *testing.T) {
+	const senders, pushes, turns = 6, 5, 4
+	n := startPatientNode(t, time.Hour)
+	names := n.oneOnEachShard()
 	var all sync.WaitGroup
 	for sender := range senders {
 		var tablets []*tablet
@@ -131,5 +139,45 @@ func TestRivalSpansOnManyShardsAllTakeEffect(t *testing.T) {
 	all.Wait()
 	for _, name := range names {
 		n.expect(n.head(name), uint64(senders*pushes*(turns+1)))
+	}
+}
+
+// A subject's large shares are computed one at a time. One that waits for a staged space must not keep out the share that would free it.
+func TestLargeRivalSpansOfOneSubjectAllTakeEffect(t *testing.T) {
+	const senders, pushes, turns = 4, 2, 4
+	title := fmt.Sprintf(`"title": %q`, strings.Repeat("t", quota.LargeValueBytes/turns))
+	for shards := 2; shards <= 4; shards++ {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			n := startPatientNode(t, time.Hour)
+			names, account := n.oneOnEachShard()[:shards], budget.New(budget.MinBytes).Open("crew")
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var devices [senders][]*tablet
+			for i := range devices {
+				for _, name := range names {
+					devices[i] = append(devices[i], n.tablet("crew", name))
+				}
+			}
+			var all sync.WaitGroup
+			for _, tablets := range devices {
+				all.Go(func() {
+					for range pushes {
+						s := tablets[0].Submission
+						s.Account = account
+						for i := range turns * shards {
+							d := tablets[i%shards]
+							s.Runs = append(s.Runs, d.run(d.edit(create(fmt.Sprint(d.writer, "-", d.seq), title))))
+						}
+						if _, err := n.Submit(ctx, s); err != nil {
+							t.Error(err)
+						}
+					}
+				})
+			}
+			all.Wait()
+			for _, name := range names {
+				n.expect(n.head(name), uint64(senders*pushes*turns))
+			}
+		})
 	}
 }
