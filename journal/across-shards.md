@@ -65,5 +65,5 @@ Another test kills the arbiter's only node while a space is staged, and frees th
 
 We built a server whose senders wait 0.9 s after staging, and took a real backup in that time. It held the staged row. We restored it into one shard and into three, with an erasure to repeat in the staged space.
 The stage was dropped, the erasure went through, and after the tablet's return every record was there, with no edit rejected. That was a trial by hand, and is not a test.
-A quarantine of the arbiter was only read: a ruling is made regardless of it. A full disk during a stage has not been tried.
+A new test quarantines the arbiter and then the staged space, before and after the ruling. A full disk during a stage has not been tried.
 The reading found one stall, between [two devices of one subject](bugs/one-subject-stalls-its-own-span.md).

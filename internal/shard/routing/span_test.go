@@ -181,3 +181,24 @@ func TestLargeRivalSpansOfOneSubjectAllTakeEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestAQuarantineLeavesNoSpaceStaged(t *testing.T) {
+	for name, want := range map[string]int{"before the last share": 0, "after it": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := startNode(t)
+			first, second := n.inHashOrder()
+			runs := inTurn(1, first, second)
+			staged := first.share(decide.Share{Staging: lead.Staging{Arbiter: second.space}}, runs[0]).Staged
+			if want == 1 {
+				second.share(decide.Share{Staged: staged}, runs[1])
+			}
+			for _, isQuarantined := range []bool{true, false} {
+				must.Do(t, n.Quarantine(n.Context(), second.space, isQuarantined))
+				must.Do(t, n.Quarantine(n.Context(), first.space, isQuarantined))
+			}
+			n.expect([]uint64{n.head(first.space), n.head(second.space)}, []uint64{uint64(want), uint64(want)})
+			n.expect(codes(first.submit(runs...)), "ok ok")
+			n.expect([]uint64{n.head(first.space), n.head(second.space)}, []uint64{1, 1})
+		})
+	}
+}
