@@ -46,3 +46,9 @@ Reading a piece from both tables takes 11.6 µs, against 11.0 from one.
 VACUUM is still used when free pages and small rows make a third of the file, since only it shrinks a file. It is also used where the argument above fails: with another page size, and with SQLCipher.
 A file of an earlier release needs it once. That sweep first moves its large rows and its photos to the padded table, a few in each transaction, so it writes the file twice. We did not do that at the first launch, which must stay quick.
 The name of a space that has been left may stay in a gap of the padded table's index. No value does.
+
+## A second reading
+
+We filled a store of release 0.3 and one of 0.4 with 2,800 records, overwrites, photos and pending edits. On each we left spaces and erased five records, and searched the raw file.
+We also killed the process 5 to 350 ms into `leave`, and gave it a disk with 0 to 8 MB free. Nothing was lost, and no value of a record stayed. On a full disk, `leave` succeeded and failed where 0.3's does.
+As in 0.3, a space's photos are deleted shortly after `leave` resolves, or at the next launch. We found [one bug](bugs/sweep-hides-rows-from-earlier-release.md), on going back to 0.3.

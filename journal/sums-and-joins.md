@@ -58,3 +58,8 @@ A cold open to a sorted page takes 75 to 130 ms with 50,000 records, and 234 ms 
 We had guessed that a stored, sorted index was most of the way there. But at 500,000 the query is only 35 ms of the profile. The rest is to load and check every chunk's head and ranges (about 130 ms), and the collector (43).
 The pending edits add 50 to 65 ms, to parse and lay them. And where many records have been replaced since their download, finding what they replaced took another 260 ms.
 So such an index pays only together with heads that stay on disk, stored marks of what is replaced, and a queue that is parsed on demand.
+
+## A second reading
+
+We ran the SDK's tests of moves, restores, erasure, rejections, access and migrations with live sums and joins on every collection. After each change those were compared with a fresh query, and with a loop over `list`.
+Six random histories of 2,500 records on SQLite added batches of up to 900 edits, moves, erasures and `leave`. Nothing differed. A sum beyond the largest double is `Infinity`.

@@ -1517,6 +1517,7 @@ A file says so if its bug is still open.
 - [The judge of sums blamed the server for two right figures](judge-of-sums-lacked-two-rules.md)
 - [After a restore, an edit stayed held although its record had returned](held-edit-misses-a-child-born-elsewhere.md)
 - [A row of verdicts took the last room of a full storage](shared-verdicts-take-the-last-room.md)
+- [A sweep hid a store's records from the release that wrote it](sweep-hides-rows-from-earlier-release.md)
 
 ## Limits
 

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { expect, test } from "vitest";
 import type { RowWrite } from "../../src/index.js";
 import { sql } from "../../src/storage/sql.js";
+import { sqlite } from "../../src/storage/sqlite.js";
 import { scratchDir } from "../support/device.js";
 
 const MARK = /mk\d{5};/g;
@@ -140,4 +141,22 @@ test("a file that has no room for the padded table does without, until another p
   await cramped.storage.commit(revision, deletes, true);
   expect([...cramped.marks()]).toEqual([]);
   await Promise.all([cramped.storage.close(), roomy.storage.close()]);
+});
+
+test("a sweep that an earlier release owes leaves the rows where that release looks for them", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  const earlier = await opened(file, /CREATE TABLE IF NOT EXISTS shapeshift_padded/);
+  await earlier.storage.files!.put("a", new Uint8Array(9000));
+  await earlier.storage.close();
+  const raw = new Database(file);
+  raw.exec("REPLACE INTO shapeshift_revision VALUES (1, 0)");
+
+  // The app is killed before its first commit, which would have raised the store's format.
+  const storage = await sqlite(file).open();
+  await storage.load();
+  await storage.close();
+  const count = (from: string) => raw.prepare(`SELECT count(*) FROM ${from}`).pluck().get();
+  const tables = ["shapeshift_rows", "shapeshift_files", "shapeshift_revision WHERE id = 1"];
+  expect(tables.map(count)).toEqual([1, 1, 0]);
+  raw.close();
 });
