@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
@@ -74,5 +75,30 @@ func TestARejectedEditDoesNotReadAllThoseBeforeItAgain(t *testing.T) {
 	}
 	if short, long := allocations(200), allocations(3000); long > 3*short/2 {
 		t.Errorf("each of 200 edits allocates %d bytes, and each of 3,000 %d", short, long)
+	}
+}
+
+// Rejections that came in one push share a receipt, of which only a part may have been on show.
+func TestARejectedEditThatWasNotOnShowCountsForNothingInOnePushOrTwo(t *testing.T) {
+	var conflicts []int
+	for _, isOnePush := range []bool{true, false} {
+		r := newRig(t, quota.Default)
+		office := r.tablet("office")
+		office.push(office.edit(create("j", `"title": "Pump"`)), office.edit(update("j", `"title": "Valve"`)))
+		ana := r.tablet("ana")
+		shown, unshown := ana.edit(update("j", `"risk": 1`), remove("missing")), ana.edit(update("j", `"title": "Valve approved"`), remove("missing"))
+		next := ana.edit(update("j", `"title": "Valve approved today"`))
+		next.Writer, next.Seq, next.Ops[0].Seen.Mine = 99, 1, []lens.Numbered{{Writer: shown.Writer, Seq: shown.Seq}}
+		if isOnePush {
+			ana.push(shown, unshown)
+		} else {
+			ana.push(shown)
+			ana.push(unshown)
+		}
+		ana.push(next)
+		conflicts = append(conflicts, r.conflicts("j"))
+	}
+	if conflicts[0] != conflicts[1] {
+		t.Errorf("one push leaves %d conflicts, and two leave %d", conflicts[0], conflicts[1])
 	}
 }

@@ -63,7 +63,7 @@ func (w *work) storedRejections(before lens.Numbered) positions {
 	if !isRead {
 		rs := readReceipts(w.tx.View, w.request.Subject, before.Writer)
 		for _, v := range rs.rows(isVerdict, max(before.Seq, recentEdits+1)-recentEdits, before.Seq) {
-			found = found.with(v, 0)
+			found = found.with(cut(v, 0, before.Seq), 0) // the rest of a row was not on show
 		}
 		w.recent().stored[before] = found
 	}
