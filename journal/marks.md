@@ -90,7 +90,7 @@ in its log is compared with the resolver's on records that were never stored. Of
 - In about one history in 75, an array behind a `convert` gave other values or conflicts if its record had been decoded afresh. That was in the resolver, and showed with the shortcuts off too.
 
 A later run on 360 new seeds found that a simple delete lacked the note which the full steps write when its base rests on a rejected restore. Such deletes now go to the resolver.
-Seeds 2026 and 4038 also fail, with the shortcuts off too. We have not traced those, so either the shard or the test's own model of rejections may be wrong.
+Seeds 2026 and 4038 also failed, with the shortcuts off too. They showed [two older bugs](bugs/results-that-depend-on-storage.md).
 
 One difference remains by design. For a field that does not merge, the marks trust the base of an author who had seen everything and has had no rejection here. If that base is false, and the write
 equals the present value, the shortcut logs a cell that the full steps would leave out.

@@ -1543,3 +1543,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Five failures of the fault suite and of the laws, none of them a lost edit](doubts-in-the-fault-suite.md)
 - [A tab that kept saving without the lock stopped another's sync](saves-starve-a-staged-transaction.md)
 - [Two devices of one subject held up each other's pushes across shards](one-subject-stalls-its-own-span.md)
+- [Two conflicts that depended on how things were stored](results-that-depend-on-storage.md)

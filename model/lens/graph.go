@@ -43,6 +43,8 @@ type Slot struct {
 	graph *graph
 	// What some version does with the slot: finds records by it, hides them with the one that it names, or orders a list by it.
 	link, ties, order bool
+	// tiedSince is the first version for which ties holds.
+	tiedSince uint32
 	// origin is the oldest slot from which this one comes through lenses of one input and one output.
 	// Slots with the same origin hold one value in different forms, as depth_cm and depth_m do.
 	origin *Slot
@@ -115,6 +117,9 @@ func (s *Slot) IsOrder() bool { return s.order }
 
 // IsParent reports whether some version hides a record together with the one that s names.
 func (s *Slot) IsParent() bool { return s.ties }
+
+// IsParentAsOf is [Slot.IsParent] for the time when the catalog had this latest version.
+func (s *Slot) IsParentAsOf(latest uint32) bool { return s.ties && s.tiedSince <= latest }
 
 // HasFormula reports whether s is the slot of a formula.
 func (s *Slot) HasFormula() bool {

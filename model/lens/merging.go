@@ -26,7 +26,7 @@ func (t *Translator) MergeRule(s *Slot, writer uint32) schema.MergeRule {
 // MergeRuleAsOf is [Translator.MergeRule] for the time when the catalog had this head and this latest version.
 // It also reports whether the answer may depend on the writer.
 func (t *Translator) MergeRuleAsOf(head, latest uint32, s *Slot, writer uint32) (_ schema.MergeRule, goesByWriter bool) {
-	if !s.origin.ruled || s.ties || s.ID.Version() > latest {
+	if !s.origin.ruled || s.IsParentAsOf(latest) || s.ID.Version() > latest {
 		return "", false
 	}
 	for i, number := range [...]uint32{head, writer} {

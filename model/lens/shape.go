@@ -63,7 +63,7 @@ func (t *Translator) compileShapes(v *schema.Version) map[schema.Slot]*shape {
 		sh.siblings, sh.whole = siblings[sh.Slot], shapes[sh.Slot]
 		for _, parent := range sh.Parents() {
 			sh.ties = append(sh.ties, tie{parent.Slot, shapes[parent.Table]})
-			t.addLink(sh.Slot, parent)
+			t.addLink(v.Number, sh.Slot, parent)
 		}
 		if sh.Link != nil {
 			sh.parent = shapes[v.ParentOf(sh.Table).Identity()]
@@ -76,9 +76,11 @@ func (t *Translator) compileShapes(v *schema.Version) map[schema.Slot]*shape {
 }
 
 // addLink notes that a version puts the records of a table below others.
-func (t *Translator) addLink(table schema.Slot, parent schema.Link) {
+func (t *Translator) addLink(version uint32, table schema.Slot, parent schema.Link) {
 	s := t.Slot(parent.Slot)
-	s.link, s.ties = true, true
+	if !s.IsParentAsOf(version) {
+		s.link, s.ties, s.tiedSince = true, true, version
+	}
 	relate(t.below, parent.Table, schema.Link{Table: table, Slot: parent.Slot})
 }
 

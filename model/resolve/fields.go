@@ -177,7 +177,7 @@ func (f *compiledField) findSides() {
 func (f *compiledField) ruleOf(s *lens.Slot) schema.MergeRule {
 	if f.key.side > 0 && f.key.side <= len(f.sides) {
 		for _, column := range f.sides[f.key.side-1].Fields {
-			if column.Slot == s.ID && !s.IsParent() {
+			if column.Slot == s.ID && !s.IsParentAsOf(f.key.era.latest) {
 				return column.Merge
 			}
 		}

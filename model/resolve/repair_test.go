@@ -120,3 +120,13 @@ func TestARepairKeepsWhatOtherRulesDecidedWithoutTheLens(t *testing.T) {
 		t.Errorf("the record is %v", got)
 	}
 }
+
+// A history is followed with the settings of its own time, so a later version that ends the merging of a text changes nothing before it.
+func TestAFieldHasItsMergeSettingUntilTheVersionThatMakesItNameAParent(t *testing.T) {
+	tr := translator(`{create: jobs, fields: {follows: {type: string, merge: text}}}`, `{alter: jobs.follows, type: ref, to: jobs, on_delete: cascade}`)
+	slot := tr.Slot(tr.Catalog().Version(1).Table("jobs").Fields[0].Slot)
+	before, _ := tr.MergeRuleAsOf(1, 1, slot, 1)
+	if after := tr.MergeRule(slot, 1); before != schema.MergeText || after != "" {
+		t.Errorf("the setting is %q as of version 1, and %q as of version 2", before, after)
+	}
+}
