@@ -109,3 +109,12 @@ So pages are no cheaper at the size of the target, and are far cheaper for the d
 - **The smallest case is flat.** No function has a tenth of it, and the process uses twice as much CPU as time passes, which we take to be V8 compiling. PowerSync's client does this work in native code.
 
 Random stories of three devices, with bursts of up to 1,300 edits, relaunches in the middle of a sync and changes of version, were played on the SDK from before this work, on this one, and across an upgrade from one to the other. Their reads, rejections, conflicts and logs were the same.
+
+## A second reading
+
+It found no loss and no wrong answer, but [one stall](bugs/saves-starve-a-staged-transaction.md), which is fixed.
+
+- **Restores, erasures and moves.** 24 more such stories had those, and some had an encrypted store. Old and new code agreed, apart from the order of list items in three. In one of those, two runs of the old code differed in the same way. No erased value was left in an unencrypted file after a sync.
+- **Kills.** A store of release 0.3 with 2,030 pending edits, a rejected one and a space in quarantine was opened by this SDK, which was killed 20 times, before and after a restore. Each time it showed all of its records, encrypted or not.
+- **Narrowed reads.** While the tests of amendments, formulas and late edits ran, some 87,000 fields were also read from only the cells that `narrowed` keeps. None differed.
+- **A missing chunk.** Without the code for restores, a device is `offline` with that reason, and syncs once a launch has the code. That was tried in Node. What it means for a page is among [the known issues](../docs/known-issues.md#browsers).
