@@ -17,7 +17,7 @@ const (
 	beatEvery = 2 * time.Second
 	// measureEvery is how often it reports its status and looks for amendments, and trimEvery how often it trims the journal.
 	measureEvery, trimEvery = time.Second, 10 * time.Minute
-	// mapEvery is how often it looks for changed columns, which the stream shows only with the next change to a row.
+	// mapEvery is how often it looks for changed columns, partitions and publications, which the stream shows late or never.
 	mapEvery = 5 * time.Second
 	// clockSlack is how far the clocks of the database and of a backup's machine may differ.
 	clockSlack = time.Hour
@@ -67,7 +67,11 @@ func (r *session) measure(ctx context.Context) error {
 
 func (r *session) checkColumns(ctx context.Context) error {
 	tables, err := mapTables(ctx, r.conn, r.Source, r.catalog, r.version)
-	if err == nil && tables.signature() != r.state.Signature {
+	if err != nil {
+		return err
+	}
+	isPublished, err := r.isPublished(ctx)
+	if err == nil && (!isPublished || tables.signature() != r.state.Signature) {
 		return errColumnsChanged
 	}
 	return err

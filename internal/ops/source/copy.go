@@ -76,12 +76,40 @@ func (r *session) skipEarlierEdits(ctx context.Context) error {
 	return c.do(ctx)
 }
 
-// publish leaves alone a publication that has just these tables, so that their owner can make it for the source.
-func (r *session) publish(ctx context.Context) error {
+// isPublished reports whether the publication has every change to just these tables. PostgreSQL 14 has no column for row filters.
+func (r *session) isPublished(ctx context.Context) (bool, error) {
 	var published []string
-	err := r.conn.QueryRow(ctx, `SELECT ARRAY(SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables t WHERE t.pubname = p.pubname)
+	err := r.conn.QueryRow(ctx, `SELECT ARRAY(SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables t
+			WHERE t.pubname = p.pubname AND to_jsonb(t) ->> 'rowfilter' IS NULL)
 		FROM pg_publication p WHERE pubname = $1 AND pubviaroot AND pubinsert AND pubupdate AND pubdelete AND pubtruncate`, r.Name).Scan(&published)
-	if err != nil && err != pgx.ErrNoRows || slices.Equal(slices.Sorted(slices.Values(published)), slices.Sorted(slices.Values(r.tables.names()))) {
+	if err == pgx.ErrNoRows {
+		return false, nil
+	}
+	return slices.Equal(slices.Sorted(slices.Values(published)), slices.Sorted(slices.Values(r.tables.names()))), err
+}
+
+// checkNoneEmptied keeps a copy that nobody has asked for from deleting all of a table's records, as after a TRUNCATE that it would skip.
+func (r *session) checkNoneEmptied(ctx context.Context) error {
+	for _, t := range r.tables {
+		var isEmptied bool
+		query := r.sql(`SELECT EXISTS (SELECT FROM @.shadows WHERE "table" = $1 AND strpos(data, $2) > 0)`) + " AND NOT EXISTS (SELECT FROM " + t.name + ")"
+		if err := r.conn.QueryRow(ctx, query, t.name, encode(lifeOf)+":"+encode(live)).Scan(&isEmptied); err != nil {
+			return err
+		} else if isEmptied {
+			return errTruncated(t)
+		}
+	}
+	return nil
+}
+
+func errTruncated(t *table) error {
+	return refuse("%s has been truncated or emptied. Once it has the rows that it should, start once with --copy-again, which deletes the records of all others", t.name)
+}
+
+// publish leaves alone a publication that will do, so that the tables' owner can make it for the source.
+func (r *session) publish(ctx context.Context) error {
+	isPublished, err := r.isPublished(ctx)
+	if err != nil || isPublished {
 		return err
 	}
 	statement := fmt.Sprintf("DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %[1]s FOR TABLE %s WITH (publish_via_partition_root)", r.schema, strings.Join(r.tables.names(), ", "))

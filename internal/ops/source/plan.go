@@ -195,7 +195,9 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 	if len(shadow.Unreadable) > 0 {
 		return nil, errors.New(strings.Join(slices.Sorted(maps.Values(shadow.Unreadable)), "; "))
 	} else if after[lifeOf] != live && before[lifeOf] != live {
-		shadow.Values = before
+		if shadow.Values = before; before[lifeOf] == taken {
+			before[lifeOf] = nil
+		}
 		return nil, nil
 	}
 	s := &step{touch: row, isDelete: after[lifeOf] != live}

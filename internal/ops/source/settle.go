@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -46,7 +47,7 @@ func (d *delivery) settle(ctx context.Context) error {
 		}
 		if was.Elsewhere = v.Space; v.Code == "" || lens.IsHold(v.Code, v.Reason) || d.isAlreadyGone(e, v) {
 			s.accept(e, was, v)
-		} else if err := s.refuse(e, was, v); err != nil {
+		} else if err := s.refuse(ctx, e, was, v); err != nil {
 			return err
 		}
 	}
@@ -86,9 +87,12 @@ func (s *settling) accept(e *edit, was *outcome, v *model.Verdict) {
 	}
 }
 
-func (s *settling) refuse(e *edit, was *outcome, v *model.Verdict) error {
+func (s *settling) refuse(ctx context.Context, e *edit, was *outcome, v *model.Verdict) error {
 	was.IsRefused = true
 	set, err := s.tables.valuesSet(e)
+	if err != nil {
+		return err
+	}
 	places, isAlone := slices.Concat(e.Former, was.Places), len(e.Rows) == 1 && !s.isRewound
 	for _, row := range e.Rows {
 		shadow, held, p := s.shadows[row.key()], maps.Clone(row.Was), problem{key: row.key(), kind: toCluster}
@@ -97,6 +101,13 @@ func (s *settling) refuse(e *edit, was *outcome, v *model.Verdict) error {
 		}
 		if v.Code == lens.RecordMissing {
 			p.detail = awaitsRecord
+		} else if t := s.tables.named(row.Table); v.Code == lens.IDTaken && held[lifeOf] == taken && t != nil && t.parent == nil {
+			// The record may have left the row's space, and must then be brought back. If it cannot be read, the next edit's verdict says why.
+			if _, in, _, err := s.Client.Locate(ctx, e.Space, t.shape.Name, row.ID, s.Version); err == nil {
+				held[spaceOf] = in
+			} else if !admin.Is(err, model.Forbidden) {
+				return err
+			}
 		}
 		if s.isRewound && len(places) > 0 {
 			shadow.deferPart(deferred{cmp.Or(e.Origin, s.number), set[row.key()], places})
@@ -106,7 +117,7 @@ func (s *settling) refuse(e *edit, was *outcome, v *model.Verdict) error {
 		shadow.hold(held, s.number)
 		s.problems = append(s.problems, p)
 	}
-	return err
+	return nil
 }
 
 // isAlreadyGone reports whether an edit was rejected only for deleting a record that is not there.
@@ -116,13 +127,15 @@ func (d *delivery) isAlreadyGone(e *edit, v *model.Verdict) bool {
 	return isGone && len(e.Rows) == 1 && e.Rows[0].Was[lifeOf] == live
 }
 
-// correctLife reports whether a rejection shows that the cluster has a deleted record where the source knew of none, or the reverse.
+// correctLife reports whether a rejection shows that the cluster has a deleted or moved record where the source knew of none, or the reverse.
 // It then corrects what the row replaces. A row that has been refused before is corrected too, but is reported.
 func correctLife(was values, e *edit, v *model.Verdict) bool {
 	life, isChanged := was[lifeOf]
 	switch {
-	case isChanged && life == nil && v.Code == lens.RecordDeleted:
+	case isChanged && (life == nil || life == taken) && v.Code == lens.RecordDeleted:
 		was[lifeOf], was[spaceOf] = gone, e.Space
+	case isChanged && life == nil && v.Code == lens.IDTaken:
+		was[lifeOf], was[spaceOf] = taken, e.Space
 	case life == gone && v.Code == lens.RecordMissing:
 		was[lifeOf] = nil
 	default:

@@ -18,11 +18,13 @@ type key struct{ table, id string }
 type values map[string]any
 
 const (
-	lifeOf   = "$life"   // live, gone, or nothing if the record has never been made
+	lifeOf   = "$life"   // live, gone, taken, or nothing if the record has never been made
 	spaceOf  = "$space"  // for a child, only where it was first sent
 	parentOf = "$parent" // the id of a child's parent
 
 	live, gone = "live", "gone"
+	// taken is the life of a record that had moved before the source met it, so that a create cannot write over it. It is only ever held.
+	taken = "taken"
 )
 
 func (v values) text(name string) string {

@@ -179,7 +179,13 @@ func (r *session) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	if signature := r.tables.signature(); r.CopyAgain || signature != r.state.Signature {
+	signature := r.tables.signature()
+	if signature != r.state.Signature && !r.CopyAgain {
+		if err := r.checkNoneEmptied(ctx); err != nil {
+			return err
+		}
+	}
+	if r.CopyAgain || signature != r.state.Signature {
 		r.state.Signature, r.state.Fields, r.state.IsCopied = signature, r.tables.fields(), false
 	}
 	if err := r.saveNow(ctx); err != nil {

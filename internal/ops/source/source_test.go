@@ -186,10 +186,12 @@ func TestEveryTypeGoesBothWays(t *testing.T) {
 func TestMistakesAreNamedWithTheirCures(t *testing.T) {
 	w := newWorld(t)
 	w.sql(`CREATE TABLE keyless (title text); CREATE TABLE nameless (id text PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
+		CREATE TABLE elder (id text PRIMARY KEY); CREATE TABLE heir () INHERITS (elder);
 		CREATE TABLE loose (id text PRIMARY KEY, wo_id text); CREATE TABLE computed (id text PRIMARY KEY, crew text GENERATED ALWAYS AS (id) STORED)`)
 	for want, spoil := range map[string]func(*source.Source){
 		"has no table nothing":           func(s *source.Source) { s.Tables[0] = "nothing=jobs" },
 		"It has jobs":                    func(s *source.Source) { s.Tables[0] = "wo=orders" },
+		"inherit from public.elder":      func(s *source.Source) { s.Tables[0] = "elder=jobs" },
 		"has no primary key":             func(s *source.Source) { s.Tables[0] = "keyless=jobs" },
 		"REPLICA IDENTITY FULL":          func(s *source.Source) { s.Tables[0] = "nameless=jobs" },
 		"needs exactly one foreign key":  func(s *source.Source) { s.Tables[1], s.WriteBack = "loose=jobs.parts", nil },

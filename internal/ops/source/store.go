@@ -39,7 +39,7 @@ const createStore = `CREATE SCHEMA IF NOT EXISTS @;
 // machine has gone, and so release its lock.
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "synchronous_commit": "on", "statement_timeout": "0", "idle_session_timeout": "0", "jit": "off",
-	"default_transaction_isolation": "read committed", "row_security": "off",
+	"default_transaction_isolation": "read committed", "row_security": "off", "idle_in_transaction_session_timeout": "0",
 	"tcp_keepalives_idle": "30", "tcp_keepalives_interval": "10", "tcp_keepalives_count": "3",
 }
 

@@ -31,7 +31,7 @@ var textSettings = map[string]string{
 	"replication": "database", "DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "3", "bytea_output": "hex",
 }
 
-var errColumnsChanged = errors.New("the columns have changed, so the tables are compared with their records again")
+var errColumnsChanged = errors.New("the tables' columns, partitions or publication have changed, so they are compared with their records again")
 
 // An event is something that has happened to a row.
 type event struct {
@@ -194,7 +194,7 @@ func (s *stream) decode(ctx context.Context, from place, chunks chan<- chunk) er
 			err = s.layOut(m)
 		case *pglogrepl.TruncateMessage:
 			if t := s.tables.find(func(t *table) bool { return slices.Contains(m.RelationIDs, t.oid) }); t != nil && !isPast {
-				err = refuse("%s has been truncated. Once it has the rows that it should, start once with --copy-again, which deletes the records of all others", t.name)
+				err = errTruncated(t)
 			}
 		case *pglogrepl.InsertMessage:
 			e, err = s.eventOf(m.RelationID, nil, m.Tuple)

@@ -1,0 +1,243 @@
+package source_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+func TestARoleThatOwnsNothingIsEnough(t *testing.T) {
+	w := newWorld(t)
+	s, address := w.source(), must.Get(url.Parse(w.database))
+	role := "sync_" + address.Path[1:]
+	w.sql("CREATE ROLE %s LOGIN; GRANT CREATE ON DATABASE %s TO %[1]s; GRANT SELECT, INSERT, UPDATE, DELETE ON wo, part TO %[1]s", role, address.Path[1:])
+	address.User = url.User(role)
+	s.URL = address.String()
+	w.refuses(s, "Run ALTER ROLE")
+	w.sql("ALTER ROLE %s REPLICATION", role)
+	const publication = "CREATE PUBLICATION \"shapeshift_source\" FOR TABLE public.wo, public.part WITH (publish_via_partition_root)"
+	w.refuses(s, publication)
+	w.sql(publication)
+	w.follow(s)
+	w.settles()
+	w.passes()
+}
+
+const partitioned = `ALTER TABLE part RENAME TO flat;
+	CREATE TABLE part (id text PRIMARY KEY, wo_id text NOT NULL REFERENCES wo ON DELETE CASCADE, sku text, qty int) PARTITION BY RANGE (id);
+	CREATE TABLE early PARTITION OF part FOR VALUES FROM ('p0') TO ('p3');
+	CREATE TABLE late (qty int, sku text, wo_id text NOT NULL, id text NOT NULL); ALTER TABLE part ATTACH PARTITION late FOR VALUES FROM ('p3') TO ('p6');
+	DROP TABLE flat; INSERT INTO part VALUES ('p1', 'j1', 'bolt', 2), ('p4', 'j2', 'nut', 1)`
+
+func TestPartitionsAreFollowed(t *testing.T) {
+	for name, change := range map[string]string{
+		"rows":     "UPDATE part SET id = 'p5' WHERE id = 'p1'; UPDATE late SET qty = 9",
+		"attach":   "CREATE TABLE more (LIKE part); INSERT INTO more VALUES ('p7', 'j3', 'pin', 1); ALTER TABLE part ATTACH PARTITION more DEFAULT",
+		"detach":   "ALTER TABLE part DETACH PARTITION late",
+		"truncate": "TRUNCATE late",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.sql(partitioned)
+			w.start()
+			ana := w.device(1)
+			must.Get(ana.Space("d1:a").Update("jobs.parts", "p4", fields{"qty": 3}))
+			w.sync(ana)
+			w.selects("3", "SELECT qty FROM late")
+			w.sql("%s", change)
+			w.settles()
+		})
+	}
+}
+
+func TestAPublicationThatLosesATableIsMended(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	w.hears("following")
+	w.sql("ALTER PUBLICATION shapeshift_source DROP TABLE part")
+	w.sql("UPDATE part SET qty = 7")
+	w.settles()
+}
+
+func TestKeysThatAreSwappedInOneTransaction(t *testing.T) {
+	w := newWorld(t)
+	w.sql(`ALTER TABLE part DROP CONSTRAINT part_wo_id_fkey, ADD FOREIGN KEY (wo_id) REFERENCES wo ON UPDATE CASCADE ON DELETE CASCADE;
+		UPDATE wo SET minutes = 7, notes = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 500) i) WHERE id = 'j1'`)
+	w.start()
+	w.sql("UPDATE wo SET id = 'x' WHERE id = 'j1'; UPDATE wo SET id = 'j1' WHERE id = 'j2'; UPDATE wo SET id = 'j2' WHERE id = 'x'")
+	w.settles()
+	w.sql("UPDATE wo SET id = 'j7' WHERE id = 'j2'")
+	w.settles()
+	w.sql("UPDATE wo SET id = 'j2' WHERE id = 'j7'")
+	w.settles()
+	w.hasConflicts(0)
+}
+
+// A stopper ends a source once it has copied a batch.
+type stopper struct {
+	*world
+	stop func()
+}
+
+func (s stopper) Copied(_, _ uint64) { s.stop() }
+
+func TestAStopInACopyOrALongTransactionDoublesNothing(t *testing.T) {
+	w := newWorld(t)
+	w.sql("INSERT INTO wo (id, title, crew, minutes) SELECT 'k' || i, 'Bulk', 'b', 1 FROM generate_series(1, 17000) i")
+	ctx, cancel := context.WithCancel(t.Context())
+	s := w.source()
+	s.Observer = stopper{w, cancel}
+	must.Do(t, s.Run(ctx))
+	w.sql("DELETE FROM wo WHERE id = 'j2'; UPDATE wo SET minutes = 2 WHERE id IN ('k1', 'k17000')")
+	stop := w.start()
+	w.hears("following")
+	w.sql("UPDATE wo SET minutes = minutes + 1; UPDATE wo SET minutes = minutes + 1")
+	w.selects("t", "SELECT (data::jsonb -> 'place' -> 'events')::int > 0 FROM shapeshift_source.state")
+	stop()
+	w.start()
+	w.selects("51038", "SELECT sum(minutes) FROM wo")
+	w.hasConflicts(0)
+}
+
+func TestASecondRestoreDoublesNothing(t *testing.T) {
+	for _, isLater := range []bool{false, true} {
+		t.Run(fmt.Sprint("from a later backup: ", isLater), func(t *testing.T) {
+			w := newWorld(t)
+			stop := w.start()
+			ana, dir := w.device(1), w.backUp()
+			for round, crew := range []string{"b", "c"} {
+				w.sql("UPDATE wo SET status = 'e%d', minutes = minutes + 5, crew = '%s' WHERE id = 'j1'", round, crew)
+				w.settles()
+				w.sync(ana)
+				must.Get(ana.Space("d1:"+crew).Update("jobs", "j1", fields{"status": "closed", "minutes": 115 + 105*round}))
+				w.sync(ana)
+				w.selects("closed", "SELECT status FROM wo WHERE id = 'j1'")
+				stop()
+				w.restore(dir)
+				stop = w.follow(w.source())
+				w.shows("d1:"+crew, "jobs", "j1", fields{"crew": crew})
+				if isLater {
+					dir = w.backUp()
+				}
+				w.sync(ana)
+				w.settles()
+				w.selects(fmt.Sprint("closed ", 115+105*round), "SELECT status, minutes FROM wo WHERE id = 'j1'")
+			}
+		})
+	}
+}
+
+func TestARestoreThatSetsEditsAsideKeepsTheDatabasesOwn(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, dir := w.device(1), w.backUp()
+	w.sql("UPDATE wo SET status = 'assigned', minutes = 15 WHERE id = 'j1'")
+	must.Get(ana.Space("d1:a").Update("jobs", "j2", fields{"status": "junk", "minutes": 999}))
+	w.sync(ana)
+	w.selects("junk", "SELECT status FROM wo WHERE id = 'j2'")
+	w.settles()
+	stop()
+	nodes := []string{nodetest.Start(w, 1, func(config *node.Config) { config.Cluster.Shards = 2 })[0].URL}
+	b := must.Get(backup.Open(dir))
+	b.SetAside = true
+	must.Do(w, b.Restore(w.Context(), &admin.Client{URLs: nodes, Patience: patience}, func(backup.Progress) {}))
+	w.nodes.Store(&nodes)
+	w.follow(w.source())
+	w.shows("d1:a", "jobs", "j1", fields{"status": "assigned", "minutes": 15})
+	w.sync(ana)
+	w.selects("j2 restored", problems)
+
+	t.Log("to be rid of the row's values, write the fields in the cluster")
+	for seq, set := range []fields{{"status": "checked"}, {"minutes": 11}} {
+		op := lens.NamedOp{Op: "update", Collection: "jobs", ID: "j2", Set: set}
+		must.Get(w.client.Submit(t.Context(), "d1:a", model.Edits{Version: 1, Writer: "office", Edits: []model.Edit{{Seq: uint64(seq + 1), Ops: []lens.NamedOp{op}}}}))
+	}
+	w.settles()
+	w.selects("checked 11", "SELECT status, minutes FROM wo WHERE id = 'j2'")
+}
+
+func TestARuleRefusesOrHoldsAChangeUntilItIsMended(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	publish := func(test string) {
+		must.Get(w.client.PublishRules(t.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules:\n  - {name: r, collection: jobs, valid: '" + test + "'}\n"}))
+	}
+	publish("minutes < 100")
+	w.sql("UPDATE wo SET minutes = minutes + 1; UPDATE wo SET minutes = 200 WHERE id = 'j1'")
+	w.selects("j1 to_cluster", problems)
+	w.shows("d1:a", "jobs", "j2", fields{"minutes": 11})
+	publish("1000 / (minutes - 50) != 12345")
+	w.settles()
+	w.sql("UPDATE wo SET minutes = 50 WHERE id = 'j1'; UPDATE wo SET minutes = 20 WHERE id = 'j2'")
+	w.selects("j1 undecided; j2 undecided", problems)
+	w.sql("UPDATE wo SET minutes = minutes + 1, status = 'x' WHERE id IN ('j1', 'j2')")
+	w.shows("d1:a", "jobs", "j2", fields{"status": "x"})
+	publish("true")
+	w.settles()
+	w.selects("", problems)
+}
+
+func TestARecordThatIsRestoredHasWhatItsRowGotMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	ana := w.device(1)
+	must.Get(ana.Space("d1:a").Delete("jobs", "j1"))
+	w.sync(ana)
+	w.selects("j1 deleted", problems)
+	w.sql("UPDATE wo SET minutes = minutes + 1, title = 'Later'; INSERT INTO part VALUES ('p2', 'j1', 'nut', 1); UPDATE part SET qty = 5")
+	w.shows("d1:a", "jobs", "j2", fields{"minutes": 11})
+	w.sql("UPDATE wo SET crew = 'b' WHERE id = 'j1'")
+	w.passes()
+	must.Get(w.client.Submit(t.Context(), "d1:a", model.Edits{Version: 1, Writer: "office", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{{Op: "restore", Collection: "jobs", ID: "j1"}}}}}))
+	w.settles()
+	w.selects("11 Later b", "SELECT minutes, title, crew FROM wo WHERE id = 'j1'")
+	w.selects("p1 5; p2 5", "SELECT id, qty FROM part ORDER BY 1")
+	w.selects("", problems)
+}
+
+func TestASourceThatStartsAsNewWritesOverRecordsThatHaveMoved(t *testing.T) {
+	w := newWorld(t)
+	w.sql("INSERT INTO part VALUES ('p2', 'j2', 'nut', 1), ('p3', 'j1', 'pin', 1)")
+	stop := w.start()
+	w.sql("UPDATE wo SET crew = 'b' WHERE id IN ('j1', 'j2')")
+	w.settles()
+	w.sql("DELETE FROM part WHERE id = 'p3'")
+	w.settles()
+	stop()
+	ana := w.device(1)
+	must.Get(ana.Space("d1:b").Update("jobs", "j1", fields{"status": "hers"}))
+	w.sync(ana)
+	w.sql(`DROP SCHEMA shapeshift_source CASCADE; UPDATE wo SET minutes = 12; UPDATE part SET qty = 4;
+		UPDATE wo SET crew = 'a' WHERE id = 'j2'; INSERT INTO part VALUES ('p3', 'j1', 'pin', 2)`)
+	w.start()
+	w.selects("", problems)
+	w.selects("48", "SELECT sum(minutes) FROM wo")
+	if !slices.ContainsFunc(w.conflicts(), func(c model.Conflict) bool { return strings.Contains(string(must.Get(json.Marshal(c.Lost))), "hers") }) {
+		t.Error("her status was overwritten with no conflict")
+	}
+}
+
+func TestACopyThatNobodyAskedForEmptiesNoCollection(t *testing.T) {
+	w := newWorld(t)
+	w.sql(partitioned)
+	w.start()()
+	w.sql("TRUNCATE part")
+	w.refuses(w.source(), "public.part has been truncated")
+	w.shows("d1:a", "jobs.parts", "p1", fields{"qty": 2})
+	s := w.source()
+	s.CopyAgain = true
+	w.follow(s)
+	w.settles()
+}
