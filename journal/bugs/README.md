@@ -1544,3 +1544,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A tab that kept saving without the lock stopped another's sync](saves-starve-a-staged-transaction.md)
 - [Two devices of one subject held up each other's pushes across shards](one-subject-stalls-its-own-span.md)
 - [Two conflicts that depended on how things were stored](results-that-depend-on-storage.md)
+- [The PostgreSQL source missed changes that replication does not carry](source-misses-partitions.md)
+- [A PostgreSQL source that started as new could not write to a record that had moved](source-cannot-adopt-a-moved-record.md)

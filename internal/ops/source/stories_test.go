@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
@@ -171,20 +173,17 @@ func TestARestoreThatSetsEditsAsideKeepsTheDatabasesOwn(t *testing.T) {
 func TestARuleRefusesOrHoldsAChangeUntilItIsMended(t *testing.T) {
 	w := newWorld(t)
 	w.start()
-	publish := func(test string) {
-		must.Get(w.client.PublishRules(t.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules:\n  - {name: r, collection: jobs, valid: '" + test + "'}\n"}))
-	}
-	publish("minutes < 100")
+	w.demands("minutes < 100")
 	w.sql("UPDATE wo SET minutes = minutes + 1; UPDATE wo SET minutes = 200 WHERE id = 'j1'")
 	w.selects("j1 to_cluster", problems)
 	w.shows("d1:a", "jobs", "j2", fields{"minutes": 11})
-	publish("1000 / (minutes - 50) != 12345")
+	w.demands("1000 / (minutes - 50) != 12345")
 	w.settles()
 	w.sql("UPDATE wo SET minutes = 50 WHERE id = 'j1'; UPDATE wo SET minutes = 20 WHERE id = 'j2'")
 	w.selects("j1 undecided; j2 undecided", problems)
 	w.sql("UPDATE wo SET minutes = minutes + 1, status = 'x' WHERE id IN ('j1', 'j2')")
 	w.shows("d1:a", "jobs", "j2", fields{"status": "x"})
-	publish("true")
+	w.demands("true")
 	w.settles()
 	w.selects("", problems)
 }
@@ -240,4 +239,44 @@ func TestACopyThatNobodyAskedForEmptiesNoCollection(t *testing.T) {
 	s.CopyAgain = true
 	w.follow(s)
 	w.settles()
+}
+
+func TestAHeldEditThatIsThenRefusedIsAppliedByAnAdmin(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	w.demands("1000 / (minutes - 50) != 12345")
+	w.sql("UPDATE wo SET minutes = 50 WHERE id = 'j1'; UPDATE wo SET minutes = 20 WHERE id = 'j2'")
+	w.selects("j1 undecided; j2 undecided", problems)
+	w.demands("minutes != 50")
+	last := func() model.Rejection {
+		all := must.Get(w.client.Rejections(t.Context(), "d1:a", "")).Rejections
+		return all[len(all)-1]
+	}
+	w.awaits(false, func() any { return lens.IsHold(last().Code, last().Reason) })
+	w.demands("true")
+	must.Get(w.client.Reapply(t.Context(), "d1:a", last().Position, model.Reapply{}))
+	w.settles()
+	w.selects("50; 20; 10; 10", "SELECT minutes FROM wo ORDER BY id")
+	w.selects("", problems)
+}
+
+func TestWriteBackUndoesNoChangeThatCommitsWhileItWaits(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	ana, locker := w.device(1), must.Get(pgx.Connect(t.Context(), w.database))
+	defer locker.Close(t.Context())
+	must.Get(locker.Exec(t.Context(), "BEGIN; UPDATE wo SET minutes = minutes + 1 WHERE id = 'j1'"))
+	must.Get(ana.Space("d1:a").Update("jobs", "j1", fields{"minutes": 20}))
+	w.sync(ana)
+	must.Get(locker.Exec(t.Context(), `SET statement_timeout = '2min'; DO $$ BEGIN
+		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid))) LOOP PERFORM pg_sleep(0.005); END LOOP;
+		END $$; COMMIT`))
+	w.passes()
+	w.selects("21", "SELECT minutes FROM wo WHERE id = 'j1'")
+	w.settles()
+}
+
+// demands publishes a rule that every job must meet.
+func (w *world) demands(test string) {
+	must.Get(w.client.PublishRules(w.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules:\n  - {name: r, collection: jobs, valid: '" + test + "'}\n"}))
 }
