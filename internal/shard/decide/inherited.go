@@ -26,7 +26,7 @@ func (w *work) deviceUsers() (subjects []string) {
 	return subjects
 }
 
-// noteDeviceUser comes with the first verdicts of a device's writer.
+// noteDeviceUser comes with the first verdicts of a device's writer that are not on a forbidden run, and may be repeated.
 func (w *work) noteDeviceUser() {
 	if subjects := w.deviceUsers(); !slices.Contains(subjects, w.request.Subject) {
 		subjects = append(subjects[max(0, len(subjects)+1-maxDeviceUsers):], w.request.Subject)
@@ -35,8 +35,8 @@ func (w *work) noteDeviceUser() {
 	}
 }
 
-// firstOwn returns the number before which a run that begins at another may inherit verdicts. Anybody can give a device's name and a
-// writer that the log shows. So only the numbers before the subject's own first count.
+// firstOwn returns the number before which the edits of a run that begins at another are rejected if the log cannot tell whether they
+// are inherited. Anybody can give a device's name and a writer that the log shows. So that is the subject's own first number.
 func (rs *receipts) firstOwn(from uint64) uint64 {
 	if rs.next <= 1 {
 		return math.MaxUint64
@@ -51,12 +51,12 @@ func (rs *receipts) firstOwn(from uint64) uint64 {
 // inheritedVerdicts returns, in order, those that the run's edits take from the receipts of the device's other users.
 // The seats answer for the edits that were decided in other spaces.
 func (w *work) inheritedVerdicts(bodies wire.Edits) (found []wire.Verdict) {
-	from, to := w.run.Seq, min(w.run.Seq+uint64(w.run.Count()), w.firstOwn)
-	if from >= to {
-		return nil
+	from, to, subjects := w.run.Seq, w.run.Seq+uint64(w.run.Count()), w.deviceUsers()
+	if from < w.firstOwn {
+		subjects = append(subjects, w.earlierSubjects()...)
 	}
 	var others [][]wire.Verdict
-	for _, subject := range slices.Concat(w.deviceUsers(), w.earlierSubjects()) {
+	for _, subject := range subjects {
 		if subject == w.request.Subject {
 			continue
 		} else if theirs := readReceipts(w.tx.View, subject, w.run.Writer); theirs.next > from {
@@ -77,7 +77,7 @@ func (w *work) inheritedVerdicts(bodies wire.Edits) (found []wire.Verdict) {
 		}
 		if w.core.Yield(); len(receipts) == 0 || edit.Decode(body) != nil {
 			continue
-		} else if v, ok := w.inherit(&edit, receipts); ok {
+		} else if v, ok := w.inherit(&edit, receipts, seq < w.firstOwn); ok {
 			found = wire.AddVerdict(found, v)
 		}
 	}
@@ -86,13 +86,11 @@ func (w *work) inheritedVerdicts(bodies wire.Edits) (found []wire.Verdict) {
 
 // inheritedOnSeat returns the verdict that the work's edit takes from the receipts of its seat's other guests.
 func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict, ok bool) {
-	mayInherit := seq < w.firstOwn
-	if visit := w.request.Visit; visit != nil && w.isGuest() {
-		mayInherit = len(w.run.Drafts) == 0 && (visit.IsNewWriter || visit.Overtaken)
+	visit, isBeforeOwn := w.request.Visit, seq < w.firstOwn
+	if visit != nil && w.isGuest() {
+		isBeforeOwn = visit.IsNewWriter || visit.Overtaken
 	}
-	if !mayInherit || w.run.Forbidden {
-		return wire.Verdict{}, false
-	} else if own, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, 1); found && own.Seq < seq {
+	if len(w.run.Drafts) > 0 || w.run.Forbidden || visit != nil && visit.IsPart && !isBeforeOwn {
 		return wire.Verdict{}, false
 	}
 	var receipts []wire.Verdict
@@ -101,13 +99,17 @@ func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict,
 			receipts = append(receipts, v.Verdict)
 		}
 	}
-	return w.inherit(&w.edit, receipts)
+	if len(receipts) == 0 {
+		return wire.Verdict{}, false
+	}
+	own, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, 1)
+	return w.inherit(&w.edit, receipts, isBeforeOwn && (!found || own.Seq >= seq))
 }
 
 // inherit answers an edit from the receipts that other subjects have for its number, unless all are about other edits. Anybody can
 // leave such a receipt, so one is repeated only if the log shows that it is about this very edit. If the log cannot tell, the edit is
-// rejected, and its device keeps it. That leaves no receipt, which would end what the writer's next edits inherit.
-func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict) (v wire.Verdict, ok bool) {
+// rejected, and its device keeps it. That leaves no receipt, since behind the subject's own first it takes an equal time to raise such doubt.
+func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict, isBeforeOwn bool) (v wire.Verdict, ok bool) {
 	for _, theirs := range receipts {
 		if theirs.Code == lens.Forbidden { // which says nothing of this user
 			continue
@@ -117,6 +119,8 @@ func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict) (v wire.Verdict
 			continue // the server may rewrite an edit's ops, but never gives it another time
 		} else if isLogged && change.Version == w.run.Version && theirs.Earlier == nil && bytes.Equal(logged.Append(nil), edit.Append(nil)) {
 			return withoutReason(theirs), true
+		} else if !isBeforeOwn && (!isLogged || logged.Time == 0) {
+			continue
 		}
 		const reason = "another user may have sent this edit from the same device, and the server cannot tell" + mayCountTwice
 		v, ok = wire.Verdict{Seq: theirs.Seq, Count: 1, Code: lens.Forgotten, Reason: reason}, true

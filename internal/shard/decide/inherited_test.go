@@ -146,3 +146,26 @@ func TestAnEditThatMayHaveBeenAppliedCountsOnceUnlessItIsRetriedAfterAWarning(t 
 	tablet.push(tablet.retry(added))
 	r.expect(r.field("a", "count"), "20")
 }
+
+// A forbidden verdict is not inherited, so the next user gets a receipt of his own for that number.
+func TestAnotherUserOfADeviceInheritsBehindAForbiddenEdit(t *testing.T) {
+	for name, forbidden := range map[string]int{"the first": 0, "a later one": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, quota.Default)
+			office := r.tablet("office")
+			r.expect(office.push(office.edit(create("a", `"count": 10`))), "1")
+			tablet := r.tablet("ana")
+			var runs []decide.Run
+			for _, set := range []string{`"title": "Valve"`, `"title": "Pump"`, `"count": 15`} {
+				runs = append(runs, r.run(tablet.edit(update("a", set))))
+			}
+			for _, tablet.Subject = range []string{"ana", "bo"} {
+				for i, run := range runs {
+					run.Forbidden = i == forbidden && tablet.Subject == "ana"
+					tablet.sendRuns(run)
+				}
+				r.expect(r.field("a", "count"), "15")
+			}
+		})
+	}
+}

@@ -52,7 +52,7 @@ type work struct {
 	edit  wire.Edit
 	stamp lens.Stamp
 	log   stretch
-	// firstOwn is the number before which its edits may be inherited, if this is their own space.
+	// firstOwn is the result of [receipts.firstOwn], if this is its edits' own space.
 	firstOwn uint64
 	// consulted is the change in which an inherited edit was last looked for.
 	consulted openChange
@@ -221,7 +221,7 @@ func (w *work) endRun() wire.Outcome {
 			rs.put(w.tx, isGap, &wire.Verdict{Seq: reserved, Count: 1})
 			rs.next = reserved + 1
 		}
-		if w.keepDigests(rs, began); began == 1 && len(run.Drafts) == 0 && !run.Forbidden {
+		if w.keepDigests(rs, began); (began == 1 || rs.hasRows) && len(run.Drafts) == 0 && !run.Forbidden {
 			w.noteDeviceUser()
 		}
 		rs.save(w.tx, w.now)

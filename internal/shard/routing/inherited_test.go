@@ -61,3 +61,23 @@ func TestNobodyUsesUpTheNumbersOfAWriterThatHasOnlyBeenLate(t *testing.T) {
 		})
 	}
 }
+
+func TestLateEditsBehindAForbiddenOneCountOnceUnderAnotherUser(t *testing.T) {
+	for _, forbidden := range []string{"j", "k"} {
+		t.Run(forbidden, func(t *testing.T) {
+			n, tablet := withJobs(t)
+			n.tablet("bo", a)
+			n.moveJob("j", a, b)
+			first := tablet.edit(update(forbidden, `"title": "Pump"`))
+			edits := []*pending.Edit{first, tablet.edit(update("j", `"count": 5`)), tablet.edit(update("j", `"count": 7`))}
+			run := tablet.run(first)
+			run.Forbidden = true
+			tablet.submit(run)
+			n.expect(tablet.push(edits[1:]...), "ok@b ok@b")
+			tablet.Subject = "bo"
+			tablet.push(first)
+			n.expect(tablet.push(edits[1:]...), "ok@b ok@b")
+			n.expect(n.field(b, "j", "count"), "7")
+		})
+	}
+}
