@@ -204,3 +204,32 @@ func TestAVerdictHidesAnOldCopyOnlyIfItsDeviceMayKnowIt(t *testing.T) {
 		}
 	}
 }
+
+// Bo's late photo is rejected in the east, before Cy's with the same id is decided.
+func TestAnIDIsKeptOnlyForAnotherSpacesChild(t *testing.T) {
+	for name, c := range map[string]struct {
+		space, id string
+		made      Time
+		isOK      bool
+	}{
+		"it is kept":             {east, "p2", 60, true},
+		"Cy's has another id":    {east, "p3", 60, false},
+		"Cy's is made later":     {east, "p2", 950, false},
+		"Cy's has the same home": {north, "p2", 60, false},
+	} {
+		s := newJourney(t)
+		photo := Op{Op: "create", Collection: "inspections.photos", ID: "p2", Parent: "i1", Set: fields{"url": "u"}}
+		s.drop("bo east", "cy east")
+		s.rewrite("late 1", photo, 2)
+		s.log["late 1"].ops[0].Home, s.log["late 1"].Code = north, lens.IDTaken
+		verdict := s.events["late 1 verdict"].Verdict
+		verdict.Code, verdict.Reason = string(lens.IDTaken), "taken"
+		photo.ID = c.id
+		s.edit("namesake", EditID{c.space, "cy", 9, 1}, 1, photo, 7, 4, c.made, 990)
+		s.drop("namesake verdict", "namesake logged")
+		s.events["namesake"].Edit.Unsure = true
+		if report := s.check(t, 1); report.OK() != c.isOK || !c.isOK && !strings.Contains(report.String(), "rejected as id_taken") {
+			t.Errorf("%s: %s", name, report)
+		}
+	}
+}

@@ -66,7 +66,15 @@ func race() *trial {
 	return r
 }
 
-func (r *trial) judge() (found []string, tally judge.Tally) {
+func (r *trial) judge() ([]string, judge.Tally) {
+	j, found := r.newJudge()
+	tally := j.Judge(r.Public)
+	return *found, tally
+}
+
+// newJudge returns a judge that has been told of the story, and the list to which it adds its findings.
+func (r *trial) newJudge() (*judge.Judge, *[]string) {
+	var found []string
 	j := judge.New(judge.Config{First: r.Translator(), Last: r.Translator(), Fail: func(promise, format string, args ...any) {
 		found = append(found, promise+fmt.Sprintf(format, args...))
 	}})
@@ -86,8 +94,7 @@ func (r *trial) judge() (found []string, tally judge.Tally) {
 		}
 		j.Told(d.Name, copied)
 	}
-	tally = j.Judge(r.Public)
-	return found, tally
+	return j, &found
 }
 
 func (r *trial) key(id string) lens.Key {
