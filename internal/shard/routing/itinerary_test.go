@@ -113,8 +113,7 @@ type lateHistory struct {
 	told        []string
 	verdicts    map[string]string // by subject and number
 	lacksCreate map[uint64]bool
-	// changesUser says that other users may send her edits again. None is then forbidden, since such a verdict is not inherited,
-	// and what the edits behind it inherit depends on where their runs end.
+	// changesUser says that other users may send her edits again.
 	changesUser bool
 }
 
@@ -210,7 +209,7 @@ func (h *lateHistory) tryEdit(i int) *pending.Edit {
 
 // interfere moves a job, or has a colleague change one.
 func (h *lateHistory) interfere() {
-	job, to, cutsOff := h.job(), lateSpaces[h.IntN(len(lateSpaces))], h.IntN(8) == 0 && !h.changesUser
+	job, to, cutsOff := h.job(), lateSpaces[h.IntN(len(lateSpaces))], h.IntN(8) == 0
 	if isEdit := h.IntN(4) == 0; isEdit && h.field(h.places[job], job, "title") != "<nil>" {
 		bo := h.tablet("bo", h.places[job])
 		h.tell("bo edits %s: %s", job, bo.push(bo.edit(update(job, fmt.Sprintf(`"title": "bo %d"`, len(h.told))))))
@@ -224,7 +223,7 @@ func (h *lateHistory) interfere() {
 
 func (h *lateHistory) push(edits []*pending.Edit) {
 	var runs []routing.Run
-	isForbidden := h.IntN(12) == 0 && !h.changesUser
+	isForbidden := h.IntN(12) == 0
 	for some := range slices.Chunk(edits, 1+h.IntN(40)) {
 		runs = append(runs, h.ana.run(some...))
 		runs[len(runs)-1].Forbidden = isForbidden
