@@ -53,10 +53,15 @@ A new itinerary now forgives those failures, and it takes 1.6 s against a plain 
 A test plays random histories with and without itineraries, and demands the same verdicts, records, conflicts and kept edits. It found three things in the old way.
 
 - **A verdict could change when it was asked for again.** A late edit that lacked access had its receipt on the seat. The carrier took that receipt for a fresh refusal, and sent the edit home, where it became `overtaken`. That is fixed.
-- **What another user of a device inherits depends on where the runs end,** if some edit was `forbidden`. That verdict is not inherited, and the new user's own receipt ends the inheritance for later runs. It is older than this change, and the test leaves that mixture out.
+- **What another user of a device inherits depends on where the runs end,** if some edit was `forbidden`. That verdict is not inherited, and the new user's own receipt ends the inheritance for later runs. It is older than this change, and [is fixed wherever the log shows the edit](bugs/forbidden-edit-ends-inheritance.md).
 - **So does the place where an edit is rejected, if it rests on a create that was.** The repeat of that create fetches its seat again, unless its own space has the receipt. The test only demands that both ways reject such an edit.
 
 ## What it costs
 
 A push with a late edit pays for two surveys, each of which decodes all its edits. The verdicts on a writer's last late edits take one more commit to bring home, so that a repeat of the push needs no search.
 The log of the edits' own space has a change for each piece, and the device gets those back whole, with no echo: 85 kB for the fourth row.
+
+## A second reading
+
+The comparison now mixes forbidden edits with changes of user, and 150 such histories ended alike. It only moves jobs between pushes, so another test moves them during one, with children and a rejection among the edits. Its 40 runs found nothing.
+The judges' two new excuses, for a kept id and for the position of an entry whose create was rejected, now have tests of what they must still report.

@@ -1546,3 +1546,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Two conflicts that depended on how things were stored](results-that-depend-on-storage.md)
 - [The PostgreSQL source missed changes that replication does not carry](source-misses-partitions.md)
 - [A PostgreSQL source that started as new could not write to a record that had moved](source-cannot-adopt-a-moved-record.md)
+- [A restored tablet applied edits twice behind one that was forbidden](forbidden-edit-ends-inheritance.md)
