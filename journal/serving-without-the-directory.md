@@ -32,3 +32,7 @@ The same announcement wakes each node's catalog at once, where it used to poll e
 ## A wrong guess
 
 The first version gave each read of the directory one second. A large catalog on a busy node might never have arrived in that time, and every append would then have hung. Now one goroutine reads for as long as that takes, and another decides when the mirror may stand in.
+
+## A second reading
+
+The rules were read against epochs, changes of holders, one old disk, and a read of the directory that ends while a mirror takes over. That found no way to serve on a list that lacks an acknowledged item. No new story was run.
