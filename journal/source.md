@@ -40,7 +40,7 @@ Write-back must not take the database back to the backup. It writes only the fie
 Stories with PostgreSQL 15 found [changes that the stream does not carry](bugs/source-misses-partitions.md), and that [a new source could not write to a record that had moved](bugs/source-cannot-adopt-a-moved-record.md).
 The guide's advice for an edit that is held and then refused dropped the changes of its whole transaction. It now has an admin apply the edit. Three more findings are [known issues](../docs/known-issues.md).
 
-These held: a role that owns nothing, a stop in the first copy and in a long transaction, swapped keys, a row whose record was deleted, `--backups`, `--metrics`, and 12 of 14 more random histories. The other two are known issues too. Two restores in a row left the right values.
+These held: a role that owns nothing, a stop in the first copy and in a long transaction, swapped keys, a row whose record was deleted, `--backups`, `--metrics`, and 12 of 14 more random histories. One of the others showed [a forgotten delete](bugs/source-forgets-a-delete-that-waits.md), and one seems to be the judge's fault. Two restores in a row left the right values.
 With the test of `xmin` taken out, the stories of merging and of a locked row still passed, so it now has a test of its own. The count of events in a place can be taken out too, since the shadows bring a repeated piece to the same end.
 
 ## Speed

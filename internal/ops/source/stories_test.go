@@ -280,3 +280,22 @@ func TestWriteBackUndoesNoChangeThatCommitsWhileItWaits(t *testing.T) {
 func (w *world) demands(test string) {
 	must.Get(w.client.PublishRules(w.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules:\n  - {name: r, collection: jobs, valid: '" + test + "'}\n"}))
 }
+
+func TestADeleteThatMustWaitOutlastsAChangeToItsParent(t *testing.T) {
+	w := newWorld(t)
+	w.sql("INSERT INTO part SELECT 'q' || i, 'j1', 'nut', 1 FROM generate_series(1, 12) i")
+	w.start()()
+	ana, bo := w.device(1), w.device(1)
+	must.Get(bo.Space("d1:a").Update("jobs", "j1", fields{"notes": "Dog. Ring first.", "minutes": 11}))
+	must.Get(ana.Space("d1:a").Update("jobs", "j1", fields{"notes": "Ring first. Made safe.", "minutes": 12}))
+	for i := range 12 {
+		must.Get(ana.Space("d1:a").Delete("jobs.parts", fmt.Sprint("q", i+1)))
+	}
+	w.sync(bo, ana)
+	w.sql(`CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+		CREATE TRIGGER skip BEFORE DELETE ON part FOR EACH ROW EXECUTE FUNCTION skip()`)
+	w.follow(w.source())
+	w.selects("13", "SELECT minutes FROM wo WHERE id = 'j1'")
+	w.sql("DROP TRIGGER skip ON part")
+	w.selects("p1", "SELECT id FROM part")
+}

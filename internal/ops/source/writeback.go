@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
@@ -130,7 +131,7 @@ func (r *session) finishRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	problems = slices.Concat(failed, problems, items)
+	problems = joinWaits(slices.Concat(failed, problems, items))
 	isWaiting := map[key]bool{}
 	for _, p := range problems {
 		isWaiting[p.key] = isWaiting[p.key] || p.kind == toDatabase
@@ -157,6 +158,22 @@ func (r *session) finishRound(ctx context.Context) error {
 		r.status.WrittenAsOf = d.asOf
 	}
 	return c.do(ctx)
+}
+
+// joinWaits makes one problem of all for which a record waits to be written, since only one is stored.
+func joinWaits(problems []problem) (joined []problem) {
+	at := map[key]int{}
+	for _, p := range problems {
+		if i, isThere := at[p.key]; isThere && p.kind == toDatabase {
+			first := &joined[i]
+			first.reason, first.detail = cmp.Or(first.reason, p.reason), encode(decodeChanged(first.detail).then(decodeChanged(p.detail)))
+			continue
+		} else if p.kind == toDatabase {
+			at[p.key] = len(joined)
+		}
+		joined = append(joined, p)
+	}
+	return joined
 }
 
 // readCandidates returns the round's records, parents first.
