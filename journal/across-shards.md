@@ -1,5 +1,7 @@
 # A push across shards, in a fixed number of commits
 
+**This is switched off,** by `node.Config.Spans`. Only the simulator, its own tests and `fleet faults --spans` use it. [The last section](#why-it-is-off) says why.
+
 ## The problem
 
 P5 says that once anybody has seen one of a device's edits decided, nobody later sees an earlier one undecided, on whichever shard. The plain way to keep that is a commit for each change of shard.
@@ -67,3 +69,10 @@ We built a server whose senders wait 0.9 s after staging, and took a real backup
 The stage was dropped, the erasure went through, and after the tablet's return every record was there, with no edit rejected. That was a trial by hand, and is not a test.
 A new test quarantines the arbiter and then the staged space, before and after the ruling. A full disk during a stage has not been tried.
 The reading found one stall, between [two devices of one subject](bugs/one-subject-stalls-its-own-span.md).
+
+## Why it is off
+
+With it on, `TestShortRun` of the fault suite stalled in both full runs of the tests, on a loaded machine, and in none of 55 runs by itself. We first put that down to starved cores, which was probably wrong.
+The second run kept its logs. One node had just come back with a damaged disk, and a lens had just been amended. For 35 s three spaces then said that they waited for a commit on another shard, two of them for a ruling of one space, whose leader did not answer. Repairs and erasures waited too. No promise about data was broken.
+
+The cause is not traced, since the stacks were taken after the stall had ended. The first thing to try is a ruling that queues behind the repair of its arbiter, while that waits for a staged space. A stall of a whole shard is worse than a slow backlog, so pushes take a commit for each change of shard until this is understood.

@@ -69,7 +69,7 @@ func (k *carrier) sendFront(ctx context.Context, runs []Run) (decide.Reply, erro
 
 // spanOf returns nil unless the first of some runs would take fewer steps as a span than one stretch at a time.
 func (k *carrier) spanOf(runs []Run) *span {
-	if len(runs) < stepsOfSpan(2) || k.mayStopSoon() || k.spans.failed == maxFailedSpans || !k.leader.MayBatch() {
+	if k.SendsNoSpans || len(runs) < stepsOfSpan(2) || k.mayStopSoon() || k.spans.failed == maxFailedSpans || !k.leader.MayBatch() {
 		return nil
 	}
 	var s span
