@@ -45,7 +45,9 @@ type site struct {
 }
 
 func start(t *testing.T, config local.Config) *site {
-	config.Binary = localtest.Binary(t)
+	if config.Binary == "" {
+		config.Binary = localtest.Binary(t)
+	}
 	cluster := localtest.Start(t, config)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
