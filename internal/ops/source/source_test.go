@@ -318,7 +318,11 @@ func TestARestoreGetsBackWhatItLost(t *testing.T) {
 
 func TestTheJournalKeepsWhatABackupLacks(t *testing.T) {
 	w := newWorld(t)
-	w.start()()
+	catchUp := func() { // a batch that is stopped before it is marked as sent would be marked later, and so not be old
+		defer w.start()()
+		w.selects("0", "SELECT count(*) FROM shapeshift_source.journal WHERE sent IS NULL")
+	}
+	catchUp()
 	dir := w.backUp()
 	run := func(oldest time.Time) {
 		s := w.source()
@@ -331,7 +335,7 @@ func TestTheJournalKeepsWhatABackupLacks(t *testing.T) {
 	w.sql("UPDATE shapeshift_source.journal SET sent = sent - interval '3 days'")
 	run(time.Now().Add(-24 * time.Hour))
 	w.restore(dir)
-	w.start()()
+	catchUp()
 	w.selects("44", "SELECT sum(minutes) FROM wo")
 
 	w.sql("UPDATE shapeshift_source.journal SET sent = sent - interval '3 days'")
