@@ -43,8 +43,8 @@ type Slot struct {
 	graph *graph
 	// What some version does with the slot: finds records by it, hides them with the one that it names, or orders a list by it.
 	link, ties, order bool
-	// tiedSince is the first version for which ties holds.
-	tiedSince uint32
+	// tiedSince and orderSince are the first versions for which ties and order hold.
+	tiedSince, orderSince uint32
 	// origin is the oldest slot from which this one comes through lenses of one input and one output.
 	// Slots with the same origin hold one value in different forms, as depth_cm and depth_m do.
 	origin *Slot
@@ -114,6 +114,9 @@ func (s *Slot) IsCondition() bool { return s.condition != nil }
 
 // IsOrder reports whether some version orders a list by s.
 func (s *Slot) IsOrder() bool { return s.order }
+
+// IsOrderAsOf is [Slot.IsOrder] for the time when the catalog had this latest version. Until a collection is embedded, its position is an ordinary field.
+func (s *Slot) IsOrderAsOf(latest uint32) bool { return s.order && s.orderSince <= latest }
 
 // IsParent reports whether some version hides a record together with the one that s names.
 func (s *Slot) IsParent() bool { return s.ties }

@@ -103,7 +103,9 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 	}
 	if table.List != nil {
 		sh.allow(t.Slot(table.Link.Slot), parentName)
-		sh.allow(t.Slot(table.List.Order), positionName).order = true
+		if order := sh.allow(t.Slot(table.List.Order), positionName); !order.IsOrderAsOf(v.Number) {
+			order.order, order.orderSince = true, v.Number
+		}
 	}
 	if len(table.Where) > 0 {
 		sh.allowHidden(v, t.catalog.Slot(table.Slot).Name)

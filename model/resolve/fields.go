@@ -92,7 +92,7 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 	initial := res.t.FoldField(f.slots[0], nil)
 	slots := make([]field.Slot, len(f.slots))
 	for i, s := range f.slots {
-		slots[i] = field.Slot{ID: uint32(s.ID), Type: &s.Def.Type, Initial: initial[s.Index], Rule: f.ruleOf(s), Memory: s.IsMemory(), Quiet: s.IsOrder()}
+		slots[i] = field.Slot{ID: uint32(s.ID), Type: &s.Def.Type, Initial: initial[s.Index], Rule: f.ruleOf(s), Memory: s.IsMemory(), Quiet: s.IsOrderAsOf(key.era.latest)}
 		if s.HasFormula() {
 			f.formulas = append(f.formulas, i)
 		}

@@ -130,3 +130,25 @@ func TestAFieldHasItsMergeSettingUntilTheVersionThatMakesItNameAParent(t *testin
 		t.Errorf("the setting is %q as of version 1, and %q as of version 2", before, after)
 	}
 }
+
+// Writes to a list's order never conflict. But the order can have been an ordinary field before, and a conflict from then stays open.
+func TestARepairKeepsAConflictOverAPositionThatHasSinceBecomeTheOrderOfAList(t *testing.T) {
+	units := func(factor string) string {
+		return strings.Replace(convert("g", "hg", "number", "X / "+factor, "X * "+factor), "c.g", "visits.g", 1)
+	}
+	s := story.NewSpace(translator(`{create: jobs, fields: {name: string}}, {create: visits, fields: {job: string, g: number, rank: position}}`, units("10.0")))
+	office := s.NewDevice("office")
+	must.Get(office.Edit(1, []lens.NamedOp{
+		{Op: "create", Collection: "jobs", ID: "j"}, {Op: "create", Collection: "visits", ID: "v", Set: values{"job": "j", "g": 100}},
+	}, false))
+	office.Sync()
+	h := &lostHistory{server: s, ana: s.NewDevice("ana"), bo: s.NewDevice("bo")}
+	must.Get(h.ana.Edit(1, update("visits", "v", values{"rank": "b", "g": 200}), false))
+	must.Get(h.bo.Edit(1, update("visits", "v", values{"rank": "c"}), false))
+	h.ana.Sync()
+	h.bo.Sync()
+	needSameConflicts(t, []string{"ana 1 lost to bo"}, h.conflicts())
+	must.Get(0, s.Migrate(entryOf(migration.Publish(s.Translator().Catalog(), migrationFile(3, 2, `{embed: visits, into: jobs, parent: job}`)))))
+	must.Get(0, s.Migrate(entryOf(migration.Amend(s.Translator().Catalog(), migrationFile(2, 1, units("100.0"))))))
+	needSameConflicts(t, []string{"ana 1 lost to bo"}, h.conflicts())
+}
