@@ -117,6 +117,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [No leader starts cold](warm-leaders.md) | What does a deputy read in advance, and when is it handed a shard? |
 | [How often a space is folded](fold-interval.md) | Where does a fold's time go, and what does a longer tail cost? |
 | [The national fleet on real machines](national-fleet-on-real-machines.md) | What do 600,000 devices meet on separate machines, with and without failures? |
+| [Where the time goes](where-the-time-goes.md) | On real machines at full size, what computes, what waits, and how far is that from the limit? |
 | [Two weeks away](two-weeks-away.md) | Where did the time of a device that returns with 2,000 edits go? |
 
 ### The cluster

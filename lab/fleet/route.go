@@ -112,16 +112,26 @@ func (d *device) score(took float64, cutShort bool) {
 		return
 	}
 	d.scored = true
-	crew, linkName, transfer := scenario.OrdinaryCrews, "", time.Duration(0)
-	if kind := d.crew.space.kind; kind != nil {
-		crew = kind.Name
-	}
+	crew, linkName := d.kinds()
+	var transfer time.Duration
 	if d.route != nil {
-		linkName, transfer = d.route.kind.Name, d.route.line.TransferTime(d.route.up, d.route.down)
+		transfer = d.route.line.TransferTime(d.route.up, d.route.down)
 	}
 	for i, t := range d.run.scenario.Targets {
 		if t.Covers(d.wave.Name, linkName, crew, d.crew.space.group.large) {
 			d.run.meter.update(func(p *report.Report) { p.Targets[i].Record(took, millis(transfer), cutShort) })
 		}
 	}
+}
+
+// kinds names the kind of the device's crew, and that of its link if it has one.
+func (d *device) kinds() (crew, link string) {
+	crew = scenario.OrdinaryCrews
+	if kind := d.crew.space.kind; kind != nil {
+		crew = kind.Name
+	}
+	if d.route != nil {
+		link = d.route.kind.Name
+	}
+	return crew, link
 }

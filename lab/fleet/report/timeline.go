@@ -3,6 +3,8 @@ package report
 // A Timeline is all that one returning device met until it was synced.
 type Timeline struct {
 	Wave   string  `json:"wave"`
+	Link   string  `json:"link,omitempty"`
+	Crew   string  `json:"crew"`
 	Space  string  `json:"space"`
 	Edits  int     `json:"edits"`
 	At     float64 `json:"at_s"` // its scheduled first attempt
