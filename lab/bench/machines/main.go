@@ -1,8 +1,8 @@
 // Command machines records what each machine of a run of lab/bench/machines.sh does, and says where the time went.
 //
-//	machines watch RESULTS     on each machine, until it is stopped
-//	machines digest RESULTS NAME     on each generator, to make its timelines small
-//	machines table DIRECTORY NAME
+//	machines watch RESULTS          on each machine, until it is stopped
+//	machines digest RESULTS NAME    on each generator, to make the timelines of a run small
+//	machines table DIRECTORY NAME   on the results of all machines, each in a directory of its own
 package main
 
 import (
@@ -17,6 +17,8 @@ func main() {
 		watch(args[1])
 	case len(args) == 3 && args[0] == "digest":
 		digest(args[1], args[2])
+	case len(args) == 3 && args[0] == "table":
+		gather(args[1], args[2]).print()
 	default:
 		log.Fatal("usage: machines watch RESULTS | digest RESULTS NAME | table DIRECTORY NAME")
 	}

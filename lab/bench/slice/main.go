@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/lab/bench/stages"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 )
 
@@ -127,4 +128,24 @@ func (r *run) printFigures(imageBytes float64) {
 	show("written_b_per_edit", (r.at["folded"].bytesWritten-r.at["storm"].bytesWritten)/edits)
 	show("generator_lag_p99_ms", r.report.LagP99)
 	fmt.Println()
+}
+
+// printStages prints what each stage took for an edit of one phase, in microseconds or else in bytes allocated.
+func (r *run) printStages(phase string, allocations bool) {
+	kind := "profile"
+	if allocations {
+		kind = "allocs"
+	}
+	files := must(filepath.Glob(filepath.Join(r.dir, phase+".*."+kind)))
+	if len(files) == 0 {
+		log.Fatalf("%s has no profiles of the phase %q: run the slice with PROFILE=1, and name live or storm", r.dir, phase)
+	}
+	split := must(stages.Read(files, allocations))
+	begin, seconds := 0, int(math.Round(split.Seconds/float64(len(files))))
+	if phase != "live" {
+		begin = r.stormBegins()
+	}
+	edits := r.applied(begin, begin+seconds)
+	fmt.Printf("%.0f edits in %d s\n", edits, seconds)
+	split.Print(edits)
 }

@@ -1,10 +1,9 @@
-package main
+// Package stages splits the profiles of nodes into the stages of an edit's cost.
+package stages
 
 import (
 	"fmt"
-	"math"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -54,19 +53,24 @@ var (
 	duration   = regexp.MustCompile(`Duration: ([0-9.]+)s`)
 )
 
-// printStages prints what each stage took for an edit of one phase, in microseconds or else in bytes allocated.
-func (r *run) printStages(phase string, allocations bool) {
-	kind, flags := "profile", []string{"tool", "pprof", "-traces", "-unit=us"}
-	if allocations {
-		kind, flags = "allocs", []string{"tool", "pprof", "-traces", "-unit=B", "-sample_index=alloc_space"}
-	}
-	files := must(filepath.Glob(filepath.Join(r.dir, phase+".*."+kind)))
-	if len(files) == 0 {
-		check(fmt.Errorf("%s has no profiles of the phase %q: run the slice with PROFILE=1, and name live or storm", r.dir, phase))
-	}
-	text := string(must(exec.Command("go", append(flags, files...)...).Output()))
+// A Split is what each stage took in some profiles.
+type Split struct {
+	// Seconds is the length of all the profiles together.
+	Seconds float64
+	totals  []float64
+}
 
-	totals, all := make([]float64, len(stages)), 0.0
+// Read splits the microseconds of CPU profiles, or else the bytes of allocation profiles.
+func Read(files []string, allocations bool) (Split, error) {
+	flags := []string{"tool", "pprof", "-traces", "-unit=us"}
+	if allocations {
+		flags = []string{"tool", "pprof", "-traces", "-unit=B", "-sample_index=alloc_space"}
+	}
+	output, err := exec.Command("go", append(flags, files...)...).Output()
+	if err != nil {
+		return Split{}, fmt.Errorf("read %d profiles: %w", len(files), err)
+	}
+	text, split := string(output), Split{totals: make([]float64, len(stages))}
 	for _, trace := range strings.Split(text, "-----------+")[1:] {
 		at := firstFrame.FindStringSubmatchIndex(trace)
 		if at == nil {
@@ -74,19 +78,22 @@ func (r *run) printStages(phase string, allocations bool) {
 		}
 		frames := strings.Fields(strings.ReplaceAll(trace[at[1]:], " (inline)", ""))
 		stack := strings.Join(frames, "\n") + "\n" + strings.Join(frames, " ") + " "
-		amount := must(strconv.ParseFloat(trace[at[2]:at[3]], 64))
-		totals[slices.IndexFunc(stages, func(s stage) bool { return s.frames.MatchString(stack) })] += amount
-		all += amount
+		amount, err := strconv.ParseFloat(trace[at[2]:at[3]], 64)
+		if err != nil {
+			return Split{}, err
+		}
+		split.totals[slices.IndexFunc(stages, func(s stage) bool { return s.frames.MatchString(stack) })] += amount
 	}
+	split.Seconds, err = strconv.ParseFloat(duration.FindStringSubmatch(text)[1], 64)
+	return split, err
+}
 
-	begin, seconds := 0, int(math.Round(must(strconv.ParseFloat(duration.FindStringSubmatch(text)[1], 64))/float64(len(files))))
-	if phase != "live" {
-		begin = r.stormBegins()
-	}
-	edits := r.applied(begin, begin+seconds)
-	fmt.Printf("%.0f edits in %d s\n", edits, seconds)
+// Print prints each stage's share of one of so many edits.
+func (split Split) Print(edits float64) {
+	all := 0.0
 	for i, s := range stages {
-		fmt.Printf("%-28s%9.1f\n", s.name, totals[i]/edits)
+		fmt.Printf("%-28s%9.1f\n", s.name, split.totals[i]/edits)
+		all += split.totals[i]
 	}
 	fmt.Printf("%-28s%9.1f\n", "all", all/edits)
 }
