@@ -1548,3 +1548,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A PostgreSQL source that started as new could not write to a record that had moved](source-cannot-adopt-a-moved-record.md)
 - [A restored tablet applied edits twice behind one that was forbidden](forbidden-edit-ends-inheritance.md)
 - [The PostgreSQL source forgot a delete that had to wait](source-forgets-a-delete-that-waits.md)
+- [A live sum lagged behind `list`, and was taken for a wrong one](live-sum-lags-behind-list.md)

@@ -53,8 +53,8 @@ test.each([1, 2, 3, 4])("live sums and joins follow random history %i", async (s
   await old.db.synced();
   await tablet.db.synced();
 
-  const checks: (() => void)[] = [];
-  for (const { inspections, photos } of [old, tablet]) {
+  const checksOf = new Map([old, tablet].map((device) => [device, [] as (() => void)[]]));
+  for (const [{ inspections, photos }, checks] of checksOf) {
     const follow = (collection: any, query: any, by: string[], sum: string[], keeps: any) => {
       let live: unknown;
       collection.watchAggregate({ ...query, by, sum }, (groups: unknown) => {
@@ -113,10 +113,21 @@ test.each([1, 2, 3, 4])("live sums and joins follow random history %i", async (s
     });
     if (draw(3) === 0) db.disconnect();
     else for (const each of [db, old.db, tablet.db]) await (each.connect(), each.synced());
-    // An edit shows at once, and brings along whatever was waiting to be shown.
-    for (const each of [old, tablet]) await each.inspections.create({ title: "0" });
-    for (const check of checks) check();
+    // An edit shows at once, and brings along whatever was waiting to be shown. Nothing may be awaited
+    // before the checks, since listeners hear of a large batch that arrives meanwhile only once it is indexed.
+    for (const [{ inspections }, checks] of checksOf) {
+      const saved = inspections.create({ title: "0" });
+      for (const check of checks) check();
+      await saved;
+    }
   }
+
+  // They hear of such a batch without an edit too.
+  await tablet.db.transact(SPACE, ({ inspections }) => {
+    for (const { id } of inspections.list()) inspections.update(id, values());
+  });
+  for (const { db } of [tablet, old]) await (db.connect(), db.synced());
+  for (const check of [...checksOf.values()].flat()) await vi.waitFor(check, { timeout: 60_000 });
 });
 
 const JOBS = inline("{create: jobs, fields: {status: string, minutes: int, next: string}}");
