@@ -1549,3 +1549,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restored tablet applied edits twice behind one that was forbidden](forbidden-edit-ends-inheritance.md)
 - [The PostgreSQL source forgot a delete that had to wait](source-forgets-a-delete-that-waits.md)
 - [A live sum lagged behind `list`, and was taken for a wrong one](live-sum-lags-behind-list.md)
+- [The check of the upgrade expected a move that is now refused](upgrade-check-expects-a-refused-move.md)

@@ -277,11 +277,48 @@ async function live(w, seed) {
   return writers.flatMap((writer) => writer.unanswered ?? []);
 }
 
+/** Returns a move of a record with a held edit, if there is one, as if the kill had come just before that was sent. */
+async function moveOfHeld(w) {
+  for (const [i, space] of SPACES.entries()) {
+    const kept = await w.pages(`spaces/${space}/rejections`, "rejections");
+    for (const { code, ops } of kept) {
+      const id = ops?.[0]?.id;
+      if (code !== "rule_undecided") continue;
+      if ((await w.http(recordAt(space, id))).status !== 200) continue;
+      const body = { to: SPACES.at(i - 1) };
+      return [{ ids: [id], route: recordAt(space, id, "/move"), body }];
+    }
+  }
+  return [];
+}
+
+/** Returns the records that were refused a move because an edit to them is held. Release 0.1 moved those. */
 async function repeat(w, requests) {
-  for (const { route, body, as } of requests) {
+  const held = [];
+  for (const { ids, route, body, as } of requests) {
     const { status, bytes } = await w.http(route, { body, as });
     assert.ok(body.edits ? status === 200 : status < 500, `${route}: ${bytes}`);
+    if (body.to && /cannot move while a rule holds an edit/.test(bytes))
+      held.push(ids[0]);
   }
+  return held;
+}
+
+/** Returns the records that several requests move. Whichever of those was in the log that won comes first. */
+const contested = (requests) =>
+  requests
+    .flatMap(({ ids, body }) => (body.to ? ids : []))
+    .filter((id, i, all) => all.indexOf(id) < i);
+
+/** Leaves out which space has each of some records. Each must still be in as many, with the same sum. */
+function inAnySpace(ids, all) {
+  const found = {};
+  for (const [name, value] of Object.entries(all)) {
+    const [id, , ...rest] = name.split(" ");
+    if (ids.includes(id)) (found[[id, ...rest].join(" ")] ??= []).push(value);
+    else found[name] = value;
+  }
+  return found;
 }
 
 /** An unanswered request may or may not have been in the log that won, so of its records only the sums must agree. */
@@ -305,6 +342,16 @@ const beside = (requests) => (all) => {
     }),
   );
 };
+
+/** Reports whether the space that has a record holds an edit to it. */
+const isHeld = (all, id) =>
+  SPACES.some(
+    (space) =>
+      `${id} ${space} v3 inspections ${id}` in all &&
+      all[`${id} ${space} rejections`]?.some(
+        ({ code }) => code === "rule_undecided",
+      ),
+  );
 
 const sums = (all) =>
   Object.fromEntries(
@@ -336,6 +383,7 @@ for (let seed = FIRST; seed <= LAST; seed++)
     copy(w.at("cluster"), w.at("killed"));
 
     await start(OLD, "killed");
+    unanswered.push(...(await moveOfHeld(w)));
     await repeat(w, unanswered);
     await until(
       "the end of a split",
@@ -357,8 +405,13 @@ for (let seed = FIRST; seed <= LAST; seed++)
       t.diagnostic(`${route}: ${ids} ${body.edits?.[0].ops[0].id ?? ""}`);
 
     await start(NEW, "killed");
-    await repeat(w, unanswered);
-    agree("killed", await settle(w, expected, beside(unanswered)));
+    const held = await repeat(w, unanswered);
+    const roaming = [...held, ...contested(unanswered)];
+    const narrow = (all) => inAnySpace(roaming, beside(unanswered)(all));
+    agree("killed", await settle(w, expected, narrow));
+    const kept = await snapshot(w);
+    for (const id of held)
+      assert.ok(isHeld(kept, id), `${id} has no held edit`);
 
     await start(NEW, "stopped");
     agree("stopped", await settle(w, expected));
