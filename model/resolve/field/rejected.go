@@ -59,10 +59,27 @@ func (r *resolution) reportCarriedPieces() {
 			continue
 		}
 		pieces := func(v any) []string { return slices.Concat(h.pieces(r.alone(c.slot, v))...) }
-		absent := surplus(pieces(c.base), pieces(now), false)
+		absent := surplus(pieces(c.base), slices.Concat(pieces(now), r.piecesShownThrough(h, c)), false)
 		if len(surplus(absent, pieces(c.value), false)) < len(absent) && !r.missesAny() ||
 			r.carriesRejected(c) || h.reorders(r.alone(c.slot, c.base), r.now) && r.rejectionUnder(c) != NotRejected {
 			r.loseWhole(r.w.By)
 		}
 	}
+}
+
+// piecesShownThrough returns the pieces of a base that were on show beside their author's pending write of the whole, and that the
+// field has lost only since her cursor, as when that write had to stay whole. No rejected edit is needed to explain them.
+func (r *resolution) piecesShownThrough(h *hop, c change) (shown []string) {
+	read := r.w.By.Seen.Cursor
+	if len(r.w.View.older) == 0 || read.Epoch != r.w.By.Epoch {
+		return nil
+	}
+	base := snapshot{Graph: r.Graph, state: r.alone(c.slot, c.base)}
+	for i, pieces := range h.pieces(base.state) {
+		part := h.to[i]
+		if last, ok := r.book.replaced.last(hashOf(r.slots[part].ID, base.raw(part))); ok && last.position > read.Position {
+			shown = append(shown, pieces...)
+		}
+	}
+	return shown
 }

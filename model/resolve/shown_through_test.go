@@ -1,7 +1,6 @@
 package resolve_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -30,11 +29,9 @@ func TestAPieceThatShowedBesideAPendingWriteIsNotDoubted(t *testing.T) {
 	if job, _ := s.Public.Get(1, "jobs", "j"); job["address"] != "York" {
 		t.Fatalf("the address is %v", job["address"])
 	}
-	var symptom error
 	for _, c := range s.Record(s.Keys()[0].Table, "j").Conflicts {
 		if c.Kind == lens.Overwrite && c.Lost.Op == c.Won.Op {
-			symptom = fmt.Errorf("an edit is in doubt, and %v is offered", story.Show(c.Lost.Sets))
+			t.Errorf("an edit is in doubt, and %v is offered", story.Show(c.Lost.Sets))
 		}
 	}
-	must.KnownBug(t, symptom)
 }
