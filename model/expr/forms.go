@@ -3,6 +3,8 @@ package expr
 import (
 	"maps"
 	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // form is an operation that decides for itself which arguments to evaluate and what to weigh.
@@ -88,8 +90,8 @@ func access(lookup func(container, key any) any) func(site) evaluator {
 // bind holds back a failure of the bound value until the body reads it.
 func bind(s site) evaluator {
 	return func(r *run) any {
-		value := r.absorb(s.args[0])
-		r.locals = append(r.locals[:s.scope], value)
+		bound := r.absorb(s.args[0])
+		r.locals = append(r.locals[:s.scope], bound)
 		return s.args[1](r)
 	}
 }
@@ -97,7 +99,10 @@ func bind(s site) evaluator {
 // each binds every item of a list, or key of a map, in turn, until body returns false.
 func (s site) each(r *run, body func() bool) {
 	source := s.args[0](r)
-	if entries, ok := source.(map[string]any); ok {
+	if array, ok := source.(value.Raw); ok {
+		s.eachEncoded(r, array, body)
+		return
+	} else if entries, ok := source.(map[string]any); ok {
 		keys := make([]any, 0, len(entries))
 		for _, key := range slices.Sorted(maps.Keys(entries)) {
 			keys = append(keys, key)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // equal never fails: values of different types are unequal.
@@ -122,6 +124,8 @@ func lookup(container, key any) (any, bool) {
 			return nil, false
 		}
 		return items[i], true
+	} else if object, ok := container.(*value.Raw); ok {
+		return lookupEncoded(*object, toKey(key))
 	}
 	item, ok := as[map[string]any](container)[toKey(key)]
 	return item, ok

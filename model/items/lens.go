@@ -77,6 +77,14 @@ func (d *Direction) Changes() []string {
 	return slices.Concat(d.from, d.to)
 }
 
+// MayChange reports whether a field is among [Direction.Changes].
+func (d *Direction) MayChange(name string) bool {
+	if len(d.Route) > 0 {
+		return d.Route[0] == name
+	}
+	return slices.Contains(d.from, name) || slices.Contains(d.to, name)
+}
+
 // DropsIDs reports whether the direction leads to items that have no ids of their own.
 func (d *Direction) DropsIDs() bool {
 	return d.source.Keyed && slices.Contains(d.from, "id") && len(d.Route) == 0

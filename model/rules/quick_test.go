@@ -1,10 +1,12 @@
 package rules_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -29,14 +31,16 @@ func TestTheQuickStepsGiveTheVerdictsOfTheFullOnes(t *testing.T) {
 		c := &court{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 1)).IntN, tally: &all}
 		c.play()
 	}
-	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 || all.advanced < 200 || all.settled < 200 {
+	if t.Logf("%+v", all); all.unread < 2000 || all.refused < 2000 || all.merged < 200 || all.advanced < 200 || all.settled < 200 ||
+		all.created < 200 || all.projected < 200 {
 		t.Error("the histories are too dull")
 	}
 }
 
 // A tally counts verdicts: those that a rule allowed with no record read, those that were not allowed, and those on results with cells.
 // It also counts the summaries that were brought up to date without their records, and the verdicts on edits that settle conflicts.
-type tally struct{ unread, refused, merged, advanced, settled int }
+// created counts the creates that were judged, and projected the arrays that were read across a lens without running it.
+type tally struct{ unread, refused, merged, advanced, settled, created, projected int }
 
 type court struct {
 	t       *testing.T
@@ -45,6 +49,8 @@ type court struct {
 	server  *story.Space
 	devices [3]*story.Device
 	books   []*keptBook
+	// isOfItems says that the history is of one array.
+	isOfItems bool
 	*tally
 }
 
@@ -64,6 +70,8 @@ func (c *court) play() {
 	steps := storytest.History(c.dice, 40)
 	if kinds := storytest.WideStepKinds; c.dice(2) == 0 {
 		steps = storytest.WideHistory(c.dice, 40, kinds[c.dice(len(kinds))])
+	} else if c.isOfItems = c.dice(2) == 0; c.isOfItems {
+		steps = storytest.ItemsHistory(c.dice, 40)
 	}
 	var past []story.Step
 	for _, step := range steps {
@@ -123,6 +131,7 @@ func (c *court) send(makeEdit func(*story.Device) (*pending.Edit, error)) {
 		c.addBook()
 	}
 	e, after := c.server.Log[len(c.server.Log)-1].Read(), c.records()
+	c.checkProjections(e.Ops[0].Key, after[e.Ops[0].Key])
 	for _, book := range c.books {
 		for _, seen := range []map[lens.Key]*lens.Record{before, after} {
 			c.judge(book, e.Ops, e.Effects, e.Stamp, before, seen)
@@ -136,6 +145,39 @@ func (c *court) send(makeEdit func(*story.Device) (*pending.Edit, error)) {
 			}
 		}
 	}
+}
+
+// checkProjections compares each field of the items in a record's arrays, in every version, with what the lenses give.
+func (c *court) checkProjections(key lens.Key, record *lens.Record) {
+	t := c.server.Translator()
+	if !record.Exists() {
+		return
+	}
+	for i := max(len(record.Cells)-2, 0); i < len(record.Cells); i++ {
+		for s := range slices.Values(cmp.Or(t.Slot(record.Cells[i].Slot), new(lens.Slot)).Field()) {
+			for name := range cmp.Or(s.Def.Type.Of, new(schema.Type)).Fields {
+				p := t.Projection(s.ID, []string{name})
+				if p == nil {
+					continue
+				}
+				got, ok := p.OfLast(record.Cells[i : i+1])
+				want := t.Reading([]schema.Slot{s.ID}).Of(key.ID, &lens.Record{Born: 1, Cells: record.Cells[:i+1]})[0]
+				if ok && (want.Untranslated || !reflect.DeepEqual(column(got.Decode(), name), column(want.Value, name))) {
+					c.t.Fatalf("seed %d: %s in slot %d is projected from %v, and read as %v", c.seed, name, s.ID, got.Decode(), want)
+				} else if ok && s.ID != record.Cells[i].Slot {
+					c.projected++
+				}
+			}
+		}
+	}
+}
+
+func column(array any, name string) (values []any) {
+	for _, item := range array.([]any) {
+		v, has := item.(map[string]any)[name]
+		values = append(values, v, has)
+	}
+	return values
 }
 
 // advance keeps a summary up to date.
@@ -194,6 +236,9 @@ func (c *court) judge(book *keptBook, ops []lens.Op, effects []lens.Effect, stam
 	case isUnread && book.Concerns(&ops[0]):
 		c.unread++
 	}
+	if ops[0].Create {
+		c.created++
+	}
 	if ops[0].Settle != nil {
 		c.settled++
 	}
@@ -215,6 +260,15 @@ var ruleShapes = []string{
 	`valid: ONE == null || TWO == null`,
 	`allow: parent.OUTER != null`,
 	`valid: parent.OUTER != null`,
+	`on: create, allow: parent.OUTER == null`,
+	`on: create, allow: after.ONE == auth.one && before.TWO == null`,
+}
+
+var itemRuleShapes = []string{
+	`valid: "ONE.all(x, x.INNER != null)"`,
+	`valid: "ONE == null || ONE.exists(x, !has(x.INNER))"`,
+	`allow: "after.ONE.exists_one(x, x.INNER == auth.one[0].INNER)"`,
+	`allow: "after.ONE.all(x, x == auth.one[0] || has(x.INNER))"`,
 }
 
 // addBook adds a book of one or two random rules, unless they do not compile.
@@ -225,11 +279,17 @@ func (c *court) addBook() {
 	var list []string
 	for i := range min(1+c.dice(2), len(v.Tables)) {
 		t, text := &v.Tables[c.dice(len(v.Tables))], ruleShapes[c.dice(len(ruleShapes))]
+		if c.isOfItems && c.dice(4) > 0 {
+			text = itemRuleShapes[c.dice(len(itemRuleShapes))]
+		}
 		for j, of := range []*schema.Table{t, t, v.ParentOf(t)} {
 			if name := []string{"ONE", "TWO", "OUTER"}[j]; of != nil && len(of.Fields) > 0 {
 				field, claim := of.Fields[c.dice(len(of.Fields))], fmt.Sprint(strings.ToLower(name), i)
 				text = strings.NewReplacer(name, field.Path, "auth."+strings.ToLower(name), "auth."+claim).Replace(text)
 				book.claimed[claim] = field.Slot
+				if item := catalog.Slot(field.Slot).Type.Of; j == 0 && item != nil && len(item.Fields) > 0 {
+					text = strings.ReplaceAll(text, "INNER", slices.Sorted(maps.Keys(item.Fields))[c.dice(len(item.Fields))])
+				}
 			}
 		}
 		list = append(list, fmt.Sprintf("{name: r%d, collection: %s, %s}", i, t.Name, text))

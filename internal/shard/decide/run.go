@@ -49,6 +49,7 @@ type work struct {
 
 	// These are about the run that is being decided.
 	run   *Run
+	next  edit
 	edit  wire.Edit
 	stamp lens.Stamp
 	log   stretch
@@ -163,11 +164,12 @@ func (w *work) beginRun(bodies wire.Edits) bool {
 func (w *work) decideNext(count int) {
 	for end := w.index + count; w.index < end && w.tx.Err() == nil; w.index++ {
 		w.core.Yield()
-		e, applied := edit{index: w.index, seq: w.run.Seq + uint64(w.index)}, w.applied
+		e, applied := &w.next, w.applied
+		*e = edit{index: w.index, seq: w.run.Seq + uint64(w.index)}
 		if len(w.run.Drafts) == 0 {
 			e.body = w.rows.Text()
 		}
-		if w.reply.Stop = w.findVerdict(&e); w.reply.Stop != NotStopped {
+		if w.reply.Stop = w.findVerdict(e); w.reply.Stop != NotStopped {
 			return
 		}
 		if e.isRepeat {
@@ -175,7 +177,7 @@ func (w *work) decideNext(count int) {
 		} else {
 			w.fresh = wire.AddVerdict(w.fresh, e.verdict)
 			if !w.run.isLate() {
-				w.keepGuestReceipt(&e)
+				w.keepGuestReceipt(e)
 			}
 		}
 		w.decided, w.afterRejection = wire.AddVerdict(w.decided, e.verdict), w.afterRejection || e.verdict.Code != ""

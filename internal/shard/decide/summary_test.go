@@ -71,7 +71,7 @@ func (h *history) checkSummaries(book *rules.Book) (withValues int) {
 				continue
 			} else if got := m.Summary(book, key); got != want {
 				h.T.Errorf("the summary of %v is %q, and not %q", key, got, want)
-			} else if len(got) > 2 {
+			} else if got != "" && got != book.Summarize(key, &lens.Record{Born: 1}) {
 				withValues++
 			}
 		}

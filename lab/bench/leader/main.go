@@ -1,8 +1,8 @@
 // Command leader plays the national fleet's storm into one shard's leader, in this process and on one core, and then folds it.
 // It prints what an edit costs, and hashes of all that was decided and folded. Run it from the root of a checkout.
 //
-//	go run ./lab/bench/leader -recording /tmp/storm.rec -profile /tmp/cpu
-//	go tool pprof -tagfocus phase=backlog /tmp/cpu
+//	go run ./lab/bench/leader -recording /tmp/storm.rec -profile /tmp/storm
+//	go tool pprof -ignore 'Propose|sweep$' /tmp/storm.decide.cpu
 //
 // The first run with a recording makes it. Later ones, of any commit, play the same requests, so their hashes must agree.
 // The times include the collector's, and leave out the replicas' and the store's.
@@ -26,39 +26,41 @@ func main() {
 	flag.DurationVar(&size.absence, "absence", 48*time.Hour, "for how long the colleagues of a device that is long away have edited, in a new recording")
 	scenario := flag.String("scenario", "lab/scenarios/national.yaml", "the scenario, which gives the schema, the rules, the waves and the mix of edits")
 	path := flag.String("recording", "", "a file that keeps the requests from one run to the next")
-	cpu := flag.String("profile", "", "write a profile of the CPU here, with the label phase=backlog, live, fold or replicas")
-	allocs := flag.String("allocs", "", "write profiles of allocation here, with the endings .before, .decided and .folded")
+	prefix := flag.String("profile", "", "write profiles of deciding and of folding, to files whose names start with this")
 	isWarm := flag.Bool("warm", false, "do not empty the processor's caches before each request")
+	folds := flag.Bool("fold", true, "fold after the storm")
 	flag.Parse()
 
 	fleet := loadFleet(*scenario)
-	events := fleet.recording(*path, size)
-	p := newPlayer(fleet, events)
+	p := newPlayer(fleet, fleet.recording(*path, size))
+	p.isWarm = *isWarm
 	runtime.GOMAXPROCS(1)
-	if p.isWarm = *isWarm; *cpu != "" {
-		check(pprof.StartCPUProfile(must(os.Create(*cpu))))
-		defer pprof.StopCPUProfile()
-	}
-	writeAllocs(*allocs, ".before")
-	backlog, live := p.decide()
-	writeAllocs(*allocs, ".decided")
-	marks := p.Leader.MemoBytes()
-	fold := p.fold()
-	writeAllocs(*allocs, ".folded")
-
 	fmt.Printf("%-9s%9s%9s%9s%9s%10s\n", "an edit", "edits", "µs", "bytes", "objects", "proposed")
-	backlog.print("backlog")
-	live.print("live")
-	fold.print("fold")
+	profile(*prefix, "decide", func() {
+		backlog, live := p.decide()
+		backlog.print("backlog")
+		live.print("live")
+	})
+	marks := p.Leader.MemoBytes()
+	if *folds {
+		profile(*prefix, "fold", func() { new(p.fold()).print("fold") })
+	}
 	fmt.Printf("marks: %d KB a space\nlog %016x, pages %016x\n", marks/1024/len(p.spaces), p.hashLogs(), p.hashPages())
 }
 
-func writeAllocs(path, ending string) {
-	if path != "" {
-		runtime.GC()
-		file := must(os.Create(path + ending))
-		check(cmp.Or(pprof.Lookup("allocs").WriteTo(file, 0), file.Close()))
+// profile does some work. Unless the prefix is empty, it writes a profile of the CPU, and one of allocation from before and after.
+func profile(prefix, phase string, work func()) {
+	if runtime.GC(); prefix == "" {
+		work()
+		return
 	}
+	create := func(ending string) *os.File { return must(os.Create(prefix + "." + phase + "." + ending)) }
+	before, cpu, after := create("before"), create("cpu"), create("after")
+	check(cmp.Or(pprof.Lookup("allocs").WriteTo(before, 0), pprof.StartCPUProfile(cpu)))
+	work()
+	pprof.StopCPUProfile()
+	runtime.GC()
+	check(cmp.Or(pprof.Lookup("allocs").WriteTo(after, 0), before.Close(), cpu.Close(), after.Close()))
 }
 
 func check(err error) {

@@ -6,7 +6,6 @@ import (
 	"log"
 	"runtime"
 	"runtime/metrics"
-	"runtime/pprof"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -129,37 +128,37 @@ func (c *cost) print(name string) {
 	fmt.Printf("%-9s%9d%9.2f%9.0f%9.1f%10.0f\n", name, c.edits, each(int(c.cpu))/1e3, each(c.bytes), each(c.objects), each(c.proposed))
 }
 
-func inPhase(name string, f func()) {
-	pprof.Do(context.Background(), pprof.Labels("phase", name), func(context.Context) { f() })
-}
-
-// measure adds the cost of some work, without that of applying its proposals.
-func (p *player) measure(phase string, c *cost, work func()) {
+// sweep empties the core's caches, as a node's other work does between two requests.
+//
+//go:noinline
+func (p *player) sweep() {
 	for i := 0; !p.isWarm && i < len(p.swept); i += 64 {
 		p.swept[i]++
 	}
-	p.Intercept = func(proposal []byte) (result []byte, err error) {
+}
+
+// measure adds the cost of some work, without that of applying its proposals.
+func (p *player) measure(c *cost, work func()) {
+	p.sweep()
+	p.Intercept = func(proposal []byte) ([]byte, error) {
 		c.count(+1)
-		inPhase("replicas", func() { result, err = p.Propose(proposal) })
-		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("phase", phase)))
-		c.count(-1)
+		defer c.count(-1)
 		c.proposed += len(proposal)
-		return result, err
+		return p.Propose(proposal)
 	}
 	c.count(-1)
-	inPhase(phase, work)
+	work()
 	c.count(+1)
 }
 
 // decide plays the storm.
 func (p *player) decide() (backlog, live cost) {
-	runtime.GC()
 	for _, e := range p.storm {
-		phase, c := "backlog", &backlog
+		c := &backlog
 		if e.Edits == 1 {
-			phase, c = "live", &live
+			c = &live
 		}
-		p.measure(phase, c, func() { p.call(e.Request) })
+		p.measure(c, func() { p.call(e.Request) })
 		c.edits += e.Edits
 	}
 	return backlog, live
@@ -169,7 +168,7 @@ func (p *player) decide() (backlog, live cost) {
 func (p *player) fold() (c cost) {
 	for _, name := range p.spaces {
 		p.View(name, func(v *space.View) { c.edits += int(v.Head() - v.Folded()) })
-		p.measure("fold", &c, func() { p.Fold(name) })
+		p.measure(&c, func() { p.Fold(name) })
 	}
 	return c
 }

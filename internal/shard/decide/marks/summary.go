@@ -1,11 +1,10 @@
 package marks
 
 import (
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -72,9 +71,18 @@ func (s *Space) advanceSummary(r *record, step *lens.Step) {
 	switch {
 	case !isUpdate || r.summaryRoom < 0:
 		r.summary = 0
-	case slices.ContainsFunc(cells, func(c lens.Cell) bool { return all.book.Outdates(r.table, &c) }):
+	case all.isOutdatedBy(r.table, cells):
 		r.summary = all.add(all.book.Advance(r.table, all.at(r.summary), cells))
 	}
+}
+
+func (all *summaries) isOutdatedBy(table schema.Slot, cells []lens.Cell) bool {
+	for i := range cells {
+		if all.book.Outdates(table, &cells[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // compactSummaries frees the bytes of those that have been dropped.
