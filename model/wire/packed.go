@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -72,21 +73,22 @@ func (p Packed) room(arena *Arena, limit int) []byte {
 
 // AppendUnpacked is Unpack into memory that the caller reuses.
 func (p Packed) AppendUnpacked(b []byte, limit int) ([]byte, error) {
+	return p.appendUnpacked(b, limit, math.MaxInt)
+}
+
+func (p Packed) appendUnpacked(b []byte, limit, maxBlocks int) ([]byte, error) {
 	if p.Size > limit {
 		return b, fmt.Errorf("%w: %d packed bytes are more than the limit of %d", ErrMalformed, p.Size, limit)
 	}
 	if p.Codec == Plain {
 		return append(b, p.Data...), nil
 	}
-	fill := inflate
-	if p.Codec == Zstd {
-		fill = unzstd
-	}
 	b = slices.Grow(b, p.Size+zstdSlack)
-	if !fill(b[len(b):len(b)+p.Size], p.Data) {
-		return b, fmt.Errorf("%w: packed bytes do not unpack to their stated size", ErrMalformed)
+	out := b[len(b) : len(b)+p.Size]
+	if p.Codec == Zstd && unzstd(out, p.Data) || p.Codec != Zstd && inflate(out, p.Data, maxBlocks) {
+		return b[:len(b)+p.Size], nil
 	}
-	return b[:len(b)+p.Size], nil
+	return b, fmt.Errorf("%w: packed bytes do not unpack to their stated size, or have too many blocks", ErrMalformed)
 }
 
 // Append appends the codec, the unpacked size unless the data is plain, and the data.
@@ -135,30 +137,20 @@ const (
 	bytesPerBlock = 4 << 10
 )
 
-// vet is AppendUnpacked for bytes from a device, which also fails if they have too many blocks. To count them takes a
-// reader of its own, so it is done once, by the node that they arrive at.
+// vet is AppendUnpacked for bytes from a device, which also fails if they have too many blocks.
 func (p Packed) vet(b []byte, limit int) ([]byte, error) {
 	blocks := freeBlocks + p.Size/bytesPerBlock
-	if p.Codec != Deflate || p.Size > limit || len(p.Data) <= blocks*minBlockBytes {
+	if len(p.Data) <= blocks*minBlockBytes {
 		return p.AppendUnpacked(b, limit)
 	}
-	r, out := &inflater{source: *strings.NewReader(p.Data)}, slices.Grow(b, p.Size)[:len(b)+p.Size]
-	r.Reader = flate.NewReaderOpts(&r.source, flate.WithEobCallback(func(flate.InflateCheckpoint) {
-		if blocks--; blocks < 0 {
-			r.source.Reset("")
-		}
-	}))
-	if !r.fill(out[len(b):]) || blocks < 0 {
-		return b, fmt.Errorf("%w: packed bytes have too many blocks, or do not unpack to their stated size", ErrMalformed)
-	}
-	return out, nil
+	return p.appendUnpacked(b, limit, blocks)
 }
 
 // scratch holds buffers for bytes on their way to or from being packed.
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
-// A compressor holds about a megabyte of tables and a decompressor 40 KB, so both are shared.
-var deflaters, inflaters sync.Pool
+// A compressor holds about a megabyte of tables, so they are shared.
+var deflaters sync.Pool
 
 func deflate(data string, ends []int) string {
 	w, ok := deflaters.Get().(*flate.Writer)
@@ -178,30 +170,4 @@ func deflate(data string, ends []int) string {
 	_, _ = io.WriteString(w, data[start:])
 	_ = w.Close()
 	return out.String()
-}
-
-type inflater struct {
-	source strings.Reader
-	io.Reader
-}
-
-// inflate fills out, and reports whether data held exactly that much and nothing after it.
-func inflate(out []byte, data string) bool {
-	r, ok := inflaters.Get().(*inflater)
-	if !ok {
-		r = &inflater{}
-		r.Reader = flate.NewReader(&r.source)
-	}
-	defer inflaters.Put(r)
-	defer r.source.Reset("")
-	r.source.Reset(data)
-	return r.Reader.(flate.Resetter).Reset(&r.source, nil) == nil && r.fill(out)
-}
-
-func (r *inflater) fill(out []byte) bool {
-	if _, err := io.ReadFull(r, out); err != nil {
-		return false
-	}
-	n, err := r.Read(make([]byte, 1))
-	return n == 0 && err == io.EOF && r.source.Len() == 0
 }
