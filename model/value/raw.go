@@ -1,8 +1,10 @@
 package value
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"math"
+	"math/bits"
 	"unicode/utf8"
 )
 
@@ -12,15 +14,24 @@ func Uvarint(s string) (n uint64, size int) {
 	if len(s) > 0 && s[0] < 0x80 {
 		return uint64(s[0]), 1
 	}
-	for i := 0; i < len(s) && i < 8; i++ {
-		n |= uint64(s[i]&0x7f) << (7 * i)
-		if s[i] < 0x80 && n <= MaxSafeInt {
-			return n, i + 1
-		} else if s[i] < 0x80 {
-			break
+	var word uint64
+	if len(s) >= 8 {
+		word = binary.LittleEndian.Uint64([]byte(s[:8]))
+	} else {
+		word = math.MaxUint64
+		for i := len(s) - 1; i >= 0; i-- {
+			word = word<<8 | uint64(s[i])
 		}
 	}
-	return 0, 0
+	// Epochs, times and writers take six bytes or more, so all the bytes are joined at once.
+	ends := ^word & 0x8080808080808080
+	n = word & (ends ^ (ends - 1))
+	n = n&0x007f007f007f007f | n&0x7f007f007f007f00>>1
+	n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
+	if n = n&0x0fffffff | n&0x0fffffff00000000>>4; ends == 0 || n > MaxSafeInt {
+		return 0, 0
+	}
+	return n, bits.TrailingZeros64(ends)/8 + 1
 }
 
 // Size returns the length of the value at the front of s, or 0 if s does not start with a whole
@@ -128,11 +139,7 @@ func (r Raw) Text() string {
 // Number returns the number that r holds, which must be one.
 func (r Raw) Number() float64 {
 	if r.Tag() == TagFloat {
-		var bits uint64
-		for i := 8; i > 0; i-- {
-			bits = bits<<8 | uint64(r[i])
-		}
-		return math.Float64frombits(bits)
+		return math.Float64frombits(binary.LittleEndian.Uint64([]byte(r[1:9])))
 	}
 	n, _ := Uvarint(string(r[1:]))
 	if r.Tag() == TagNegative {

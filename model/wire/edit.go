@@ -62,6 +62,15 @@ func (e *Edit) Read(r *Reader, whole bool) error {
 	return r.Err()
 }
 
+// FirstKey returns the record of the first op in a body, which it does not check.
+func FirstKey(body string) lens.Key {
+	r := NewReader(body)
+	for range 5 { // the epoch and the position of its cursor, its time, the number of ops, and the op's flags
+		r.Uint()
+	}
+	return ReadKey(&r)
+}
+
 // AppendOp appends one op by itself, as an edit that has no time.
 func AppendOp(op *lens.Op, b []byte) []byte {
 	return appendOp(AppendUint(AppendUint(AppendCursor(&op.Seen.Cursor, b), 0), 1), op, op.Seen.Cursor)

@@ -166,6 +166,9 @@ func (w *work) decideNext(count int) {
 		w.core.Yield()
 		e, applied := &w.next, w.applied
 		*e = edit{index: w.index, seq: w.run.Seq + uint64(w.index)}
+		if w.marks != nil && w.index%marks.ExpectedEdits == 1 { // the first edit has opened them
+			w.marks.Expect(w.rows)
+		}
 		if len(w.run.Drafts) == 0 {
 			e.body = w.rows.Text()
 		}

@@ -29,9 +29,14 @@ func main() {
 	prefix := flag.String("profile", "", "write profiles of deciding and of folding, to files whose names start with this")
 	isWarm := flag.Bool("warm", false, "do not empty the processor's caches before each request")
 	folds := flag.Bool("fold", true, "fold after the storm")
+	var settings []string
+	flag.Func("set", "change the scenario, as in waves.0.devices=1", func(s string) error { settings = append(settings, s); return nil })
 	flag.Parse()
 
-	fleet := loadFleet(*scenario)
+	if *prefix != "" {
+		runtime.MemProfileRate /= 8
+	}
+	fleet := loadFleet(*scenario, settings...)
 	p := newPlayer(fleet, fleet.recording(*path, size))
 	p.isWarm = *isWarm
 	runtime.GOMAXPROCS(1)
