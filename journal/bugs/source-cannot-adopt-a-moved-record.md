@@ -8,3 +8,7 @@
 To take the record's values as the base would have overwritten the field's work in silence.
 
 **The test** is `TestASourceThatStartsAsNewWritesOverRecordsThatHaveMoved`.
+
+**A record that had never been in its row's space** got a twin, since the create there met nothing. A copy now begins by listing the records that have no shadow, in every space that the table can name.
+A new row whose id is only elsewhere takes the path above. To ask each space about each id would cost spaces times rows. A first copy to an empty cluster reads nothing, and any other reads the parents' collections once.
+The test is `TestAFirstCopyFindsARecordThatWasNeverInItsRowsSpace`.

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +19,12 @@ import (
 // If it is cut short it begins again, and the rows that it had sent then make no difference.
 func (r *session) copyTables(ctx context.Context, s *stream) error {
 	r.Observer.Say("copying " + strings.Join(r.tables.names(), ", "))
-	if err := r.skipEarlierEdits(ctx); err != nil {
+	heads, err := r.heads(ctx)
+	if err != nil {
+		return err
+	} else if err := r.skipEarlierEdits(ctx, heads); err != nil {
+		return err
+	} else if err := r.findRecords(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
 	} else if err := r.publish(ctx); err != nil {
 		return err
@@ -48,22 +54,30 @@ func (r *session) copyTables(ctx context.Context, s *stream) error {
 	if err := s.conn.Exec(ctx, "COMMIT").Close(); err != nil {
 		return err
 	}
-	r.state.IsCopied, r.state.Place = true, place{}
+	r.state.IsCopied, r.state.Place, r.found = true, place{}, nil
 	return r.saveNow(ctx)
 }
 
+// heads returns the cursor at the present end of each space that the tables can name.
+func (r *session) heads(ctx context.Context) (map[string]string, error) {
+	heads := map[string]string{}
+	for line, err := range r.Client.Events(ctx, model.Follow{Feed: model.Feed{Version: r.Version, Spaces: r.tables.patterns()}, Heads: true}) {
+		if err != nil {
+			return nil, err
+		} else if line.Cursor != "" {
+			heads[line.Space] = line.Cursor
+		}
+	}
+	return heads, nil
+}
+
 // skipEarlierEdits has write-back begin at the present end of each space, if nothing has been sent yet.
-func (r *session) skipEarlierEdits(ctx context.Context) error {
+func (r *session) skipEarlierEdits(ctx context.Context, heads map[string]string) error {
 	if r.state.Epoch != 0 {
 		return nil
 	}
-	var names []string
-	for line, err := range r.Client.Events(ctx, model.Follow{Feed: model.Feed{Version: r.Version, Spaces: r.tables.patterns()}, Heads: true}) {
-		if err != nil {
-			return err
-		} else if line.Cursor != "" {
-			r.space(line.Space).Cursor, names = line.Cursor, append(names, line.Space)
-		}
+	for name, cursor := range heads {
+		r.space(name).Cursor = cursor
 	}
 	epoch, err := r.epoch(ctx)
 	if err != nil {
@@ -71,7 +85,7 @@ func (r *session) skipEarlierEdits(ctx context.Context) error {
 	}
 	r.state.Epoch = epoch
 	c := r.begin()
-	c.saveSpaces(slices.Compact(slices.Sorted(slices.Values(names))))
+	c.saveSpaces(slices.Sorted(maps.Keys(heads)))
 	c.saveState()
 	return c.do(ctx)
 }

@@ -252,11 +252,7 @@ func (r *session) sweep(ctx context.Context, name string, hasMissed bool) error 
 }
 
 func (r *session) sweepPage(ctx context.Context, t *table, records []model.Document, how changed) error {
-	var keys []key
-	for _, record := range records {
-		keys = append(keys, key{t.name, values(record).text("id")})
-	}
-	all := shadows{}
+	keys, all := t.keysOf(records), shadows{}
 	if err := r.loadShadows(ctx, all, keys); err != nil {
 		return err
 	}

@@ -60,7 +60,11 @@ func (r *session) plan(ctx context.Context, events []event) (*batch, error) {
 	} else if err := p.loadAncestors(ctx); err != nil {
 		return nil, err
 	}
+	p.adoptRecordsElsewhere()
 	steps, level := p.steps()
+	if err := p.tellOfShortSums(ctx, steps); err != nil {
+		return nil, err
+	}
 	p.gather(steps)
 
 	var removed, all []key

@@ -115,6 +115,8 @@ type session struct {
 	catalog *schema.Catalog
 	version *schema.Version
 	back    writeBack
+	// found has, during a copy, the spaces that had a record of each id when that began.
+	found map[key][]string
 	// When each chore was last done.
 	beaten, measured, checked, mapped, trimmed time.Time
 }

@@ -299,3 +299,56 @@ func TestADeleteThatMustWaitOutlastsAChangeToItsParent(t *testing.T) {
 	w.sql("DROP TRIGGER skip ON part")
 	w.selects("p1", "SELECT id FROM part")
 }
+
+func TestAFirstCopyFindsARecordThatWasNeverInItsRowsSpace(t *testing.T) {
+	w := newWorld(t)
+	w.start()()
+	ana := w.device(1)
+	must.Get(ana.Space("d1:a").Update("jobs", "j1", fields{"status": "hers"}))
+	w.sync(ana)
+	w.sql("DROP SCHEMA shapeshift_source CASCADE; UPDATE wo SET crew = 'b', minutes = 12 WHERE id = 'j1'; UPDATE part SET qty = 4")
+	w.follow(w.source())
+	w.shows("d1:b", "jobs.parts", "p1", fields{"qty": 4})
+	if twin, _, _ := w.client.Record(t.Context(), "d1:a", "jobs", "j1", 1); twin != nil {
+		t.Fatalf("d1:a still has %v", twin)
+	}
+	w.settles()
+	w.selects("", problems)
+	if !slices.ContainsFunc(w.conflicts(), func(c model.Conflict) bool { return strings.Contains(string(must.Get(json.Marshal(c.Lost))), "hers") }) {
+		t.Error("her status was overwritten with no conflict")
+	}
+}
+
+// The office may mean to take back an addition that is lost for good, or to withdraw as much while that is still to return.
+func TestAChangeToASumThatARestoreHasLeftShortIsTold(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		t.Run(fmt.Sprint("the device returns: ", returns), func(t *testing.T) {
+			w := newWorld(t)
+			stop := w.start()
+			ana, dir := w.device(1), w.backUp()
+			must.Get(ana.Space("d1:a").Update("jobs", "j1", fields{"minutes": 15}))
+			w.sync(ana)
+			w.settles()
+			stop()
+			w.restore(dir)
+			w.follow(w.source())
+			w.selects("j1 restored", problems)
+
+			w.sql("UPDATE wo SET minutes = 10 WHERE id = 'j1'")
+			const notice = "minutes went from 15 to 10 in the row, and goes from 10 to 5 in the record"
+			w.hears(notice)
+			w.selects("j1", "SELECT id FROM shapeshift_source.problems WHERE strpos(reason, '"+notice+"') > 0")
+			w.shows("d1:a", "jobs", "j1", fields{"minutes": 5})
+			if returns {
+				w.sync(ana)
+			} else {
+				bo := w.device(1)
+				must.Get(bo.Space("d1:a").Update("jobs", "j1", fields{"minutes": 10}))
+				w.sync(bo)
+			}
+			w.settles()
+			w.selects("", problems)
+			w.selects("10", "SELECT minutes FROM wo WHERE id = 'j1'")
+		})
+	}
+}

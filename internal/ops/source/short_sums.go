@@ -1,0 +1,74 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// After a restore, a row's sum may have an addition that its record has lost. A change to it in the row is then ambiguous: the
+// office may be taking out what is lost for good, or making a change of its own. It is sent as a difference, which loses nothing
+// if the device returns, and the office is told what that leaves.
+
+// tellOfShortSums gives the figures of both sides in the line of each restored row whose sum is changed while its record's differs.
+func (p *planning) tellOfShortSums(ctx context.Context, steps []step) error {
+	changing := map[key]*step{}
+	var keys []key
+	for i := range steps {
+		if s := &steps[i]; len(s.changedSums()) > 0 {
+			changing[s.key], keys = s, append(keys, s.key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	lines, err := p.details(ctx, restored, keys)
+	for k, detail := range lines {
+		if err == nil {
+			err = p.tellOfShortSum(ctx, changing[k], detail)
+		}
+	}
+	return err
+}
+
+// changedSums returns the paths of the sums that are written back, and that a step changes from a figure.
+func (s *step) changedSums() (paths []string) {
+	for _, c := range s.table.used {
+		if !c.isWrittenBack || s.was[c.path] == nil {
+			continue
+		} else if f := s.table.shape.Field(c.path); f != nil && f.Merge == schema.MergeSum {
+			paths = append(paths, c.path)
+		}
+	}
+	return paths
+}
+
+// tellOfShortSum also gives the line the row's new figures, so that it ends once the record has those.
+func (p *planning) tellOfShortSum(ctx context.Context, s *step, detail string) error {
+	record, _, _, err := p.Client.Locate(ctx, s.space, s.table.shape.Name, s.id, p.Version)
+	if err != nil || record == nil {
+		return err
+	}
+	var lost values
+	if json.Unmarshal([]byte(detail), &lost) != nil || lost == nil {
+		return nil // an operator has spoiled it, which is as good as deleting it
+	}
+	var changes []string
+	for _, path := range s.changedSums() {
+		was, _ := s.was[path].(float64)
+		is, isFigure := p.shadows[s.key].Values[path].(float64)
+		if figure, _ := valueAt(record, path).(float64); isFigure && figure != was {
+			changes = append(changes, fmt.Sprintf("%s went from %.15g to %.15g in the row, and goes from %.15g to %.15g in the record", path, was, is, figure, figure+is-was))
+			lost[path] = is
+		}
+	}
+	if len(changes) > 0 {
+		reason := strings.Join(changes, "; ") + ", since a restore has lost edits that the row has. If their devices will not return, correct the record in the cluster"
+		p.problems = append(p.problems, problem{s.key, restored, reason, encode(lost)})
+	}
+	return nil
+}
