@@ -14,5 +14,15 @@ A forger would have to foresee the millisecond of an edit. A space now notes the
 
 **Cost.** Every run reads the row of its device's users, and every late edit lists its seat's guests. Neither was timed.
 
-**What remains,** by reasoning. If the log no longer shows the edit, as when its record has moved again, it is still applied twice. To reject it then would let a forger have any launch's edits rejected.
-The cure is to store, with a subject's first receipt, whether another user had the writer before, and to send that with each visit.
+**What remained.** If the log no longer showed the edit, because it had been trimmed or the record had moved again, the edit was still applied twice. Tests showed both, and a third way with no forbidden edit:
+Bo sends the first edit, Ana the second from a backup, and Bo the second from another.
+
+| Option | |
+|---|---|
+| Store, with a subject's first receipt, whether another user had the writer before | It was the plan. It misses the third way, in which the receipts are exactly those that a forger leaves |
+| A digest in each receipt | It is exact, and costs a stored hash for every edit |
+| The device says which edits were made with no user | A forger could then touch only those. It needs the wire and both clients, and leaves out released apps |
+| **Reject the edit whenever another subject's may have taken effect, and the log cannot tell** | Chosen, since the server cannot know. It is the rule that already held before a subject's first receipt |
+
+Only the last was built. Its cost is that a forger who may write to the space can have a running launch's edits rejected, once her own have been applied and have left the log. The device keeps them and is told.
+A forged rejection gives her nothing, since it cannot count twice.

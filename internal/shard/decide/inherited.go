@@ -108,7 +108,8 @@ func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict,
 
 // inherit answers an edit from the receipts that other subjects have for its number, unless all are about other edits. Anybody can
 // leave such a receipt, so one is repeated only if the log shows that it is about this very edit. If the log cannot tell, the edit is
-// rejected, and its device keeps it. That leaves no receipt, since behind the subject's own first it takes an equal time to raise such doubt.
+// rejected, and its device keeps it. That leaves no receipt. Behind the subject's own first receipt, it takes an equal time to raise
+// such doubt, or an edit that may have taken effect and has left the log.
 func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict, isBeforeOwn bool) (v wire.Verdict, ok bool) {
 	for _, theirs := range receipts {
 		if theirs.Code == lens.Forbidden { // which says nothing of this user
@@ -119,7 +120,9 @@ func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict, isBeforeOwn boo
 			continue // the server may rewrite an edit's ops, but never gives it another time
 		} else if isLogged && change.Version == w.run.Version && theirs.Earlier == nil && bytes.Equal(logged.Append(nil), edit.Append(nil)) {
 			return withoutReason(theirs), true
-		} else if !isBeforeOwn && (!isLogged || logged.Time == 0) {
+		}
+		mayHaveCounted := theirs.Code == "" || lens.IsHold(theirs.Code, theirs.Reason)
+		if !isBeforeOwn && (isLogged && logged.Time == 0 || !isLogged && !mayHaveCounted) {
 			continue
 		}
 		const reason = "another user may have sent this edit from the same device, and the server cannot tell" + mayCountTwice

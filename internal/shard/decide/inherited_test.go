@@ -169,3 +169,37 @@ func TestAnotherUserOfADeviceInheritsBehindAForbiddenEdit(t *testing.T) {
 		})
 	}
 }
+
+func TestBehindItsOwnReceiptsAUserIsToldOfAnEditThatTheLogNoLongerHas(t *testing.T) {
+	for _, isFirstForbidden := range []bool{true, false} {
+		t.Run(fmt.Sprint("the first was forbidden: ", isFirstForbidden), func(t *testing.T) {
+			r := newRig(t, quota.Default)
+			office := r.tablet("office")
+			r.expect(office.push(office.edit(create("a", `"count": 10`))), "1")
+			tablet := r.tablet("bo")
+			first, added := r.run(tablet.edit(update("a", `"title": "Pump"`))), tablet.edit(update("a", `"count": 15`))
+			if !isFirstForbidden { // the tablet is then put back twice
+				tablet.sendRuns(first)
+			}
+			tablet.Subject, first.Forbidden = "ana", isFirstForbidden
+			tablet.sendRuns(first)
+			tablet.push(added)
+			trimLog(r)
+			tablet.Subject, first.Forbidden = "bo", false
+			tablet.sendRuns(first)
+			r.expect([]string{tablet.push(added), r.field("a", "count")}, []string{"0:writer_forgotten", "15"})
+		})
+	}
+}
+
+// A rejected edit cannot count twice, so its receipt gives a forger nothing.
+func TestAForgedRejectionThatTheLogNoLongerHasIsIgnored(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	r.expect(ana.push(ana.edit(create("a", `"title": "Valve"`))), "1")
+	eve := impostor(r, ana)
+	eve.seq = ana.seq
+	r.expect(eve.push(eve.edit(update("nowhere", `"title": "Pump"`))), "2:record_missing")
+	trimLog(r)
+	r.expect(ana.push(ana.edit(update("a", `"title": "Seal"`))), "4")
+}

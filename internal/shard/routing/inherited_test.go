@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/model/pending"
@@ -78,6 +79,26 @@ func TestLateEditsBehindAForbiddenOneCountOnceUnderAnotherUser(t *testing.T) {
 			tablet.push(first)
 			n.expect(tablet.push(edits[1:]...), "ok@b ok@b")
 			n.expect(n.field(b, "j", "count"), "7")
+		})
+	}
+}
+
+func TestALateEditBehindAForbiddenOneCountsOnceIfItsRecordHasMovedAgain(t *testing.T) {
+	for _, forbidden := range []string{"j", "k"} {
+		t.Run(forbidden, func(t *testing.T) {
+			n, tablet := withJobs(t)
+			n.tablet("bo", a)
+			n.moveJob("j", a, b)
+			first, added := tablet.edit(update(forbidden, `"title": "Pump"`)), tablet.edit(update("j", `"count": 5`))
+			run := tablet.run(first)
+			run.Forbidden = true
+			tablet.submit(run)
+			n.expect(tablet.push(added), "ok@b")
+			n.moveJob("j", b, c)
+			tablet.Subject = "bo"
+			tablet.push(first)
+			n.expect(strings.HasPrefix(tablet.push(added), "writer_forgotten"), true)
+			n.expect(n.field(c, "j", "count"), "5")
 		})
 	}
 }
