@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/shard/births", "internal/shard/erase", "internal/shard/notice", "internal/shard/quota"},
 	{"internal/shard/files"},
 	{"internal/shard/move"},
-	{"internal/shard/decide", "internal/shard/census"},
+	{"internal/shard/decide", "internal/shard/census", "internal/shard/scope"},
 	{"internal/shard/query", "internal/shard/program", "internal/shard/undo", "internal/shard/warm"},
 	{"internal/shard/upkeep"},
 	{"internal/shard/machine"},

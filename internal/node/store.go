@@ -31,7 +31,7 @@ func openStore(config Config, events *observer, shared *budget.Node) (*machine.S
 	settings := machine.Config{
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
-		CacheBytes: config.CacheBytes, EraseWithin: config.EraseWithin,
+		CacheBytes: config.CacheBytes, ScopeBytes: config.ScopeBytes, EraseWithin: config.EraseWithin,
 		ScratchDir: config.Cluster.Dir, ScratchBytes: scratchPerMemo * int64(cmp.Or(config.MemoBytes, lead.DefaultMemoBytes)),
 		Reads:  slices.Concat(routing.Reads, files.Reads, erasure.Reads, check.Reads, presence.Reads, scrub.Reads, reads.All()),
 		Budget: shared, Observer: events, Logger: logger,

@@ -20,6 +20,9 @@ type Rules struct {
 	// Version is the one whose collections and fields the rules name. They hold for edits of every version.
 	Version uint32 `json:"version"`
 	List    []Rule `json:"list"`
+	// Scopes and Hide say what a token holds of a space of which it has only a part. Devices ignore them.
+	Scopes []Scope  `json:"scopes,omitempty"`
+	Hide   []Hiding `json:"hide,omitempty"`
 }
 
 // An Action is what an op does to a record, as the rules' version sees it.
@@ -85,6 +88,9 @@ func (c *Catalog) setRules(number uint32, rules *Rules) error {
 		if err := checkRule(c.Version(number), &rules.List[i]); err != nil {
 			return fmt.Errorf("rule %d: %w", i+1, err)
 		}
+	}
+	if err := checkScopes(c.Version(number), rules); err != nil {
+		return err
 	}
 	c.rules = rules
 	return nil

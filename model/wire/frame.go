@@ -15,7 +15,13 @@ type Capabilities uint64
 // CanAskTogether says that a node answers [Questions].
 const CanAskTogether Capabilities = 1
 
-// OurCapabilities are those of this release.
+// CanKeepScopesApart says that a device shows a part of a space only to the user whose part it is. No other device is sent one.
+const CanKeepScopesApart Capabilities = 2
+
+// NodeCapabilities are those of this release's server.
+const NodeCapabilities = CanAskTogether | CanKeepScopesApart
+
+// OurCapabilities are those of this release's Go client.
 const OurCapabilities Capabilities = CanAskTogether
 
 // Path is where a node accepts devices.

@@ -63,6 +63,9 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 		if err := s.Cluster.Require(cluster.ExpressionGates[entry.Level()-1]); err != nil {
 			return entry, false, refused(err)
 		}
+		if err := s.mayPublishScopes(&entry); err != nil {
+			return entry, false, refused(err)
+		}
 		entry.Time, entry.By = time.Now().UnixMilli(), by
 		return entry, changed, nil
 	})

@@ -14,9 +14,11 @@ import (
 type payload struct {
 	jwt.Claims
 	Spaces *spaceLists `json:"spaces,omitempty"`
-	// These two are for providers whose claims can only be text, or lists of text.
-	SpacesRead  words `json:"spaces_read,omitempty"`
-	SpacesWrite words `json:"spaces_write,omitempty"`
+	// These are for providers whose claims can only be text, or lists of text.
+	SpacesRead      words `json:"spaces_read,omitempty"`
+	SpacesWrite     words `json:"spaces_write,omitempty"`
+	SpacesReadPart  words `json:"spaces_read_part,omitempty"`
+	SpacesWritePart words `json:"spaces_write_part,omitempty"`
 
 	// Scope is the standard name. Entra ID and Okta call it scp, and Entra ID gives a program roles instead.
 	Scope any `json:"scope,omitempty"`
@@ -47,14 +49,19 @@ func (p *payload) spaces() (all spaceLists, mentioned bool) {
 	if p.Spaces != nil {
 		all = *p.Spaces
 	}
-	all = spaceLists{Read: slices.Concat(all.Read, p.SpacesRead), Write: slices.Concat(all.Write, p.SpacesWrite)}
-	return all, p.Spaces != nil || p.SpacesRead != nil || p.SpacesWrite != nil
+	all.Read, all.Write = slices.Concat(all.Read, p.SpacesRead), slices.Concat(all.Write, p.SpacesWrite)
+	all.ReadPart, all.WritePart = slices.Concat(all.ReadPart, p.SpacesReadPart), slices.Concat(all.WritePart, p.SpacesWritePart)
+	flat := []words{p.SpacesRead, p.SpacesWrite, p.SpacesReadPart, p.SpacesWritePart}
+	return all, p.Spaces != nil || slices.ContainsFunc(flat, func(list words) bool { return list != nil })
 }
 
 // spaceLists is the claim "spaces".
 type spaceLists struct {
 	Read  words `json:"read,omitempty"`
 	Write words `json:"write,omitempty"`
+
+	ReadPart  words `json:"read_part,omitempty"`
+	WritePart words `json:"write_part,omitempty"`
 }
 
 // UnmarshalJSON takes an object, or a string that holds one as JSON. It refuses an object that has only other
@@ -65,11 +72,14 @@ func (s *spaceLists) UnmarshalJSON(data []byte) error {
 		data = []byte(text)
 	}
 	var members map[string]json.RawMessage
-	if json.Unmarshal(data, &members) != nil || len(members) > 0 && members["read"] == nil && members["write"] == nil ||
-		slices.ContainsFunc(slices.Collect(maps.Keys(members)), isMisspelt) {
+	lists := map[string]*words{"read": &s.Read, "write": &s.Write, "read_part": &s.ReadPart, "write_part": &s.WritePart}
+	err := json.Unmarshal(data, &members)
+	keys := slices.Collect(maps.Keys(members))
+	hasKnown := slices.ContainsFunc(keys, func(key string) bool { return lists[key] != nil })
+	if err != nil || len(keys) > 0 && !hasKnown || slices.ContainsFunc(keys, isMisspelt) {
 		return errors.New(`spaces must be an object such as {"read": ["north:*"], "write": ["north:crew-12"]}`)
 	}
-	for key, list := range map[string]*words{"read": &s.Read, "write": &s.Write} {
+	for key, list := range lists {
 		if members[key] != nil {
 			if err := list.UnmarshalJSON(members[key]); err != nil {
 				return err
@@ -81,7 +91,10 @@ func (s *spaceLists) UnmarshalJSON(data []byte) error {
 
 func isMisspelt(key string) bool {
 	meant := strings.TrimSuffix(strings.ToLower(key), "s")
-	return key != meant && (meant == "read" || meant == "write")
+	if verb, isPart := strings.CutSuffix(meant, "part"); isPart {
+		meant = strings.TrimRight(verb, "_- ") + "_part"
+	}
+	return key != meant && slices.Contains([]string{"read", "write", "read_part", "write_part"}, meant)
 }
 
 // words is a list of names. Providers give it as an array, as a string of JSON, or as text with blanks or commas, which no space's name has.

@@ -56,6 +56,8 @@ type Grant struct {
 	Check   bool
 	// Read and Write are patterns of space names, in which * stands for any text.
 	Read, Write []string
+	// ReadPart and WritePart are those of the spaces of which it holds only what the rules' scopes give it: see part.go.
+	ReadPart, WritePart []string
 	// Claims is an object of what the token says of its subject, for the rules.
 	Claims value.Raw
 
@@ -94,7 +96,7 @@ func (g *Grant) CanRead(space string) bool { return g.CanWrite(space) || matchAn
 func (g *Grant) CanWrite(space string) bool { return g.Admin || matchAny(g.Write, space) }
 
 // IsWriterOf reports whether g may edit space, and is not an admin's, which may edit any.
-func (g *Grant) IsWriterOf(space string) bool { return !g.Admin && g.CanWrite(space) }
+func (g *Grant) IsWriterOf(space string) bool { return !g.Admin && g.CanPush(space) }
 
 func matchAny(patterns []string, space string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool { return match(pattern, space) })
@@ -125,4 +127,4 @@ func (Open) Verify(context.Context, string) (*Grant, error) {
 	return &Grant{Admin: true, Metrics: true, Check: true, Claims: anonymous}, nil
 }
 
-var anonymous = claimsForRules(map[string]any{"sub": ""})
+var anonymous = claimsForRules(map[string]any{"sub": ""}, new(payload))

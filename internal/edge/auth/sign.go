@@ -72,7 +72,7 @@ func (s *Signer) Sign(c Claims) (string, error) {
 	if c.Audience != "" {
 		claims.Audience = jwt.Audience{c.Audience}
 	}
-	claims.Spaces = &spaceLists{Read: c.Read, Write: c.Write}
+	claims.Spaces = &spaceLists{Read: c.Read, Write: c.Write, ReadPart: c.ReadPart, WritePart: c.WritePart}
 	var scopes []string
 	if c.Admin {
 		scopes = append(scopes, AdminScope)

@@ -117,7 +117,7 @@ func (v *verifier) checkSignature(ctx context.Context, token string) (*signature
 		var all map[string]any
 		switch err := parsed.Claims(key.Key, &claims, &all); {
 		case err == nil:
-			return &signature{ring: v.keys, keyID: parsed.Headers[0].KeyID, key: key.Key, claims: claims, forRules: claimsForRules(all)}, nil
+			return &signature{ring: v.keys, keyID: parsed.Headers[0].KeyID, key: key.Key, claims: claims, forRules: claimsForRules(all, &claims)}, nil
 		case parsed.Claims(key.Key) == nil:
 			return nil, invalid(fmt.Sprintf("its claims have the wrong types: %.200v", err))
 		}
@@ -162,6 +162,8 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 		Read:    spaces.Read,
 		Write:   spaces.Write,
 
+		ReadPart:    spaces.ReadPart,
+		WritePart:   spaces.WritePart,
 		lacksSpaces: !hasSpaces && !admin,
 		Claims:      signed.forRules,
 		origin:      origin{issued: issued, signed: signed},
@@ -170,13 +172,16 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 
 // claimsForRules leaves out the claims that are about the token itself, since the rest travel with every edit. It also
 // leaves out one that no rule could read, such as one that is nested too deep.
-func claimsForRules(claims map[string]any) value.Raw {
+func claimsForRules(claims map[string]any, p *payload) value.Raw {
 	maps.DeleteFunc(claims, func(name string, claim any) bool {
 		_, err := value.Encode(map[string]any{name: claim})
-		return err != nil || slices.Contains([]string{"exp", "iat", "nbf", "jti", "spaces", "spaces_read", "spaces_write"}, name)
+		return err != nil || slices.Contains(aboutToken, name)
 	})
+	p.notePart(claims)
 	encoded, _ := value.Encode(claims)
 	return encoded
 }
+
+var aboutToken = []string{"exp", "iat", "nbf", "jti", "spaces", "spaces_read", "spaces_write", "spaces_read_part", "spaces_write_part", partClaim}
 
 func invalid(why string) error { return fmt.Errorf("%w: %s", ErrInvalid, why) }

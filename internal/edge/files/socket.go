@@ -233,7 +233,7 @@ func (c *socket) handle(ctx context.Context, request wire.FileRequest, data []by
 
 func (c *socket) get(ctx context.Context, request wire.FileRequest, reply *bytes.Buffer) (err error) {
 	d := &c.download
-	if !c.grant.CanRead(request.Space) {
+	if !c.grant.CanFollow(request.Space) {
 		return model.Forbidden.With("the token does not allow reading %.200s", request.Space)
 	} else if request.At < 0 || request.Length < 0 || request.Length > wire.MaxFilePart {
 		return model.BadRequest.With("a request may read up to %d bytes", wire.MaxFilePart)

@@ -61,7 +61,7 @@ func (u *Upload) nameOf(p part) string { return fmt.Sprintf("%s%d-%d", u.prefix,
 func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.Account, name string, file schema.FileRef) (*Upload, error) {
 	if err := s.check(name, file.Hash); err != nil {
 		return nil, err
-	} else if !grant.CanWrite(name) {
+	} else if !grant.CanPush(name) {
 		return nil, model.Forbidden.With("the token does not allow writing to %s", name)
 	} else if file.Size > s.FileBytes {
 		return nil, model.TooLarge.With("the file has %d bytes, and --quota-file allows %d", file.Size, s.FileBytes)

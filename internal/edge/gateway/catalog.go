@@ -129,6 +129,7 @@ func (c *conn) evolveLocked() {
 		c.enqueue(entry.frame)
 	}
 	c.revision = catalog.Revision()
+	c.pullParts()
 }
 
 // catalogFrames are the catalog's entries as devices get them, each encoded once.

@@ -40,7 +40,7 @@ func (c *conn) erased(frame *wire.Erased, mostOpen int) error {
 	if err != nil {
 		return err
 	}
-	q := reads.ErasedQuestion{Space: strings.Clone(frame.Space), Subject: grant.Subject, Frame: wire.AppendFrame(nil, frame), MayRead: grant.CanRead(frame.Space)}
+	q := reads.ErasedQuestion{Space: strings.Clone(frame.Space), Subject: grant.Subject, Frame: wire.AppendFrame(nil, frame), MayRead: grant.CanFollow(frame.Space)}
 	q.Payer = c.subject.payer
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -62,9 +62,9 @@ func (c *conn) greet(hello *wire.Hello) error {
 	c.hello = wire.Hello{
 		Protocol: hello.Protocol, Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
-		SDK: sdkName(hello), Can: hello.Can & wire.OurCapabilities,
+		SDK: sdkName(hello), Can: hello.Can & wire.NodeCapabilities,
 	}
-	c.readOnly = !grant.Admin && len(grant.Write) == 0
+	c.readOnly = !grant.Admin && len(grant.Write)+len(grant.WritePart) == 0
 	if err := c.checkHistory(hello); err != nil {
 		if refusal, ok := errors.AsType[*wire.Close](err); ok && refusal.Cause == wire.DifferentCluster {
 			c.locked(func() { c.sightClosing(refusal) })
@@ -171,13 +171,17 @@ func (c *conn) renew(token string) error {
 	if grant.Subject != c.subject.name {
 		return &wire.Close{Cause: wire.NeedsAuth, Reason: "the new token is for another subject"}
 	}
+	if c.locked(func() { err = c.checkExtents(grant) }); err != nil {
+		return err
+	}
 	c.locked(func() { c.welcome(grant) })
 	for _, space := range c.followed() {
-		if !grant.CanRead(space) {
+		if !grant.CanFollow(space) {
 			c.deny(space)
 		}
 	}
 	c.locked(c.meetAll)
+	c.locked(c.pullParts)
 	return nil
 }
 

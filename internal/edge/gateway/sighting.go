@@ -61,7 +61,7 @@ func (c *conn) sightClosing(farewell *wire.Close) {
 func (c *conn) listSpaces(s *census.Sighting) {
 	var idle []uint32
 	add := func(name string) {
-		if c.grant.CanWrite(name) {
+		if c.grant.CanPush(name) {
 			s.Spaces = append(s.Spaces, census.Tag(name))
 		} else {
 			idle = append(idle, census.Tag(name))
@@ -80,7 +80,7 @@ func (c *conn) listSpaces(s *census.Sighting) {
 // keeps without a feed, so one whose feed has ended is doubtful until the next. The caller holds c.mu.
 func (c *conn) noteUnfollowed(name string, isDoubtful bool) {
 	_, isKnown := c.unfollowed[name]
-	if c.follows[name] != nil || wire.CheckSpace(name) != nil || !c.grant.CanWrite(name) || !isKnown && len(c.unfollowed) == wire.MaxFollows {
+	if c.follows[name] != nil || wire.CheckSpace(name) != nil || !c.grant.CanPush(name) || !isKnown && len(c.unfollowed) == wire.MaxFollows {
 		return
 	} else if c.unfollowed == nil {
 		c.unfollowed = map[string]bool{}

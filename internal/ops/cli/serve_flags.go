@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
@@ -105,6 +106,7 @@ func (s *settings) bindLimits(f *pflag.FlagSet) {
 	f.DurationVar(&s.node.Retention, "retention", expiry.DefaultRetention,
 		"how long deleted records, records' histories, rejected edits and unused files are kept")
 	f.Int64Var(&s.node.CacheBytes, "cache-bytes", store.DefaultCacheBytes, "the size of the cache of disk blocks")
+	f.Int64Var(&s.node.ScopeBytes, "scope-bytes", scope.DefaultBytes, "the most memory for the indexes from which parts of spaces are served")
 	f.Int64Var(&s.indexedIDs, "indexed-ids", defaultIndexedIDs(),
 		"bounds what leaders remember of their spaces, in units of 60 bytes; the default would fill a quarter of this machine's memory")
 }

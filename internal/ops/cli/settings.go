@@ -181,6 +181,7 @@ func (s *settings) checkNumbers() error {
 		{"--log-bytes", s.node.LogBytes, 1},
 		{"--history-bytes", s.node.HistoryBytes, 1},
 		{"--cache-bytes", s.node.CacheBytes, 1},
+		{"--scope-bytes", s.node.ScopeBytes, 1},
 		{"--indexed-ids", s.indexedIDs, 1},
 	} {
 		if setting.value < setting.least {

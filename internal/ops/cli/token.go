@@ -59,6 +59,8 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&claims.Subject, "subject", "", "the user or service that the token is for")
 	flags.StringSliceVar(&claims.Read, "read", nil, "`spaces` that it may read; * matches any text")
 	flags.StringSliceVar(&claims.Write, "write", nil, "`spaces` that it may read and write")
+	flags.StringSliceVar(&claims.ReadPart, "read-part", nil, "`spaces` in which it may read only what the scopes give it")
+	flags.StringSliceVar(&claims.WritePart, "write-part", nil, "`spaces` in which it may read that much, and write")
 	flags.BoolVar(&claims.Admin, "admin", false, "allow everything")
 	flags.BoolVar(&claims.Metrics, "metrics", false, "allow /metrics")
 	flags.BoolVar(&claims.Check, "check", false, "allow migrate check, whose report then shows no real value")
@@ -74,7 +76,7 @@ func signToken(keyFile string, claims auth.Claims) (string, error) {
 	switch {
 	case claims.Subject == "":
 		return "", errors.New("--subject is missing: name the user or service that the token is for")
-	case !claims.Admin && !claims.Metrics && !claims.Check && len(claims.Read)+len(claims.Write) == 0:
+	case !claims.Admin && !claims.Metrics && !claims.Check && len(claims.Read)+len(claims.Write)+len(claims.ReadPart)+len(claims.WritePart) == 0:
 		return "", errors.New("the token would allow nothing: give --read, --write, --metrics, --check or --admin")
 	}
 	signer, err := auth.NewSigner(keyFile)

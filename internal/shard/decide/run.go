@@ -41,6 +41,7 @@ type work struct {
 	marks    *marks.Space // nil until an edit needs them
 	standing standing
 	judge    rules.Judge
+	guarding guarding
 	holding  holding
 	// stored is the standing as the work found it.
 	stored standing

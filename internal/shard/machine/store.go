@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
@@ -39,6 +40,8 @@ type Config struct {
 	LogBytes, HistoryBytes int64
 	// CacheBytes is the size of the cache of disk blocks. As much again holds unpacked pages and tails.
 	CacheBytes int64
+	// ScopeBytes bounds the memory of the indexes from which parts of spaces are served.
+	ScopeBytes int64
 	// ScratchDir, unless it is empty, is where the scratch file goes, which has at most ScratchBytes. That does not go through FS.
 	ScratchDir   string
 	ScratchBytes int64
@@ -124,7 +127,8 @@ func Open(config Config) (*Store, error) {
 	if config.LogBytes != 0 && config.SegmentBytes == 0 { // only what is sealed can be trimmed
 		s.options.SegmentBytes = int(min(config.LogBytes, space.DefaultSegmentBytes))
 	}
-	s.queries.PieceBytes = config.PieceBytes
+	s.queries.PieceBytes, s.queries.Scopes = config.PieceBytes, scope.NewPool(config.ScopeBytes)
+	s.options.Cache.AlsoForget = s.Scopes().Forget
 	var err error
 	s.disk, err = store.Open(store.Config{
 		Dir: config.Dir, FS: config.FS, CacheBytes: config.CacheBytes, EraseWithin: config.EraseWithin, Logger: config.Logger,
@@ -140,6 +144,9 @@ func Open(config Config) (*Store, error) {
 	}
 	return s, nil
 }
+
+// Scopes returns the indexes from which parts of spaces are served.
+func (s *Store) Scopes() *scope.Pool { return s.queries.Scopes }
 
 // Unpacked returns the pages in the scratch file, or nil if there is none.
 func (s *Store) Unpacked() *space.Unpacked { return s.options.Cache.Unpacked }
@@ -200,6 +207,7 @@ func (s *Store) Backup(shard uint32, index uint64, w io.Writer) error {
 // Close closes the store. Its machines must be closed first.
 func (s *Store) Close() error {
 	s.stop()
+	s.Scopes().Close()
 	s.background.Wait()
 	return s.disk.Close()
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A node pins at most so many bytes of answers, each until nobody has asked for it for so long.
@@ -27,6 +29,7 @@ type pins struct {
 type pinKey struct {
 	loading, epoch, revision, cursor uint64
 	space, author, resume            string
+	part                             Part
 }
 
 type pin struct {
@@ -34,11 +37,17 @@ type pin struct {
 	records        []lens.Key // in the frames
 	folded         uint64     // they may lack any erasure after this position
 	expiry         *time.Timer
+	// part is the rest of the answer to a pull of a scope. Any record may be in the frames of that.
+	part *scope.Answer
 }
 
 func pinKeyOf(v *space.View, p *Pull) pinKey {
 	f := v.Facts()
-	return pinKey{f.Loading, v.Epoch(), f.Revision(), p.Cursor, strings.Clone(p.Space), strings.Clone(p.Author), strings.Clone(p.Resume)}
+	key := pinKey{f.Loading, v.Epoch(), f.Revision(), p.Cursor, strings.Clone(p.Space), strings.Clone(p.Author), strings.Clone(p.Resume), Part{}}
+	if p.Part != nil {
+		key.part = Part{value.Raw(strings.Clone(string(p.Part.Claims))), p.Part.Mark}
+	}
+	return key
 }
 
 // find returns the earlier answer to a pull, unless there is none or something in it has since been erased.
@@ -51,7 +60,7 @@ func (ps *pins) find(v *space.View, pull *Pull) *pin {
 		return nil
 	}
 	for e := range erase.After(v, p.folded) {
-		if slices.Contains(p.records, e.Key) || e.ID == "" { // which is a field
+		if p.part != nil || slices.Contains(p.records, e.Key) || e.ID == "" { // which is a field
 			ps.drop(key, p)
 			return nil
 		}
@@ -69,6 +78,9 @@ func (ps *pins) keep(v *space.View, pull *Pull, p *pin) {
 		return
 	}
 	p.folded, p.expiry = v.Layout().Folded, time.AfterFunc(pinnedFor, func() { ps.drop(key, p) })
+	if p.part != nil {
+		p.folded = v.Head()
+	}
 	ps.all[key], ps.bytes = p, ps.bytes+len(p.frames)
 }
 

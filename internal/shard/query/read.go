@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -22,6 +24,8 @@ const turnWait = 5 * time.Second
 const (
 	queryPull = iota + 1
 	queryRead
+	queryPart
+	queryNews
 )
 
 // A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
@@ -92,13 +96,13 @@ func (read Read[Q, A]) run(s *Server, replica *space.Replica, encoded string) ([
 	if paid, ok := any(question).(interface{ payer() string }); ok {
 		payer = paid.payer()
 	}
-	var scope scope
+	var in extent
 	if read.Only != nil {
-		scope.isOne, scope.name = true, read.Only(question)
+		in.isOne, in.name = true, read.Only(question)
 	} else if read.Concerns != nil {
-		scope.chosen = func(name string) bool { return read.Concerns(question, name) }
+		in.chosen = func(name string) bool { return read.Concerns(question, name) }
 	}
-	return s.answer(replica, scope, payer, func(r *space.Reader) ([]byte, error) {
+	return s.answer(replica, in, payer, func(r *space.Reader) ([]byte, error) {
 		answer, err := read.Run(r, question)
 		if err != nil {
 			return nil, err
@@ -112,6 +116,8 @@ func (read Read[Q, A]) run(s *Server, replica *space.Replica, encoded string) ([
 type Server struct {
 	// PieceBytes is the constant of that name, unless a test sets it.
 	PieceBytes int
+	// Scopes has the indexes from which parts of spaces are served.
+	Scopes *scope.Pool
 
 	reads   map[string]Runner
 	budget  *budget.Node
@@ -138,7 +144,7 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 		if pull.read(&in); in.End() != nil {
 			return nil, in.End()
 		}
-		return s.answer(replica, scope{isOne: true, name: pull.Space}, pull.Payer, func(r *space.Reader) ([]byte, error) {
+		return s.answer(replica, extent{isOne: true, name: pull.Space}, pull.Payer, func(r *space.Reader) ([]byte, error) {
 			v := r.Space(pull.Space)
 			if v.Quarantined() {
 				return nil, space.ErrQuarantined
@@ -149,6 +155,18 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 			}
 			return answer, r.Meter().Answer(len(answer))
 		})
+	case queryPart:
+		pull := Pull{Part: &Part{Claims: value.Raw(in.Text()), Mark: in.Uint()}}
+		if pull.read(&in); in.End() != nil || pull.Part.Claims.Check() != nil {
+			return nil, wire.ErrMalformed
+		}
+		return s.pullPart(replica, &pull)
+	case queryNews:
+		name, after := in.Text(), in.Uint()
+		if in.End() != nil {
+			return nil, in.End()
+		}
+		return s.news(replica, name, after)
 	case queryRead:
 		name := in.Text()
 		if read := s.reads[name]; read != nil {
@@ -163,23 +181,23 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 // NoSpace is the [Read.Concerns] of a read that is about the shard itself.
 func NoSpace[Q any](Q, string) bool { return false }
 
-// A scope is one space, or the whole shard.
-type scope struct {
+// An extent is one space, or the whole shard.
+type extent struct {
 	isOne bool
 	name  string
 	// chosen is nil unless only some spaces of the whole shard matter.
 	chosen func(name string) bool
 }
 
-func (s *scope) concerns(name string) bool {
+func (s *extent) concerns(name string) bool {
 	if s.isOne {
 		return name == s.name
 	}
 	return s.chosen == nil || s.chosen(name)
 }
 
-// answer runs f on a scope, at a subject's expense. It fails if the subject has no time left.
-func (s *Server) answer(replica *space.Replica, in scope, payer string, f func(*space.Reader) ([]byte, error)) (answer []byte, err error) {
+// answer runs f on an extent, at a subject's expense. It fails if the subject has no time left.
+func (s *Server) answer(replica *space.Replica, in extent, payer string, f func(*space.Reader) ([]byte, error)) (answer []byte, err error) {
 	var meter *budget.Meter
 	if payer != "" {
 		// The read would wait for this anyway, but the subject is not to pay for that.

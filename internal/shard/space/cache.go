@@ -14,6 +14,8 @@ import (
 type Cache struct {
 	// Unpacked, unless it is nil, has the pages whose records are read one at a time.
 	Unpacked *Unpacked
+	// AlsoForget, unless it is nil, drops the values of a space from whatever else holds them in memory.
+	AlsoForget func(space string)
 
 	mu     sync.Mutex
 	room   int       // bytes
@@ -108,6 +110,9 @@ func (v *View) keep(name cacheKey, value any, bytes int) {
 func (c *Cache) Forget(space string) {
 	if c.Unpacked != nil {
 		c.Unpacked.forget(space)
+	}
+	if c.AlsoForget != nil {
+		c.AlsoForget(space)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -19,14 +19,17 @@ func Rules(c *schema.Catalog, name string, data []byte) (entry schema.Entry, cha
 		(&node{line: 1 + strings.Count(string(data[:at]), "\n")}).fail("save it as UTF-8", "the file is not UTF-8 text")
 	}
 	root := parseDocument(data)
-	root.allow("version", "rules")
+	root.allow("version", "rules", "scopes", "hide")
 	number := root.need("version: 2", "version")
 	v := c.Version(number.number(1))
 	if v == nil {
 		number.fail("publish its migration first", "version %s is not published", number.text)
 	}
 	rules, bytes := &schema.Rules{Version: v.Number, List: []schema.Rule{}}, 0
-	list := root.need(`rules: [{name: depth, collection: jobs, valid: "depth >= 0"}]`, "rules").expect(sequence)
+	list := &node{kind: sequence, line: root.line}
+	if !root.mentions("scopes", "hide") || root.get("rules") != nil {
+		list = root.need(`rules: [{name: depth, collection: jobs, valid: "depth >= 0"}]`, "rules").expect(sequence)
+	}
 	if len(list.items) > schema.MaxRules {
 		list.fail("join some of them with &&", "a file has at most %d rules", schema.MaxRules)
 	}
@@ -40,6 +43,7 @@ func Rules(c *schema.Catalog, name string, data []byte) (entry schema.Entry, cha
 		}
 		rules.List = append(rules.List, rc.Rule)
 	}
+	(&scopeCompiler{c, v, rules, bytes}).compile(root)
 	checkReach(c, rules, list)
 	present, _ := json.Marshal(c.Rules()) // both hold only what JSON can
 	if proposed, _ := json.Marshal(rules); string(present) == string(proposed) {

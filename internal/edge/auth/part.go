@@ -1,0 +1,53 @@
+package auth
+
+import "slices"
+
+// A grant of a part leaves [Grant.CanRead] and [Grant.CanWrite] false, so whatever has not been written with scopes in mind refuses it.
+
+// ReadsPart reports whether g may read some of a space, and not all of it.
+func (g *Grant) ReadsPart(space string) bool {
+	return (matchAny(g.ReadPart, space) || matchAny(g.WritePart, space)) && !g.CanRead(space)
+}
+
+// CanFollow reports whether a device with g may hold a space, or a part of it.
+func (g *Grant) CanFollow(space string) bool { return g.CanRead(space) || g.ReadsPart(space) }
+
+// CanPush reports whether a device with g may send edits to a space.
+func (g *Grant) CanPush(space string) bool { return g.CanWrite(space) || matchAny(g.WritePart, space) }
+
+// partClaim is the member of [Grant.Claims] that has the patterns of a token which holds any part. It goes wherever the claims go,
+// so a leader can tell whether the guards bind an edit that was held, or has followed its record to another space.
+const partClaim = "shapeshift:part"
+
+func (p *payload) notePart(claims map[string]any) {
+	all, _ := p.spaces()
+	if len(all.ReadPart)+len(all.WritePart) == 0 || slices.Contains(p.scopes(), AdminScope) {
+		return
+	}
+	list := func(patterns ...words) (items []any) {
+		for _, pattern := range slices.Concat(patterns...) {
+			items = append(items, pattern)
+		}
+		return append([]any{}, items...)
+	}
+	claims[partClaim] = []any{list(all.Read, all.Write), list(all.ReadPart, all.WritePart)}
+}
+
+// IsGuarded reports whether the guards of scopes bind an edit that was sent to one space and is decided in another, which may be the same.
+// claims are those of its grant, decoded.
+func IsGuarded(claims map[string]any, sentTo, decidedIn string) bool {
+	lists, _ := claims[partClaim].([]any)
+	if len(lists) != 2 {
+		return false
+	}
+	patterns := func(list any) (all []string) {
+		items, _ := list.([]any)
+		for _, item := range items {
+			text, _ := item.(string)
+			all = append(all, text)
+		}
+		return all
+	}
+	g := Grant{Read: patterns(lists[0]), ReadPart: patterns(lists[1])}
+	return g.ReadsPart(decidedIn) || g.ReadsPart(sentTo) && !g.CanRead(decidedIn)
+}

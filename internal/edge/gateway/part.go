@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A device whose token holds only a part of a space is never sent that space's log. Its feed is not subscribed to the hub, but to
+// a [watch], which has it pull when there is something for it. Package scope makes the answers.
+
+// A part is what a feed of a scope has besides. It is guarded by conn.mu.
+type part struct {
+	// interests are those of the last page, under the catalog's revision then.
+	interests query.Interests
+	revision  uint64
+}
+
+// mayFollow reports whether a device may follow a space, and tells it why if it may not.
+//
+// An SDK from before scopes has one copy of a space for all the users of a device, and would show one user's part to the next.
+func (c *conn) mayFollow(grant *auth.Grant, space string) bool {
+	switch {
+	case !c.audit(grant, "follow", space, grant.CanFollow(space)):
+		c.deny(space)
+	case grant.ReadsPart(space) && c.hello.Can&wire.CanKeepScopesApart == 0:
+		reason := fmt.Sprintf("this token holds only a part of %s, and this SDK cannot keep the parts of different users apart: upgrade it", space)
+		c.denial.Store(new(refusalNow("forbidden", reason)))
+		c.denyBecause(space, reason)
+	default:
+		return true
+	}
+	return false
+}
+
+// subscribe has a new feed hear of its space's changes. time is the one that the device has with its cursor.
+func (f *follow) subscribe(grant *auth.Grant, time uint64) {
+	g := f.conn.gateway
+	if !grant.ReadsPart(f.next.Space) {
+		f.next.Snapshot = f.next.Snapshot || wire.IsMark(time) // its copy is of a part
+		f.cancel = g.Hub.Subscribe(f.next.Space, f)
+		return
+	}
+	f.part, f.next.Part, f.next.Tail = new(part), &query.Part{Mark: time}, false
+	f.cancel = g.watches.join(f)
+}
+
+// beforePullOfPart comes before each pull of a scope. The caller holds conn.mu.
+func (f *follow) beforePullOfPart() {
+	f.next.Part.Claims = f.conn.grant.Claims
+	f.next.Sliced = f.next.Sliced || f.conn.out.IsBrief() && f.pulled < slicedBytes
+}
+
+// isForFormerToken reports whether the token has changed during a pull of a scope. The caller holds conn.mu.
+func (f *follow) isForFormerToken() bool {
+	return f.part != nil && f.next.Part.Claims != f.conn.grant.Claims
+}
+
+// afterPullOfPart comes once a page of a scope has been queued. The caller holds conn.mu.
+func (f *follow) afterPullOfPart(page *query.Pulled) {
+	f.next.Part.Mark, f.part.revision = page.Mark, page.Revision
+	if f.part.interests != page.Interests {
+		f.part.interests = query.Interests(strings.Clone(string(page.Interests)))
+	}
+	if c := f.conn; page.Revision < c.revision { // the shard has yet to hear of an entry, which may change the scope
+		time.AfterFunc(pullRetry, func() { c.locked(f.pullAgain) })
+	}
+}
+
+// pullAgain has a feed pull even if it is level. The caller holds conn.mu.
+func (f *follow) pullAgain() {
+	if !f.left {
+		f.isPullDue = true
+		f.startPulling()
+	}
+}
+
+// pullParts is for a new token or catalog, either of which may change a scope with no change to its log. The caller holds c.mu.
+func (c *conn) pullParts() {
+	for _, f := range c.follows {
+		if f.part != nil {
+			f.pullAgain()
+		}
+	}
+}
+
+// checkExtents returns the Close for a new token that has the whole of a followed space where the last had a part, or the reverse.
+// The device connects again at once, and downloads that space. The caller holds c.mu.
+func (c *conn) checkExtents(grant *auth.Grant) error {
+	for space, f := range c.follows {
+		if grant.CanFollow(space) && grant.ReadsPart(space) != (f.part != nil) {
+			return elsewhere("the new token holds more or less of " + space)
+		}
+	}
+	return nil
+}

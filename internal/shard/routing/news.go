@@ -1,0 +1,19 @@
+package routing
+
+import (
+	"context"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+)
+
+// News asks a space's leader, which has the index of its scopes, for which devices the log after a position has something.
+func (c *Client) News(ctx context.Context, name string, after uint64) (news query.News, err error) {
+	err = c.atHome(ctx, name, func(shard uint32) error {
+		encoded, err := c.node.Download(ctx, shard, query.NewsQuery(name, after), true)
+		if err == nil {
+			news, err = query.DecodeNews(encoded)
+		}
+		return err
+	})
+	return news, err
+}
