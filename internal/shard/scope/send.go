@@ -199,6 +199,9 @@ func (s *sender) sendRound() (isDone bool) {
 		return false
 	}
 	s.from, s.mark, s.round, s.roundMark, s.logged = s.round, s.roundMark, 0, 0, lens.Key{}
+	if s.from < s.position {
+		s.send(wire.Snapshot{}) // so that the device has the next round's token, even if its connection ends here
+	}
 	return s.from == s.position
 }
 
