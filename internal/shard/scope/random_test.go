@@ -153,7 +153,7 @@ func (h *history) check(d *device) {
 	d.sync()
 	catalog, hidesPrice := h.trans.Catalog(), strings.Contains(h.rules, hidePrice) && h.roles[d] != "supervisor"
 	isHidden := func(s lens.Set) bool {
-		return hidesPrice && slices.Contains([]string{"price", "pence"}, catalog.Slot(s.Slot).Name)
+		return hidesPrice && slices.Contains([]string{"jobs.price", "jobs.pence"}, catalog.Slot(s.Slot).Name)
 	}
 	isSecret := func(s lens.Set) bool { return s.Slot != lens.DeletedSlot && isHidden(s) }
 	var want, got []string
