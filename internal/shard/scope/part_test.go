@@ -1,0 +1,203 @@
+package scope_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// twoJobs gives Ana and Bo a job each, with a reading and a remark, and syncs their tablets.
+func twoJobs(t *testing.T) (r *rig, ana, bo *device) {
+	r = newRig(t, machine.Config{})
+	for _, name := range []string{"ana", "bo"} {
+		r.dispatch(fmt.Sprintf(`create jobs j-%s {"assignee": %[1]q, "title": "Pump", "price": 90}`, name),
+			fmt.Sprintf(`create readings r-%s {"job_id": "j-%[1]s"}`, name), fmt.Sprintf(`create remarks m-%s {"reading_id": "r-%[1]s"}`, name))
+	}
+	ana, bo = r.device("ana", nil), r.device("bo", nil)
+	ana.sync()
+	bo.sync()
+	return r, ana, bo
+}
+
+func TestAReassignmentTakesTheChildrenAlongWithoutADownload(t *testing.T) {
+	r, ana, bo := twoJobs(t)
+	r.dispatch(`update jobs j-ana {"assignee": "bo"}`)
+	ana.sync()
+	bo.sync()
+	expect(t, "Ana's", ana.ids("jobs")+ana.ids("readings")+ana.ids("remarks"), "")
+	expect(t, "Bo's", bo.ids("remarks"), "m-ana m-bo")
+	expect(t, "downloads", ana.newCopies+bo.newCopies, 2)
+}
+
+func TestEditsOutsideAScopeAddNoBytes(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	returnAfter := func(foreign int) int {
+		for i := range foreign {
+			r.dispatch(fmt.Sprintf(`update jobs j-bo {"title": "%d"}`, i), fmt.Sprintf(`create readings x%d-%d {"job_id": "j-bo"}`, foreign, i))
+		}
+		r.dispatch(`update readings r-ana {"text": "` + fmt.Sprint(1000+foreign) + `"}`)
+		return ana.sync()
+	}
+	returnAfter(200) // positions take two bytes from here on
+	expect(t, "bytes after ten times the edits", returnAfter(1500), returnAfter(150))
+}
+
+func TestManyEditsAndALostIndexNeedNoDownload(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.pool().Tuning.Events = 8
+	other := r.device("cleo", nil)
+	for i := range 100 {
+		r.dispatch(fmt.Sprintf(`update jobs j-ana {"title": "%d"}`, i))
+		other.sync()
+	}
+	ana.sync()
+	r.dispatch(`update jobs j-bo {"assignee": "ana"}`)
+	r.pool().Forget(depot)
+	ana.sync()
+	expect(t, "her jobs", ana.ids("jobs"), "j-ana j-bo")
+	expect(t, "downloads", ana.newCopies, 1)
+}
+
+func TestAJobLeavesWithTheFirstEditAfterItsTime(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	end := time.Now().Add(300 * time.Millisecond)
+	r.dispatch(fmt.Sprintf(`update jobs j-ana {"closed_at": %q}`, end.Add(-720*time.Hour).Format(time.RFC3339Nano)))
+	for ana.sync(); ana.ids("jobs") != ""; ana.sync() {
+		if isOverdue := time.Since(end) > time.Minute; isOverdue {
+			t.Fatal("the job has not left")
+		}
+		r.dispatch(fmt.Sprintf(`update jobs j-bo {"title": %q}`, time.Now()))
+		runtime.Gosched()
+	}
+	expect(t, "it stayed until its time", time.Now().After(end.Add(-time.Millisecond)), true)
+	r.dispatch(`update jobs j-ana {"closed_at": null}`)
+	ana.sync()
+	expect(t, "her remarks, once it is reopened", ana.ids("remarks"), "m-ana")
+	expect(t, "downloads", ana.newCopies, 1)
+}
+
+func TestTheGuards(t *testing.T) {
+	const noWayIn, hidden = "rule scope refuses", "rule hide refuses"
+	for name, c := range map[string]struct {
+		before     []string // by Bo
+		edit, want string
+	}{
+		"a create under the id of another's job": {nil, `create jobs j-ana {"assignee": "bo"}`, noWayIn},
+		"taking another's job":                   {nil, `update jobs j-ana {"crew": "red"}`, noWayIn},
+		"taking another's reading":               {nil, `update readings r-ana {"job_id": "j-bo"}`, noWayIn},
+		"taking a remark below that":             {nil, `update remarks m-ana {"reading_id": "r-bo"}`, noWayIn},
+		"a write that gives no label":            {nil, `update jobs j-ana {"crew": ""}`, noWayIn},
+		"taking a job after adding to it":        {[]string{`update jobs j-ana {"title": "Mine"}`, `create readings x {"job_id": "j-ana"}`}, `update jobs j-ana {"assignee": "bo"}`, noWayIn},
+		"taking a job that nobody has":           {[]string{`update jobs free {"notes": "Mine"}`}, `update jobs free {"assignee": "bo"}`, noWayIn},
+		"a hidden field":                         {nil, `update jobs j-bo {"price": 1}`, hidden},
+		"a hidden field, to its own value":       {nil, `update jobs j-bo {"price": 90}`, hidden},
+		"a hidden field in a second create":      {nil, `create jobs j-bo {"price": 1}`, hidden},
+		"late work on another's job":             {nil, `update jobs j-ana {"title": "Done", "closed_at": "2027-01-01T00:00:00Z"}`, ""},
+		"a new job with a price":                 {nil, `create jobs new {"assignee": "ana", "price": 5}`, ""},
+		"giving a job away":                      {nil, `update jobs j-bo {"assignee": "ana"}`, ""},
+		"taking back what he gave away":          {[]string{`update jobs j-bo {"assignee": "ana"}`}, `update jobs j-bo {"assignee": "cleo"}`, ""},
+		"assigning his own new job":              {[]string{`create jobs new {"title": "a"}`, `update jobs new {"title": "b"}`}, `update jobs new {"assignee": "bo"}`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _, bo := twoJobs(t)
+			r.dispatch(`create jobs free {"title": "Unassigned"}`)
+			for _, edit := range c.before {
+				bo.sync()
+				expect(t, edit, bo.edit(1, edit), "")
+				r.Fold(depot)
+			}
+			bo.sync()
+			if got := bo.edit(1, c.edit); !strings.HasPrefix(got, c.want) || c.want == "" && got != "" {
+				t.Fatalf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAHiddenFieldIsGuardedInEveryVersionAndNotFromThoseWhoSeeIt(t *testing.T) {
+	_, ana, _ := twoJobs(t)
+	expect(t, "refused", strings.HasPrefix(ana.edit(2, `update jobs j-ana {"pence": 1}`), "rule hide refuses"), true)
+	ana.signIn(map[string]any{"role": "supervisor"})
+	expect(t, "a supervisor's", ana.edit(2, `update jobs j-ana {"pence": 1}`), "")
+}
+
+func TestAConflictOnAJobThatHasLeftComesAsANoticeWithNoValuesOrNames(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.dispatch(`update jobs j-ana {"assignee": "bo", "title": "Secret"}`)
+	expect(t, "her late edit", ana.edit(1, `update jobs j-ana {"title": "Valve"}`), "")
+	impostor := r.device("eve", nil)
+	impostor.Author = ana.Author
+	for _, isIndexLost := range []bool{false, true} {
+		if tablet := r.device("ana", nil); isIndexLost {
+			r.Fold(depot)
+			r.pool().Forget(depot)
+			ana = tablet
+		}
+		ana.sync()
+		expect(t, "notices", len(ana.notices), 1)
+		lost := ana.notices[0].Lost
+		expect(t, "the other side", fmt.Sprint(lost.Subject, lost.Author, lost.Sets[0].Value == value.Null), "true")
+	}
+	impostor.sync()
+	expect(t, "notices for a device that borrows her tablet's name", len(impostor.notices), 0)
+}
+
+func TestASlicedPullGetsTheSameBytesUntilSomethingIsErased(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	ana.isSliced = true
+	r.dispatch(`update jobs j-ana {"title": "First"}`)
+	first := ana.pull().Frames
+	r.dispatch(`update jobs j-ana {"title": "Second"}`)
+	expect(t, "the same answer", ana.pull().Frames == first, true)
+	ana.signIn(map[string]any{"role": "supervisor"})
+	expect(t, "the same for another token", ana.pull().Frames == first, false)
+	ana.signIn(nil)
+	r.Do(depot, func(tx *lead.Tx) {
+		erase.Announce(tx, "admin", []erase.Erasure{{Address: lens.Address{Key: r.key("jobs", "j-ana")}}})
+	})
+	expect(t, "an erased value is sent", strings.Contains(ana.pull().Frames, "First"), false)
+}
+
+func TestNewsNamesOnlyTheLabelsAndAuthorsConcerned(t *testing.T) {
+	r, ana, bo := twoJobs(t)
+	cleo, after := r.device("cleo", nil), r.head()
+	expect(t, "her edit", cleo.edit(1, `update readings r-bo {"text": "Wet"}`), "")
+	news := must.Get(query.DecodeNews(must.Get(r.Leading().Machine.Query(query.NewsQuery(depot, after)))))
+	concerns := func(d *device) (is bool) {
+		for own := range d.pull().Interests.All {
+			for hash := range news.Interests.All {
+				is = is || hash == own
+			}
+		}
+		return is || news.ForAll
+	}
+	expect(t, "Ana, Bo and Cleo", fmt.Sprint(concerns(ana), concerns(bo), concerns(cleo)), "false true true")
+}
+
+func TestAPoolGivesUpBodiesAndThenIndexesToKeepItsBound(t *testing.T) {
+	const bound = 60_000
+	r := newRig(t, machine.Config{ScopeBytes: bound})
+	ana := r.device("ana", nil)
+	for i := range 40 {
+		r.dispatch(fmt.Sprintf(`create jobs j%d {"assignee": "ana", "notes": %q}`, i, strings.Repeat("x", 3000)))
+		ana.sync()
+		_, bytes := r.pool().Size()
+		expect(t, "within the bound", bytes <= bound, true)
+	}
+	expect(t, "her jobs", len(strings.Fields(ana.ids("jobs"))), 40)
+	for i := range 40 {
+		_, _ = r.Leading().Pull(query.Pull{Space: fmt.Sprint("north:", i), Part: &query.Part{Claims: ana.claims}}) // a slow build only delays it
+	}
+	indexes, bytes := r.pool().Size()
+	expect(t, "within the bound", bytes <= bound && indexes < 40, true)
+}
