@@ -20,7 +20,7 @@ share=${SHARE:-$cores} bin=$kit/shapeshift key=$kit/keys/shapeshift.key
 read -ra servers <<<"${SERVERS:?name the servers}"
 list() { local joined; joined=$(printf "$1," "${servers[@]}"); echo "${joined%,}"; }
 export SHAPESHIFT_CA=$kit/keys/ca.crt SHAPESHIFT_URL=$(list https://%s:7400)
-scenario=(lab/scenarios/national.yaml --auth-key "$key" --loaders 32 --scale "$(awk "BEGIN { print ${#servers[@]} * $share / 144 }")")
+scenario=(lab/scenarios/national.yaml --auth-key "$key" --loaders 96 --scale "$(awk "BEGIN { print ${#servers[@]} * $share / 144 }")")
 mkdir -p "$results"
 
 case $1 in

@@ -52,11 +52,14 @@ func (c *conn) shed(s *shedder, now time.Time, leaderURL func(shard uint32) stri
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.hasHome && leaderURL(c.home) == "" { // any other node would send its pushes back here
+		return
+	}
 	if len(c.pushes) == 0 || c.refused || !s.sheds(sender{c.pushes[0].Subject, c.pushes[0].Author}, now.Sub(c.pushes[0].arrived)) {
 		return
 	}
 	const reason = "this node is far slower than the others"
-	if c.offered && leaderURL(c.home) != "" {
+	if c.offered {
 		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: reason, URL: leaderURL(c.home)})
 	} else {
 		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(drainWait)})

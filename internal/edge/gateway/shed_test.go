@@ -14,12 +14,18 @@ import (
 )
 
 // closeAfter returns the Close, if any, that Ana's tablet gets once a push of hers has waited so long.
-func closeAfter(t *testing.T, s *shedder, waited time.Duration) (farewell *wire.Close) {
+func closeAfter(t *testing.T, s *shedder, waited time.Duration) *wire.Close {
+	return closeAt(t, s, waited, steering{}, "")
+}
+
+// closeAt is like that for a tablet that may have a home, whose leader has a URL unless it is this node.
+func closeAt(t *testing.T, s *shedder, waited time.Duration, home steering, leaderURL string) (farewell *wire.Close) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &conn{gateway: &Gateway{metrics: newMetrics(prometheus.NewRegistry())}}
 		c.ctx, c.cancel = context.WithCancel(t.Context())
 		c.pushes, c.writing = []*push{{Submission: routing.Submission{Subject: "ana", Author: "tablet"}, arrived: time.Now()}}, true
-		c.shed(s, time.Now().Add(waited), nil)
+		c.steering = home
+		c.shed(s, time.Now().Add(waited), func(uint32) string { return leaderURL })
 		farewell = c.farewell
 	})
 	return farewell
@@ -43,5 +49,16 @@ func TestADeviceThatWaitsAtASlowNodeIsSentToTheOthers(t *testing.T) {
 		if closeAfter(t, s, patience-time.Millisecond) != nil || closeAfter(t, s, patience) == nil {
 			t.Fatalf("it was not sent away after just %v", patience)
 		}
+	}
+}
+
+func TestADeviceStaysAtASlowNodeForAsLongAsThatLeadsItsHome(t *testing.T) {
+	s, home := &shedder{most: 10}, steering{hasHome: true, offered: true}
+	s.review("a", []cluster.NodeInfo{{Address: "a", Live: true, Slow: true}, {Address: "b", Live: true}})
+	if farewell := closeAt(t, s, time.Hour, home, ""); farewell != nil {
+		t.Errorf("it was sent away from its leader with %+v", farewell)
+	}
+	if farewell := closeAt(t, s, time.Hour, home, "https://b"); farewell == nil || farewell.URL != "https://b" {
+		t.Errorf("it was not sent to its new leader, but told %+v", farewell)
 	}
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -17,7 +18,11 @@ const (
 
 // CoreTimes are the seconds that all of a machine's cores have spent so far: at work, with nothing to
 // do, and kept waiting by the host of a virtual machine.
-type CoreTimes struct{ Busy, Idle, Stolen float64 }
+type CoreTimes struct {
+	Busy, Idle, Stolen float64
+	// Own is what this process has used, and Share is the part of the cores that it may use, as in a container. Zero means all.
+	Own, Share float64
+}
 
 // readCoreTimes returns zeros on any system but Linux.
 func readCoreTimes() CoreTimes {
@@ -27,7 +32,10 @@ func readCoreTimes() CoreTimes {
 	}
 	stat, _ := proc.Stat()
 	t := stat.CPUTotal
-	return CoreTimes{t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ, t.Idle + t.Iowait, t.Steal}
+	return CoreTimes{
+		Busy: t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ, Idle: t.Idle + t.Iowait, Stolen: t.Steal,
+		Own: pause.ProcessorTime().Seconds(), Share: float64(runtime.GOMAXPROCS(0)) / float64(max(len(stat.CPU), 1)),
+	}
 }
 
 // A coreUse says how a machine's cores have fared lately.
@@ -46,7 +54,11 @@ func useBetween(from, to CoreTimes) coreUse {
 		return coreUse{}
 	}
 	// A machine that asks for very little says little of its host.
-	return coreUse{Stolen: stolen / max(busy+stolen, total/4), Idle: idle / total}
+	use := coreUse{Stolen: stolen / max(busy+stolen, total/4), Idle: idle / total}
+	if allowed := to.Share * total; allowed > 0 { // idle cores that the node may not use are of no help to it
+		use.Idle = max(min(use.Idle, 1-(to.Own-from.Own)/allowed-stolen/total), 0)
+	}
+	return use
 }
 
 func (n *Node) coreUse() coreUse {

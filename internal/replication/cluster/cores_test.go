@@ -18,6 +18,18 @@ func TestStolenTimeIsAShareOfWhatWasAskedFor(t *testing.T) {
 	}
 }
 
+func TestANodeThatFillsTheCoresThatItMayUseIsNotIdle(t *testing.T) {
+	for to, want := range map[CoreTimes]float64{
+		{Busy: 2, Idle: 6, Own: 2, Share: 0.25}: 0,
+		{Busy: 2, Idle: 6, Own: 1, Share: 0.25}: 0.5,
+		{Busy: 6, Idle: 2, Own: 1, Share: 0.5}:  0.25,
+	} {
+		if got := useBetween(CoreTimes{}, to).Idle; got != want {
+			t.Errorf("%+v leaves %v idle, want %v", to, got, want)
+		}
+	}
+}
+
 func TestABurstOfStolenTimeDoesNotCountAsCPUSteal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

@@ -295,7 +295,7 @@ func TestALeaderWithASlowDiskTransfersLeadershipAndIsNotGivenItsShardBack(t *tes
 	f.disks[slow].syncTime.Store(int64(100 * time.Millisecond))
 	f.awaitStatus("the slow node to transfer its leadership", func(s cluster.Status) bool {
 		f.write(second, 1)
-		return s.Settled && s.Nodes[slow].Leaders == 0 && s.Nodes[slow].Problem == "slow: others lead its shards"
+		return s.Settled && s.Nodes[slow].Leaders == 0 && s.Nodes[slow].Problem == "slow: others take over its shards"
 	})
 	f.disks[slow].syncTime.Store(0)
 	f.write(second, 100)
@@ -319,7 +319,7 @@ func TestALeaderWhoseHostStealsItsTimeTransfersLeadershipWhileOthersHaveRoom(t *
 	f.starved.Store(address(starved), true)
 	f.awaitStatus("the node with CPU steal to transfer its leadership", func(s cluster.Status) bool {
 		f.write(second, 1)
-		return s.Settled && s.Nodes[starved].Leaders == 0 && s.Nodes[starved].Problem == "slow: others lead its shards"
+		return s.Settled && s.Nodes[starved].Leaders == 0 && s.Nodes[starved].Problem == "slow: others take over its shards"
 	})
 	f.crowded.Store(address(second), true)
 	f.crowded.Store(address(third), true)

@@ -197,7 +197,7 @@ func (s state) problem(node placement.Node) string {
 	case s.Starved:
 		return "starved of CPU: others lead its shards"
 	case node.Slow:
-		return "slow: others lead its shards"
+		return "slow: others take over its shards"
 	}
 	return ""
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // One machine with a busy host or a sick disk sets the whole fleet's slowest acks. So a node that is far slower than
-// the rest is marked in the map, and its shards are led by others while those have time to spare. Each limit for
+// the rest is marked in the map. Others lead the shards of a sick disk, and those that a busy host leaves no time for. Each limit for
 // becoming slow has a lower one for ceasing to be, and that takes the place of any timer. journal/slow-nodes.md has
 // the measurements.
 const (
@@ -33,6 +33,10 @@ type Strain struct {
 	// that it had no use for.
 	Stolen, Idle float64
 }
+
+// burden is what a load weighs on a node that gets only a part of its time. A node with steal keeps the shards that it can carry,
+// since a storm needs all the cores that there are. journal/where-the-time-goes.md has what came of giving all away.
+func (s Strain) burden(load int) float64 { return float64(load) / (1 - s.Stolen) }
 
 // Overloaded reports whether most nodes have no time to spare. A node that has not measured its time counts as having some.
 func Overloaded(strains map[string]Strain) bool {
@@ -70,13 +74,14 @@ func (b *balance) review(strains map[string]Strain) (recovered bool) {
 	}
 	for _, node := range b.Nodes {
 		from, known := strains[node.Address]
-		b.shift(node.Address, func(address string) bool {
+		b.shift(node.Address, func(group int, address string) bool {
 			to, live := strains[address]
 			switch {
 			case !known || !live:
 				return false
 			case node.Slow:
-				better := to.Idle >= max(spareIdle, from.Idle+idleMargin) && to.Stolen < calmSteal
+				better := to.Idle >= max(spareIdle, from.Idle+idleMargin) && to.Stolen < calmSteal &&
+					to.burden(b.load(address)+b.weights[group]) < from.burden(b.load(node.Address))
 				return !b.slow[address] && (from.LeastSync >= limit || better)
 			}
 			return from.Idle < crowdedIdle && b.slow[address] && to.Idle >= spareIdle && to.MostSync < limit/2
@@ -86,11 +91,11 @@ func (b *balance) review(strains map[string]Strain) (recovered bool) {
 }
 
 // shift hands one of a node's shards to the least loaded node that suits, if there is one.
-func (b *balance) shift(from string, suits func(address string) bool) {
+func (b *balance) shift(from string, suits func(group int, address string) bool) {
 	best, taker := 0, ""
 	for _, group := range slices.Backward(b.led[from]) {
 		for _, to := range candidates(&b.Groups[group]) {
-			if to != from && suits(to) && (taker == "" || b.load(to) < b.load(taker)) {
+			if to != from && suits(group, to) && (taker == "" || b.load(to) < b.load(taker)) {
 				best, taker = group, to
 			}
 		}

@@ -31,16 +31,20 @@ func (w *world) review(times int, one, others Strain) int {
 }
 
 func TestASlowNodeLosesOneShardAtATimeAndGetsThemBackOnceItIsWell(t *testing.T) {
-	for _, c := range []struct{ slow, better Strain }{
-		{sickDisk, Strain{LeastSync: 3 * time.Millisecond, MostSync: 4 * time.Millisecond, Idle: 0.5}},
-		{starved, Strain{Stolen: 0.25, Idle: 0.5}},
+	for _, c := range []struct {
+		slow, better Strain
+		keeps        int
+	}{
+		{sickDisk, Strain{LeastSync: 3 * time.Millisecond, MostSync: 4 * time.Millisecond, Idle: 0.5}, 0},
+		{starved, Strain{Stolen: 0.25, Idle: 0.5}, 3},
+		{Strain{Stolen: 0.8, Idle: 0.1}, Strain{Stolen: 0.25, Idle: 0.5}, 1},
 	} {
 		w := found(t, 3, 12, 3)
 		got := []int{
 			w.review(5, c.better, well), w.review(1, c.slow, well), w.review(5, c.slow, well),
 			w.review(5, c.better, well), w.review(1, well, well),
 		}
-		if want := []int{4, 3, 0, 0, 4}; !slices.Equal(got, want) {
+		if want := []int{4, 3, c.keeps, c.keeps, 4}; !slices.Equal(got, want) {
 			t.Errorf("with %+v it leads %v shards, want %v", c.slow, got, want)
 		}
 	}
@@ -83,7 +87,7 @@ func TestOnlyCalmNodesWithTimeToSpareTakeFromOneWithCPUSteal(t *testing.T) {
 
 func TestCrowdedNodesHandShardsBackToOneWithCPUStealButNotToASickDisk(t *testing.T) {
 	crowded := Strain{LeastSync: well.LeastSync, MostSync: well.MostSync, Idle: 0.1}
-	for slow, want := range map[Strain]int{starved: 2, sickDisk: 0} {
+	for slow, want := range map[Strain]int{starved: 5, sickDisk: 0} {
 		w := found(t, 3, 12, 3)
 		if w.review(5, slow, well); w.review(1, slow, crowded) != want {
 			t.Errorf("with %+v, it does not lead %d shards", slow, want)
@@ -100,7 +104,7 @@ func TestTheNodesThatTakeOverAreRelievedInTheirTurn(t *testing.T) {
 		strains := map[string]Strain{}
 		for place, i := range dice.Perm(nodes) {
 			if strains[name(i)] = well; place < slow {
-				strains[name(i)] = starved
+				strains[name(i)] = sickDisk
 			}
 		}
 		for range 10 {
@@ -126,6 +130,28 @@ func TestAClusterIsOverloadedWhenMostNodesAre(t *testing.T) {
 	for idle, want := range map[[3]float64]bool{{0.1, 0.1, 0.9}: true, {0.1, 0.5, 0.9}: false, {0, 0, 0}: false} {
 		if got := Overloaded(map[string]Strain{"a": {Idle: idle[0]}, "b": {Idle: idle[1]}, "c": {Idle: idle[2]}}); got != want {
 			t.Errorf("with %v idle, Overloaded is %v", idle, got)
+		}
+	}
+}
+
+func TestNoNodeIsGivenMoreThanItsShareOfTheTimeThatHostsLeave(t *testing.T) {
+	const nodes, shards = 9, 64
+	w, strains := found(t, nodes, shards, 3), map[string]Strain{}
+	for i := range nodes {
+		if strains[name(i)] = well; i < 4 {
+			strains[name(i)] = starved
+		}
+	}
+	for range 20 {
+		view := w.view()
+		view.Strains = strains
+		if next := Step(w.Map, view); next != nil {
+			w.Map = next
+		}
+	}
+	for address, led := range byCount(w.Next()).led {
+		if burden := strains[address].burden(len(led)); burden < 6 || burden > 10.5 {
+			t.Errorf("%s leads %d shards with %+v", address, len(led), strains[address])
 		}
 	}
 }
