@@ -39,6 +39,15 @@ func (w *ResultWriter) Add(result *Result) {
 	}
 }
 
+// Buffers returns an empty writer that uses the memory of this one, unless that is large.
+func (w *ResultWriter) Buffers() ResultWriter {
+	const maxKeptBytes = 256 << 10
+	if cap(w.b) > maxKeptBytes || w.stream != nil {
+		return ResultWriter{}
+	}
+	return ResultWriter{b: w.b[:0]}
+}
+
 // Len returns how many bytes the results take unpacked.
 func (w *ResultWriter) Len() int { return len(w.b) }
 

@@ -73,13 +73,14 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 		if mayBegin != nil && !mayBegin(txs) {
 			return 0, nil
 		}
-		works := make([]work, len(txs))
+		works := newWorks(len(txs))
 		for i, tx := range txs {
 			c, err := d.compiled(shard, tx)
 			if err != nil {
 				return 0, err
 			}
-			works[i] = work{Decider: d, compiled: c, tx: tx, request: q, now: uint64(max(now.UnixMilli(), 1))}
+			w := &works[i]
+			w.Decider, w.compiled, w.tx, w.request, w.now = d, c, tx, q, uint64(max(now.UnixMilli(), 1))
 		}
 		watch, hadWaited := pause.StartStopwatch(), waited(txs)
 		p.decideAll(works, d.timerOf(planned))
@@ -96,6 +97,7 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 	for i := range p.works {
 		d.note(shard, &p.works[i])
 	}
+	releaseWorks(p.works)
 	return p.reply, nil
 }
 

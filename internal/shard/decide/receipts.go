@@ -47,12 +47,19 @@ func writerRow(subject string, writer uint64) string {
 	return wire.Freeze(wire.AppendUint(wire.AppendString(make([]byte, 0, len(subject)+12), subject), writer))
 }
 
-func readReceipts(v *space.View, subject string, writer uint64) (rs receipts) {
-	rs = receipts{view: v, row: writerRow(subject, writer), next: 1}
-	v.Decode(WriterRows, rs.row, func(r *wire.Reader) {
+func readReceipts(v *space.View, subject string, writer uint64) receipts {
+	return readReceiptsInto(nil, v, subject, writer)
+}
+
+// readReceiptsInto is readReceipts with some room for the spans.
+func readReceiptsInto(room []wire.Verdict, v *space.View, subject string, writer uint64) receipts {
+	rs := receipts{view: v, row: writerRow(subject, writer), next: 1, recent: room}
+	if stored, found := v.Get(WriterRows, rs.row); found {
+		r := wire.NewReader(stored)
 		rs.next, rs.time, rs.hasRows = r.Uint(), r.Uint(), r.Bool()
-		rs.expired, rs.recent = wire.ReadCursor(r), readSpans(r)
-	})
+		rs.expired, rs.recent = wire.ReadCursor(&r), readSpans(room, &r)
+		v.Unreadable(r.End())
+	}
 	return rs
 }
 
@@ -67,20 +74,24 @@ func (rs *receipts) save(tx *lead.Tx, now uint64) {
 
 // appendSpans writes each span as its distance from the one before. Numbers and positions rise, but epochs need not.
 func appendSpans(b []byte, spans []wire.Verdict) []byte {
-	var last wire.Verdict
-	return wire.AppendList(b, spans, func(v *wire.Verdict, b []byte) []byte {
+	last := new(wire.Verdict)
+	b = wire.AppendUint(b, len(spans))
+	for i := range spans {
+		v := &spans[i]
 		b = wire.AppendUint(wire.AppendUint(b, v.Seq-last.Seq), v.Count)
-		b, last = wire.AppendUint(wire.AppendUint(b, v.At.Epoch^last.At.Epoch), v.At.Position-last.At.Position), *v
-		return b
-	})
+		b, last = wire.AppendUint(wire.AppendUint(b, v.At.Epoch^last.At.Epoch), v.At.Position-last.At.Position), v
+	}
+	return b
 }
 
-func readSpans(r *wire.Reader) []wire.Verdict {
+// readSpans appends to some spans.
+func readSpans(spans []wire.Verdict, r *wire.Reader) []wire.Verdict {
 	var last wire.Verdict
-	return wire.ReadList(r, func(v *wire.Verdict, r *wire.Reader) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		last.Seq, last.Count, last.At.Epoch, last.At.Position = last.Seq+r.Uint(), r.Uint(), last.At.Epoch^r.Uint(), last.At.Position+r.Uint()
-		*v = last
-	})
+		spans = append(spans, last)
+	}
+	return spans
 }
 
 // spilled ranges over the rows of spans, from the one that may cover a number.
@@ -88,7 +99,7 @@ func (rs *receipts) spilled(from uint64) iter.Seq2[string, []wire.Verdict] {
 	return func(yield func(string, []wire.Verdict) bool) {
 		for row, stored := range rs.view.Rows(spanRows, rs.row, rs.row+space.Number(from)) {
 			r := wire.NewReader(stored)
-			spans := readSpans(&r)
+			spans := readSpans(nil, &r)
 			if rs.view.Unreadable(r.End()); rs.view.Err() != nil || !yield(row, spans) {
 				return
 			}

@@ -1,8 +1,6 @@
 package decide
 
 import (
-	"sync"
-
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
@@ -45,8 +43,9 @@ type work struct {
 	holding  holding
 	// stored is the standing as the work found it.
 	stored standing
-	// expired returns the position through which deletes may have expired.
-	expired func() uint64
+	// historyFloor is what [work.expired] returns, once that has been asked.
+	historyFloor *uint64
+	spare        *spare
 
 	// These are about the run that is being decided.
 	run   *Run
@@ -84,7 +83,15 @@ func (w *work) goesOn() bool { return w.reply.Stop == NotStopped && w.tx.Err() =
 // begin comes before the work's first run.
 func (w *work) begin() {
 	w.seats, w.standing = seat.IndexOf(w.tx), readStanding(w.tx, w.request.Subject)
-	w.stored, w.expired = w.standing, sync.OnceValue(func() uint64 { return w.tx.HistoryFloor().Through })
+	w.stored = w.standing
+}
+
+// expired returns the position through which deletes may have expired.
+func (w *work) expired() uint64 {
+	if w.historyFloor == nil {
+		w.historyFloor = new(w.tx.HistoryFloor().Through)
+	}
+	return *w.historyFloor
 }
 
 // end comes after its last.
@@ -133,9 +140,12 @@ func (w *work) admits(run *Run) bool {
 // readVerdicts finds what is known of the run's edits already.
 func (w *work) readVerdicts(bodies wire.Edits) {
 	run, rs := w.run, &w.receipts
-	w.progress, w.decided, w.firstOwn = progress{rows: wire.NewReader(bodies.Joined()), receipts: receipts{next: 1}}, nil, 0
-	if !w.isGuest() {
-		*rs = readReceipts(w.tx.View, w.request.Subject, run.Writer)
+	if w.spare == nil {
+		w.spare = new(spare)
+	}
+	w.progress = progress{rows: wire.NewReader(bodies.Joined()), receipts: receipts{next: 1}, fresh: w.spare.fresh[:0]}
+	if w.decided, w.firstOwn = nil, 0; !w.isGuest() {
+		*rs = readReceiptsInto(w.spare.spans[:0], w.tx.View, w.request.Subject, run.Writer)
 	}
 	w.known = rs.between(run.Seq, run.Seq+uint64(run.Count()))
 	if len(run.Drafts) == 0 && !w.isGuest() {

@@ -3,6 +3,8 @@ package space
 import (
 	"slices"
 	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A RowCache remembers, from one of a leader's transactions to the next, the small rows that they have read and the rows that they have
@@ -12,7 +14,9 @@ import (
 type RowCache struct {
 	rows  map[string]cachedRow
 	empty []string // prefixes that no key has
-	bytes int
+	// emptyKinds has a bit for the first letter of each, so that most writes need not look at them.
+	emptyKinds uint64
+	bytes      int
 }
 
 type cachedRow struct {
@@ -42,7 +46,8 @@ func (c *RowCache) keep(key string, row cachedRow) {
 	if c.rows == nil || c.bytes >= maxRowCacheBytes {
 		c.rows, c.bytes = map[string]cachedRow{}, 0
 	}
-	c.rows[strings.Clone(key)] = cachedRow{strings.Clone(row.value), row.found}
+	both := wire.Freeze(append(append(make([]byte, 0, len(key)+len(row.value)), key...), row.value...)) // which are then fetched together
+	c.rows[both[:len(key)]] = cachedRow{both[len(key):], row.found}
 	c.bytes += cachedRowBytes + len(key) + len(row.value)
 }
 
@@ -58,7 +63,19 @@ func (c *RowCache) noteWrite(key string, row cachedRow) {
 	if _, ok := c.rows[key]; ok {
 		c.keep(key, row)
 	}
-	c.empty = slices.DeleteFunc(c.empty, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	if c.emptyKinds&kindBit(key) != 0 {
+		c.empty = slices.DeleteFunc(c.empty, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+		c.noteEmptyKinds()
+	}
+}
+
+func kindBit(key string) uint64 { return 1 << (key[0] % 64) }
+
+func (c *RowCache) noteEmptyKinds() {
+	c.emptyKinds = 0
+	for _, prefix := range c.empty {
+		c.emptyKinds |= kindBit(prefix)
+	}
 }
 
 func (c *RowCache) isEmpty(prefix string) bool {
@@ -70,4 +87,5 @@ func (c *RowCache) noteEmpty(prefix string) {
 	c.empty = append(c.empty, strings.Clone(prefix))
 	slices.SortStableFunc(c.empty, func(a, b string) int { return len(a) - len(b) })
 	c.empty = c.empty[:min(len(c.empty), maxEmptyPrefixes)]
+	c.noteEmptyKinds()
 }

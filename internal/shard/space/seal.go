@@ -24,7 +24,9 @@ const (
 // transaction names stretches of the log, each of which is a whole run.
 func (tx *Tx) seal() {
 	segment, after := sealing{tx: tx}, max(tx.layout.Sealed, tx.layout.Floor)
-	inRun := false
+	arena, inRun := wire.NewArena(), false
+	defer arena.Release()
+	segment.frames = arena.Room(2 * DefaultSegmentBytes)
 	for e := range tx.snapshot.Entries(tx.rows.Scan(logRows, store.LogKey(after+1)), after) {
 		if !e.Loose || len(segment.frames) >= 2*cmp.Or(tx.replica.SegmentBytes, DefaultSegmentBytes) {
 			segment.finish()

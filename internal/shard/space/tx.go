@@ -104,7 +104,7 @@ func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
 	logged := *change
 	logged.Edits = PackLarge(logged.Edits)
 	const head = 128
-	frame := wire.Freeze(wire.AppendFrame(make([]byte, 0, head+logged.Edits.PackedSize()+len(logged.Results.Data)), &logged))
+	frame := wire.Freeze(logged.AppendFrame(make([]byte, 0, head+logged.Edits.PackedSize()+len(logged.Results.Data))))
 	size, err := wire.UnpackedSize(frame)
 	tx.Fail(err)
 	e := command.Entry{Last: change.Last(), Frame: frame, Note: encodeNotes(notes)}
