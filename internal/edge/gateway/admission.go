@@ -20,6 +20,9 @@ const (
 	// does not queue behind the long ones, or that device might not get back to live pushes until they had all drained.
 	shortEdits = 256
 	shortBytes = 64 << 10
+	// The pushes of a backlog of at most middlingEdits have a lane too. The leader lets them pass those of longer ones, which would
+	// otherwise take all the places while they wait there.
+	middlingEdits = 1024
 
 	// What one node has in flight to one shard. The limits are by shard so that one which has
 	// stalled, or is hot, holds up nobody else.
@@ -67,16 +70,17 @@ func (a *admission) hold(p *push, bytes int) error {
 }
 
 type lanes struct {
-	short, long, begun, late, pulls *lane
-	live, liveLate                  rota
-	silence                         silence
+	short, middling, long, begun, late, pulls *lane
+	live, liveLate                            rota
+	silence                                   silence
 }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
 	l, ok := a.lanes.Load(shard)
 	if !ok {
 		l, _ = a.lanes.LoadOrStore(shard, &lanes{
-			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(latePerShard), newLane(pullsPerShard),
+			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard),
+			newLane(latePerShard), newLane(pullsPerShard),
 			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)}, rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
 			silence{},
 		})
@@ -106,6 +110,7 @@ func (a *admission) enterLive(shard uint32, space string, isLate bool) (*rota, e
 type backlog struct {
 	*admission
 	edits, bytes int
+	whole        int    // the edits of the device's whole backlog, as far as that is known
 	leave        func() // nil until it has entered the window
 }
 
@@ -121,6 +126,8 @@ func (b *backlog) next(ctx context.Context, shard uint32, space string, isLate b
 		l = lanes.begun
 	} else if isShort(b.edits, b.bytes) {
 		l = lanes.short
+	} else if max(b.whole, b.edits, b.bytes/windowEditBytes) <= middlingEdits {
+		l = lanes.middling
 	}
 	return l.inTurn(ctx, space, func() (err error) {
 		if b.leave == nil {

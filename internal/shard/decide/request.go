@@ -151,6 +151,8 @@ type Request struct {
 	// taken by the time that the rules can judge it.
 	OnlyNew bool
 	Runs    []Run
+	// Backlog is 0, or about how many edits a device has come back with, of which these are some. It only sets the order of work.
+	Backlog uint32
 	// Visit is nil unless the request is one edit whose records the sender has looked for.
 	Visit *Visit
 }
@@ -187,6 +189,7 @@ const (
 	renumberedTag = 1 // [Visit.Renumbered]
 	newWriterTag  = 2 // [Visit.IsNewWriter]
 	lateTag       = 3 // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
+	backlogTag    = 7 // [Request.Backlog]
 	inheritedTag  = 1 // [Reply.IsInherited]
 )
 
@@ -213,6 +216,9 @@ func (q *Request) Encode() []byte {
 			b = wire.AppendString(wire.AppendUint(b, renumberedTag), wire.Freeze(seat.AppendNumbers(nil, v.Renumbered)))
 		}
 		b = appendFlag(b, newWriterTag, v.IsNewWriter)
+	}
+	if q.Backlog > 0 {
+		b = wire.AppendString(wire.AppendUint(b, backlogTag), wire.Freeze(wire.AppendUint(nil, q.Backlog)))
 	}
 	return appendLate(b, q.Runs)
 }
@@ -249,6 +255,8 @@ func (q *Request) decode(encoded []byte) error {
 			q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(field)))
 		case tag == newWriterTag && q.Visit != nil:
 			q.Visit.IsNewWriter = true
+		case tag == backlogTag:
+			q.Backlog = new(wire.NewReader(field)).Uint32()
 		case tag == lateTag && q.readLate(field) != nil:
 			r.Fail()
 		}

@@ -1,0 +1,69 @@
+package decide
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+)
+
+// A leader gives each core one push of a backlog at a time, and the shortest backlog goes first. So when it is short of CPU, the few
+// devices that have been away for weeks wait a little longer, and the many others hardly at all. journal/shortest-first.md has the measurements.
+const (
+	// A push lets those of shorter backlogs pass for patiencePerEdit for each edit of its own backlog, up to maxPatience. So none starves.
+	patiencePerEdit = 2 * time.Millisecond
+	maxPatience     = 3 * time.Second
+	// A push keeps its core for readyTerm while it waits for its spaces, and then for workTerm while it is decided.
+	readyTerm = 20 * time.Millisecond
+	workTerm  = 250 * time.Millisecond
+)
+
+// backlogs orders the pushes of backlogs on one node.
+type backlogs struct {
+	cores pause.Cores
+
+	mu sync.Mutex
+	// begun counts the pushes that have left the line and are not yet committed, by their first space.
+	begun map[string]int
+}
+
+// inOrder returns a doer that waits for its turn first, if the plan is a large part of a backlog. It waits before its transaction, where it
+// holds up nobody else. A push that will have to wait for its space anyway joins no line, so a busy space keeps no core idle.
+func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) doer {
+	if q.Backlog == 0 || p.bytes < quota.LargeValueBytes || p.holdsStages {
+		return do
+	}
+	rank := pause.Arrival() + int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
+	return func(work func([]*lead.Tx) error) error {
+		lease := b.cores.NewLease()
+		defer lease.End()
+		if b.count(p.spaces[0], 0) == 0 {
+			if err := lease.Await(ctx, rank, readyTerm); err != nil {
+				return err
+			}
+		}
+		b.count(p.spaces[0], 1)
+		defer b.count(p.spaces[0], -1)
+		return do(func(txs []*lead.Tx) error {
+			lease.Hold(workTerm)
+			defer lease.End()
+			return work(txs)
+		})
+	}
+}
+
+// count adds to the pushes that have begun on a space, and returns how many there are.
+func (b *backlogs) count(space string, added int) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.begun == nil {
+		b.begun = map[string]int{}
+	}
+	if b.begun[space] += added; b.begun[space] == 0 {
+		delete(b.begun, space)
+	}
+	return b.begun[space]
+}
