@@ -27,6 +27,10 @@ const OurCapabilities Capabilities = CanAskTogether
 // Path is where a node accepts devices.
 const Path = "/v1/sync"
 
+// DirectProtocol is a name in TLS's negotiation of protocols (ALPN). It is HTTP/1.1, but a device may send its frames right behind the request
+// that opens a WebSocket. Only a node chooses it, so no proxy is in between that might drop them.
+const DirectProtocol = "shapeshift"
+
 // Limits that both ends know.
 const (
 	MaxEditBytes          = 1 << 20  // the body of one edit

@@ -62,6 +62,9 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 	if stream == nil {
 		return nil, err
 	}
+	if direct, ok := stream.(directConn); ok {
+		stream = direct.Conn
+	}
 	under := stream
 	if secure, ok := stream.(*tls.Conn); ok {
 		under = secure.NetConn()

@@ -60,6 +60,9 @@ func (r *rig) dial() (*websocket.Conn, *socket.Conn) {
 	return client, <-r.accepted
 }
 
+const upgrade = "GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
+	"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n"
+
 // dialRaw sends the upgrade and some frames in one write, and leaves the rest to the test.
 func (r *rig) dialRaw(frames ...ws.Frame) (net.Conn, *socket.Conn) {
 	client := must.Get(net.Dial("tcp", r.Listener.Addr().String()))
@@ -67,8 +70,6 @@ func (r *rig) dialRaw(frames ...ws.Frame) (net.Conn, *socket.Conn) {
 		client = tls.Client(client, &tls.Config{InsecureSkipVerify: true})
 	}
 	r.Cleanup(func() { _ = client.SetDeadline(time.Now()); _ = client.Close() })
-	const upgrade = "GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
-		"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n"
 	must.Get(client.Write(append([]byte(upgrade), masked(frames...)...)))
 	return client, <-r.accepted
 }

@@ -139,13 +139,10 @@ func runNode(ctx context.Context, n Node, server *http.Server, listener net.List
 		}
 	})
 	failed := make(chan error, 1)
-	go func() {
-		if server.TLSConfig != nil {
-			failed <- server.ServeTLS(listener, "", "")
-		} else {
-			failed <- server.Serve(listener)
-		}
-	}()
+	if server.TLSConfig != nil {
+		listener = socket.Secure(listener, server.TLSConfig, wire.DirectProtocol, headerTimeout)
+	}
+	go func() { failed <- server.Serve(listener) }()
 	go reportReadiness(ctx, n, logger)
 	go returnSpareMemory(ctx)
 	go paceCollector(ctx)
