@@ -147,24 +147,26 @@ func TestBacklogsSlowDownWhileFoldsLagButDoNotStop(t *testing.T) {
 }
 
 func TestAShortBacklogDoesNotWaitForTheLongOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a, start := newAdmission(0), time.Now()
-		send := func(edits int) {
-			must.Do(t, a.backlog(t.Context(), 0, "north:crew", edits, 0, func(context.Context) error {
-				time.Sleep(time.Second)
-				return nil
-			}))
-		}
-		var long sync.WaitGroup
-		for range 100 {
-			long.Go(func() { send(shortEdits + 1) })
-		}
-		synctest.Wait()
-		if send(liveEdits + 1); time.Since(start) > 2*time.Second {
-			t.Errorf("it took %v", time.Since(start))
-		}
-		long.Wait()
-	})
+	for shorter, longer := range map[int]int{liveEdits + 1: shortEdits + 1, middlingEdits: middlingEdits + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			a, start := newAdmission(0), time.Now()
+			send := func(edits int) {
+				must.Do(t, a.backlog(t.Context(), 0, "north:crew", edits, 0, func(context.Context) error {
+					time.Sleep(time.Second)
+					return nil
+				}))
+			}
+			var long sync.WaitGroup
+			for range 100 {
+				long.Go(func() { send(longer) })
+			}
+			synctest.Wait()
+			if send(shorter); time.Since(start) > 2*time.Second {
+				t.Errorf("%d edits took %v", shorter, time.Since(start))
+			}
+			long.Wait()
+		})
+	}
 }
 
 func TestTheBacklogsOfManySubjectsLeaveMemoryForPeopleAtWork(t *testing.T) {
