@@ -38,6 +38,8 @@ func dialOnce(t *testing.T, protocol string, serve func(net.Conn)) *websocket.Co
 	return a.socket
 }
 
+func readMessage(r io.Reader) []byte { return must.Get(wsutil.ReadClientMessage(r, nil))[0].Payload }
+
 func expectEcho(t *testing.T, socket *websocket.Conn) {
 	must.Do(t, socket.Write(t.Context(), websocket.MessageBinary, []byte("hello")))
 	if _, got, err := socket.Read(t.Context()); string(got) != "hello" {
@@ -49,7 +51,7 @@ func TestADeviceDoesNotWaitForANodeToUpgradeItsSocket(t *testing.T) {
 	expectEcho(t, dialOnce(t, wire.DirectProtocol, func(conn net.Conn) {
 		in := bufio.NewReader(conn)
 		must.Get(http.ReadRequest(in))
-		frame := ws.UnmaskFrame(must.Get(ws.ReadFrame(in))) // before any answer
+		frame := ws.NewBinaryFrame(readMessage(in)) // before any answer
 		must.Get(io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n\r\n"+string(ws.MustCompileFrame(frame))))
 	}))
 }
@@ -65,7 +67,7 @@ func TestADeviceThatHasNotWaitedStillHearsOfARefusal(t *testing.T) {
 	socket := dialOnce(t, wire.DirectProtocol, func(conn net.Conn) {
 		in := bufio.NewReader(conn)
 		must.Get(http.ReadRequest(in))
-		must.Get(ws.ReadFrame(in))
+		readMessage(in)
 		must.Get(io.WriteString(conn, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n"))
 	})
 	must.Do(t, socket.Write(t.Context(), websocket.MessageBinary, []byte("hello")))
