@@ -76,7 +76,7 @@ We asked of each whether the device could know better. It could. These were our 
 **A job in neither space during a download.** A download need not say which records have left. It counts as a departure for every other space, at the time of its last change, so the rules that end a wait on brief connections apply to it. One rule is new: nothing waits for a download that has sent twice its space, since that may never end. It has no test. The last steps go in one message or one transfer, which the released clients already read, so a lost connection cannot part them.
 
 - We had thought that the Go client only installed them one after the other. It also never said that a download replaces a copy, so after a restore its downloads waited on no connection.
-- By reasoning, a job can still show in neither space if it moves between the ends of two downloads, until the log that follows them. That is so on any connection, and has no test.
+- A job could still show in neither space if it moved between the ends of two downloads. [That was mended later](../bugs/job-moves-between-two-downloads.md).
 
 **A job without a changed child.** An edit now lingers until one barrier has covered every kept space. Past 64 such edits, or in a full storage, the spaces with no feed are marked to come whole, which keeps them on show, where we had planned to drop them. A full storage lets edits linger too, unless a frame then does not fit. The Go client has such spaces only beyond its limit of 256, and marks them at once.
 

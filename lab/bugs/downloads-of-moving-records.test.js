@@ -31,3 +31,33 @@ story("a job shows in one of two spaces while they download", async () => {
     sue.off();
   }
 });
+
+story("a job that moves while two spaces download shows throughout", async () => {
+  const spaces = [SPACE, "h:other"];
+  const w = await World.start(["{create: jobs, fields: {title: string}}"]);
+  const ids = Array.from({ length: 300 }, (_, i) => `job-${i}`);
+  const creates = ids.map((id) => create("jobs", id));
+  await w.post(1, creates);
+  await w.post(1, create("jobs", "there"), { space: spaces[1], writer: "other" });
+  for (let i = 0; i < 8; i++)
+    await w.post(1, create("jobs", `large-${i}`, { title: randomBytes(200_000).toString("hex") }));
+  const sue = (await w.device(1, spaces)).off();
+  const unmoved = [...ids];
+  for (let round = 0; round < 3; round++) {
+    w.backup();
+    await w.restore(); // the small space's download then ends first
+    const jobs = spaces.map((space) => sue.db.space(space).jobs);
+    const missed = new Set();
+    const look = () => ids.forEach((id) => jobs.some((all) => all.get(id)) || missed.add(id));
+    sue.db.subscribe(look);
+    for (const all of jobs) all.watchCount({}, look);
+    let isSynced = false;
+    const syncing = sue.sync().then(() => (isSynced = true));
+    for (let left = 100; left > 0 && !isSynced; left--)
+      await w.http(`records/jobs/${unmoved.pop()}/move?version=1`, { to: spaces[1] });
+    await syncing;
+    await sue.sync();
+    assert.deepEqual([[...missed], jobs[1].count()], [[], 1 + ids.length - unmoved.length]);
+    sue.off();
+  }
+});

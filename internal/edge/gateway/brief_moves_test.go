@@ -23,8 +23,12 @@ func apartFromCrew(s server) (space string) {
 // moveOutOfReach moves the record "a" from crew to a space whose shard no longer answers pulls.
 func moveOutOfReach(t *testing.T, s server, to string) {
 	s.Gateway.StallPulls(to)
-	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "a"}
-	must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: to, Record: key, Seen: 1}, nil))
+	moveRecord(t, s, "a", crew, to)
+}
+
+func moveRecord(t *testing.T, s server, id, from, to string) {
+	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}
+	must.Get(s.Shards.Move(t.Context(), routing.Move{From: from, To: to, Record: key, Seen: 1 << 20}, nil))
 }
 
 // startWithUnreadableArrival returns a node on which that has happened.

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +15,7 @@ import (
 // An arrival is older than its departure, so of two feeds that wait for each other, the one at the older departure goes on.
 //
 // A download does not say which records have left, nor for where. So its last step, which installs it, waits until every other feed
-// is level or is waiting too. All the last steps that have waited are then sent together.
+// is level or is waiting too. All the last steps that have waited are then sent together: see download_end.go.
 //
 // On brief connections a wait begins anew with each, so it must end by something that outlasts them (P13): see [follow.isWorthWaitingFor].
 // For that, a download counts as a departure for every other space, at the time of its last change.
@@ -49,9 +47,9 @@ type crossing struct {
 	isLosing  bool // see [query.Pulled]
 	// fetchBegan is zero unless a page is being fetched.
 	fetchBegan time.Time
-	// replaces is that of the [wire.Follow], and lastStep the frame with which its download is waiting to end, if it is.
+	// replaces is that of the [wire.Follow].
 	replaces bool
-	lastStep string
+	ending
 	// readUntil is the time of the last change that the device had when it sent the Follow, if it has said so.
 	readUntil uint64
 }
@@ -95,43 +93,6 @@ func (f *follow) awaitFeeds(isBehind func() bool) {
 		poll.Reset(stallPoll)
 		c.roomy.Wait()
 	}
-}
-
-// endDownload queues the last page of a download, whose last step waits for the other feeds. The caller holds conn.mu.
-func (f *follow) endDownload(frames string, asOf uint64) {
-	c, last := f.conn, frames
-	for _, rest, err := wire.CutFrame(last); err == nil && rest != ""; _, rest, err = wire.CutFrame(last) {
-		last = rest
-	}
-	f.enqueue(frames[:len(frames)-len(last)])
-	f.lastStep = strings.Clone(last)
-	for _, other := range c.follows {
-		if other.caughtUp && other.lastStep == "" {
-			other.askForRound()
-		}
-	}
-	f.awaitFeeds(func() bool {
-		for _, other := range c.follows {
-			if other.finished < max(other.wanted, 1) && other.lastStep == "" && other.waitsAt == 0 && other.isWorthWaitingFor(departure{time: asOf}) {
-				return f.lastStep != ""
-			}
-		}
-		return false
-	})
-	if f.lastStep == "" || f.left {
-		return
-	}
-	var steps strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(c.follows)) { // the same bytes each time, so that the next connection can continue them
-		steps.WriteString(c.follows[name].lastStep)
-	}
-	end := c.enqueueBulk(steps.String())
-	for _, other := range c.follows {
-		if other.lastStep != "" {
-			other.lastStep, other.end = "", max(other.end, end)
-		}
-	}
-	c.roomy.Broadcast()
 }
 
 // endFollows comes after a Follow, with the rest of its message.
@@ -225,7 +186,7 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 	if !mayTakeRecords || endsDownload && c.out.IsBrief() && !f.next.WantsTime || len(c.follows) == 1 || f.left {
 		return page.Frames, false
 	} else if endsDownload {
-		f.endDownload(page.Frames, page.AsOf)
+		f.endDownload(page)
 		return "", true
 	}
 	frames := c.exposeDepartures(page.Frames, f.next.Cursor)

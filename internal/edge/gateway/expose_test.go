@@ -91,3 +91,18 @@ func (g *Gateway) LeaveOneLivePlace(space string) {
 
 // FeignCrowd has the gateway count a million more connections than it has.
 func (g *Gateway) FeignCrowd() { g.crowd.Add(1 << 20) }
+
+// ResumePulls undoes [Gateway.StallPulls].
+func (g *Gateway) ResumePulls(space string) {
+	for range pullsPerShard {
+		g.admission.lanesOf(g.Shards.Of(space)).pulls.places.release()
+	}
+}
+
+// HoldsLastStep reports whether any connection's download of a space is waiting to end.
+func (g *Gateway) HoldsLastStep(space string) (holds bool) {
+	for _, c := range g.all() {
+		c.locked(func() { holds = holds || c.follows[space] != nil && c.follows[space].lastStep != "" })
+	}
+	return holds
+}
