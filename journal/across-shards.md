@@ -1,7 +1,5 @@
 # A push across shards, in a fixed number of commits
 
-**This is switched off,** by `node.Config.Spans`. Only the simulator, its own tests and `fleet faults --spans` use it. [The last section](#why-it-is-off) says why.
-
 ## The problem
 
 P5 says that once anybody has seen one of a device's edits decided, nobody later sees an earlier one undecided, on whichever shard. The plain way to keep that is a commit for each change of shard.
@@ -25,11 +23,13 @@ All but the last were reasoned, and not built.
 
 ## The design
 
-[`lead/stage.go`](../internal/shard/lead/stage.go) has the protocol, and [`routing/span.go`](../internal/shard/routing/span.go) the sender. Each shard but the last *stages* its transactions, the last commits with a *ruling* in one of its spaces,
+[`lead/stage.go`](../internal/shard/lead/stage.go) and [`lead/ruling.go`](../internal/shard/lead/ruling.go) have the protocol, and [`routing/span.go`](../internal/shard/routing/span.go) the sender. Each shard but the last *stages* its transactions, the last commits with a *ruling* in one of its spaces,
 the *arbiter*, and the staged spaces are then *released*. Two shards take three commits.
 
 - **There is no new Raft command.** A stage is an ordinary transaction that writes a row, and a release is one that deletes it and carries what it held. So splits, copies and backups needed no change.
 - **A stage's name is its space's revision.** We first meant to use random ids, and then rulings would have had to expire, by a clock. Revisions only rise, so an arbiter keeps one row for each staged space, for ever, and that row also bars a late commit.
+- **A ruling waits for nothing but a commit.** It is a row of the arbiter's *annex*, which is in the same group but has its own revision and no queue.
+- **A space that has been slow takes part in no span for a while,** and a share has half a second. Otherwise slow spaces would keep each other staged.
 - **A read waits only for the stages that exist when it begins.** So a read of a whole shard cannot starve. The leader's own chores wait too: a sweep after an amendment must not miss an edit that was decided before it.
 - **A share is decided whole or not at all.** If one stops, the sender tries again with the runs before the obstacle. That drops the marks of its spaces, so a push gets three failures, and none after it has met a moved record.
 - **The device is answered only after the releases.** A backup or a new epoch drops a stage, since its ruling may be in another moment's copy. The device then still has those edits.
@@ -53,7 +53,7 @@ In order, each push of `spaces-50` spent 160 ms on its 16 shards.
 
 ## What went wrong
 
-- **A round waited for itself.** After a split, a node with the old map sent a staged space and its arbiter to the same shard. The round held both queues, and then asked for a ruling. The simulator hung on its third seed. A shard now refuses that question before it queues it.
+- **A round waited for itself.** After a split, a node with the old map sent a staged space and its arbiter to the same shard. The round held both queues, and then asked for a ruling. The simulator hung on its third seed. Such a question no longer queues at all.
 - **Senders that staged at once waited for each other.** We let the lowest shard's share wait for a rival, since it was the first in order. But its sender already held higher ones. Nothing was wrong afterwards, since a stage is ruled out after a second, and only a test that took 1 to 6 s showed it. That test now has no such limit to save it.
 
 ## How it is checked
@@ -70,9 +70,6 @@ The stage was dropped, the erasure went through, and after the tablet's return e
 A new test quarantines the arbiter and then the staged space, before and after the ruling. A full disk during a stage has not been tried.
 The reading found one stall, between [two devices of one subject](bugs/one-subject-stalls-its-own-span.md).
 
-## Why it is off
+## The stall that kept it off
 
-With it on, `TestShortRun` of the fault suite stalled in both full runs of the tests, on a loaded machine, and in none of 55 runs by itself. We first put that down to starved cores, which was probably wrong.
-The second run kept its logs. One node had just come back with a damaged disk, and a lens had just been amended. For 35 s three spaces then said that they waited for a commit on another shard, two of them for a ruling of one space, whose leader did not answer. Repairs and erasures waited too. No promise about data was broken.
-
-The cause is not traced, since the stacks were taken after the stall had ended. The first thing to try is a ruling that queues behind the repair of its arbiter, while that waits for a staged space. A stall of a whole shard is worse than a slow backlog, so pushes take a commit for each change of shard until this is understood.
+For a time this was switched off, because the fault suite had stalled for 35 s on a loaded machine. [A ruling had starved behind its arbiter's other work](bugs/a-ruling-starves-behind-its-arbiter.md).

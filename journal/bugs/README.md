@@ -1543,6 +1543,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Five failures of the fault suite and of the laws, none of them a lost edit](doubts-in-the-fault-suite.md)
 - [A tab that kept saving without the lock stopped another's sync](saves-starve-a-staged-transaction.md)
 - [Two devices of one subject held up each other's pushes across shards](one-subject-stalls-its-own-span.md)
+- [A ruling starved behind its arbiter, and spaces on three shards waited for it](a-ruling-starves-behind-its-arbiter.md)
 - [Two conflicts that depended on how things were stored](results-that-depend-on-storage.md)
 - [The PostgreSQL source missed changes that replication does not carry](source-misses-partitions.md)
 - [A PostgreSQL source that started as new could not write to a record that had moved](source-cannot-adopt-a-moved-record.md)

@@ -19,7 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -206,9 +205,6 @@ func (r *run) start(ctx context.Context) (n *nemesis, err error) {
 		Binary: r.config.Node, Dir: r.config.Dir, Nodes: size, Shards: shardCount, Replicas: r.config.Replicas, AuthKey: key,
 		Args: []string{"--log-bytes", strconv.Itoa(logBytes), "--dead-after", deadAfter.String(), "--steer", "--auth-max-lifetime=0"},
 	})
-	if err == nil && r.config.Spans {
-		err = os.WriteFile(filepath.Join(r.config.Dir, rig.SpansFile), nil, 0o644)
-	}
 	if err != nil {
 		return nil, err
 	}

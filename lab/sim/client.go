@@ -52,13 +52,23 @@ type client struct {
 	// rivals, if set, takes the clients that this one starts. Those wait for up to their slowness before each request.
 	rivals   *[]*client
 	slowness time.Duration
+	// isSluggish has its leader's clock gain time now and then, so that passes end early.
+	isSluggish bool
+	gained     time.Duration
+}
+
+func (c *client) clock() time.Time {
+	if c.isSluggish && c.oneIn(12) {
+		c.gained += 150 * time.Millisecond
+	}
+	return time.Unix(1, 0).Add(c.now + c.gained)
 }
 
 func (w *world) spawn(story func(*client)) *client {
 	c := &client{world: w, account: budget.New(0).Open(""), hosts: map[uint32]*process{}, known: w.ranges}
 	leader, catalog := lead.New(lead.Config{Cluster: c, Replicas: c, MayBatch: func() bool { return !w.isGateShut }}), sure(routing.NewCatalog())
 	catalog.Offer(translator())
-	decider := decide.New(decide.Config{Leader: leader, Now: func() time.Time { return time.Unix(1, 0).Add(w.now) }})
+	decider := decide.New(decide.Config{Leader: leader, Now: c.clock})
 	c.mover = routing.NewMover(routing.New(c, catalog, leader), decider, 0)
 	c.leading, c.mover.CallsAtOnce = leader, 1
 	c.mover.Pause = func(context.Context, time.Duration) bool {
@@ -234,6 +244,10 @@ func (c *client) ProposeHere(_ context.Context, shard uint32, _ uint64, command 
 
 func (c *client) Query(_ context.Context, shard uint32, query []byte) ([]byte, error) {
 	return c.atLeader(shard, func(p *process) ([]byte, error) { return c.request(p, shard, query, false) })
+}
+
+func (c *client) Download(ctx context.Context, shard uint32, query []byte, _ bool) ([]byte, error) {
+	return c.Query(ctx, shard, query)
 }
 
 func (c *client) QueryStale(ctx context.Context, shard uint32, query []byte) ([]byte, error) {

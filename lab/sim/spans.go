@@ -179,7 +179,7 @@ func RunSpans(seed uint64, trace io.Writer) Result {
 			}))
 		}
 		for _, r := range roamers {
-			busy(600*time.Millisecond, func(c *client) { c.roam(r); c.push(r) })
+			busy(600*time.Millisecond, func(c *client) { c.isSluggish = c.oneIn(2); c.roam(r); c.push(r) })
 			for range 3 {
 				busy(40*time.Millisecond, func(c *client) { c.watch(r, r.tallies[w.random.IntN(len(r.tallies))]) })
 			}

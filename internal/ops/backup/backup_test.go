@@ -45,9 +45,7 @@ type site struct {
 }
 
 func start(t *testing.T, config local.Config) *site {
-	if config.Binary == "" {
-		config.Binary = localtest.Binary(t)
-	}
+	config.Binary = localtest.Binary(t)
 	cluster := localtest.Start(t, config)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)

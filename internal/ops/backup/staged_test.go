@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,22 +15,16 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 // A tablet pushes to two shards in turn, and the second shard's only node dies while the first has its part staged.
 func TestASpaceThatWaitsForALostShardIsFreed(t *testing.T) {
 	t.Parallel()
-	binary := filepath.Join(t.TempDir(), "shapeshift") // with commits across shards switched on
-	switchOn := overlay.InShard("routing/span.go", "k.SendsNoSpans || ", "")
-	if output, err := overlay.Go(t.Context(), switchOn, "build", "-o", binary, "./cmd/shapeshift"); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
 	for name, isDiskLost := range map[string]bool{"by its return": false, "by an unsafe recovery": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := start(t, local.Config{Binary: binary, Nodes: 3, Shards: 2, Replicas: 1, Migrations: migrations, Args: []string{"--files", ""}})
+			s := start(t, local.Config{Nodes: 3, Shards: 2, Replicas: 1, Migrations: migrations, Args: []string{"--files", ""}})
 			all := s.fill()
 			var spaces []string
 			for shard := range uint32(2) {

@@ -84,9 +84,9 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 			w.Decider, w.compiled, w.tx, w.request, w.now = d, c, tx, q, uint64(max(now.UnixMilli(), 1))
 		}
 		watch, hadWaited := pause.StartStopwatch(), waited(txs)
-		p.decideAll(works, d.timerOf(planned))
+		p.decideAll(works, d.timerOf(planned, txs[0]))
 		p.reply.Work += watch.Work(p.core.Waited + waited(txs) - hadWaited)
-		if planned.isWhole && p.reply.Stop != NotStopped {
+		if planned.isWhole && !p.isComplete() {
 			return p.reply.Work, errNotWhole
 		}
 		return p.reply.Work, nil
@@ -103,12 +103,17 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 }
 
 // timerOf returns what reports whether a pass that begins now has had its time.
-func (d *Decider) timerOf(p *plan) (isOver func() bool) {
-	if len(p.steps) == 1 || p.isWhole {
+func (d *Decider) timerOf(p *plan, tx *lead.Tx) (isOver func() bool) {
+	if len(p.steps) == 1 {
 		return func() bool { return false }
 	}
-	began := d.config.Now()
-	return func() bool { return d.config.Now().Sub(began) > passTime }
+	began, limit := d.config.Now(), passTime
+	if p.least > 0 { // it sets the length of the other shares, which must not run out of time
+		limit = min(passTime, tx.PromptTime()/3)
+	} else if p.isWhole { // all of its work is then lost
+		limit = tx.PromptTime()
+	}
+	return func() bool { return d.config.Now().Sub(began) > limit }
 }
 
 // note counts the edits of a work that has been committed, and the chores that it has left.

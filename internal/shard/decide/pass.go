@@ -30,6 +30,8 @@ type plan struct {
 	bytes  int    // of those runs, unpacked
 	// isWhole says that nothing is to be kept unless all can be decided.
 	isWhole bool
+	// least is as in [Share]. Unless it is 0, a pass that has run out of time counts as whole.
+	least int
 	// holdsStages is as in [workplace].
 	holdsStages bool
 }
@@ -150,7 +152,7 @@ func (p *pass) decideAll(works []work, isOver func() bool) {
 		}
 	}()
 	taken := 0
-	for goesOn := true; goesOn && taken < len(p.steps) && (taken == 0 || !isOver()); taken++ {
+	for goesOn := true; goesOn && taken < len(p.steps) && (taken < max(p.least, 1) || !isOver()); taken++ {
 		w := p.take(p.steps[taken])
 		goesOn = w.goesOn()
 		p.reply.Stop, p.reply.Search, p.reply.IsInherited = w.reply.Stop, w.reply.Search, w.reply.IsInherited
@@ -168,6 +170,11 @@ func (p *pass) decideAll(works []work, isOver func() bool) {
 	for i, s := range p.steps[:taken] {
 		p.reply.Outcomes[i] = p.outcomeOf(s)
 	}
+}
+
+// isComplete reports whether the pass has decided all that its plan requires.
+func (p *pass) isComplete() bool {
+	return p.reply.Stop == NotStopped && (len(p.reply.Outcomes) == len(p.steps) || p.least > 0)
 }
 
 // take decides the edits of a step, and returns the work that has done so.

@@ -19,16 +19,19 @@ type Share struct {
 	lead.Staging
 	// Staged are the parts of the earlier shares, which take effect with the last.
 	Staged []lead.Part
+	// Least is 0 unless the sender can still cut the other shares short. The share may then end after so many runs, once it has had its time.
+	Least int
 }
 
 // Encode returns the request for [ShareMethod].
 func (s *Share) Encode() []byte {
-	return append(wire.AppendList(wire.AppendBool(wire.AppendString(nil, s.Arbiter), s.IsOutOfOrder), s.Staged, (*lead.Part).Append), s.Request.Encode()...)
+	b := wire.AppendUint(wire.AppendBool(wire.AppendString(nil, s.Arbiter), s.IsOutOfOrder), s.Least)
+	return append(wire.AppendList(b, s.Staged, (*lead.Part).Append), s.Request.Encode()...)
 }
 
 func (s *Share) decode(encoded []byte) error {
 	r := wire.NewReader(wire.Freeze(encoded))
-	if s.Arbiter, s.IsOutOfOrder, s.Staged = r.Text(), r.Bool(), wire.ReadList(&r, (*lead.Part).Read); r.Err() != nil {
+	if s.Arbiter, s.IsOutOfOrder, s.Least, s.Staged = r.Text(), r.Bool(), int(r.Uint32()), wire.ReadList(&r, (*lead.Part).Read); r.Err() != nil {
 		return r.Err()
 	} else if err := s.Request.decode(encoded[len(encoded)-len(r.Rest()):]); err != nil || len(s.Runs) > 0 {
 		return err
@@ -38,7 +41,7 @@ func (s *Share) decode(encoded []byte) error {
 
 // A ShareReply answers a [Share].
 type ShareReply struct {
-	// Reply has no outcomes unless the share has been decided.
+	// Reply has no outcomes unless the share has been decided, whole or as far as [Share.Least] allows.
 	Reply
 	// Clear is how many of the first runs could have been decided, if not all could.
 	Clear int
@@ -86,7 +89,7 @@ func (d *Decider) decideShare(ctx context.Context, shard uint32, s *Share) (repl
 	} else if len(p.steps) < len(s.Runs) {
 		return ShareReply{Clear: len(p.steps)}, nil
 	}
-	p.isWhole, p.holdsStages = true, len(s.Staged) > 0 || s.IsOutOfOrder
+	p.isWhole, p.least, p.holdsStages = true, s.Least, len(s.Staged) > 0 || s.IsOutOfOrder
 	reply.Reply, err = d.carryOut(ctx, shard, &s.Request, p, func(work func([]*lead.Tx) error) (err error) {
 		if s.Arbiter != "" {
 			reply.Staged, err = d.config.Leader.Stage(ctx, shard, p.spaces, s.Staging, work)

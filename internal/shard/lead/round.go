@@ -133,7 +133,12 @@ func (l *Leader) run(r *round, j *job) {
 		j.err, r.refused = err, append(r.refused, j)
 		return
 	}
-	switch ran, err := j.run(r.replica, txs); {
+	began := time.Now()
+	ran, err := j.run(r.replica, txs)
+	for _, q := range j.queues {
+		r.replica.NoteWork(q.name, time.Since(began))
+	}
+	switch {
 	case errors.Is(err, store.ErrStale):
 		j.stale, r.ran, r.isSpoiled = j.stale+1, append(r.ran, j), true
 	case err != nil:
@@ -160,6 +165,8 @@ func (l *Leader) admit(r *round, j *job) ([]*Tx, error) {
 			return nil, cluster.ErrBusy
 		} else if !j.regardless && q.tx.Quarantined() {
 			return nil, space.ErrQuarantined
+		} else if j.stages() && q.tx.IsSlow(q.name) {
+			return nil, space.ErrSlow
 		}
 	}
 	return txs, nil
@@ -241,7 +248,12 @@ func (r *round) finish() (all []*command.Transaction, err error) {
 		if !t.IsEmpty() && r.first.stages() {
 			t = r.first.stage(q, t)
 		}
-		all = append(all, t)
+		if all = append(all, t); len(q.tx.affirmed) > 0 {
+			if t, err = q.tx.rulings(); err != nil {
+				return nil, err
+			}
+			all = append(all, t)
+		}
 	}
 	return all, nil
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -19,7 +17,7 @@ import (
 //
 //  1. Each shard but the last computes its transactions, and stages them: it stores each in a row of its space. From then on the space
 //     takes no other transaction, and reads of it wait.
-//  2. The last shard commits its transactions as usual. One of its spaces, the arbiter, gains a ruling for each staged space.
+//  2. The last shard commits its transactions as usual. One of its spaces, the arbiter, gains a ruling for each staged space (ruling.go).
 //  3. Each staged space is released: it installs what it had staged.
 //
 // The sender keeps no state. If it has not released a space in time, the space's leader asks the arbiter. An arbiter with no ruling
@@ -30,11 +28,6 @@ import (
 // has lower hashes, an order which no split changes. So no two senders wait for each other. Stages and rulings are rows, so splits and backups take them along.
 //
 // A stage of an earlier epoch is dropped, since its arbiter may have lost the ruling. Nobody has been told of its results.
-
-var rulingRows = space.NewKind('v', "rulings on staged transactions") // a staged space -> an epoch, a revision, whether it takes effect
-
-// rulingTime bounds one try to hear from an arbiter.
-const rulingTime = 2 * time.Second
 
 // A Part is a transaction that a space has staged.
 type Part struct {
@@ -60,7 +53,7 @@ type Staging struct {
 }
 
 // Stage is [Leader.DoAcross], but it only stages the transactions, and returns the parts that those which change anything have become.
-// The work's results hold only if [Affirm] takes the parts.
+// The work's results hold only if [Affirm] takes the parts. It fails with [space.ErrSlow] if one of the spaces has been slow.
 func (l *Leader) Stage(ctx context.Context, shard uint32, names []string, how Staging, work func([]*Tx) error) ([]Part, error) {
 	j := &job{work: work, staging: how, endsRound: true}
 	if err := l.do(ctx, shard, names, j); err != nil {
@@ -80,87 +73,6 @@ func (j *job) stage(q *queue, t *command.Transaction) *command.Transaction {
 	q.stagedHead = q.tx.Head()
 	j.parts = append(j.parts, Part{t.Space, q.tx.Epoch(), t.Revision})
 	return (&space.Stage{Arbiter: j.staging.Arbiter, Epoch: q.tx.Epoch(), Transaction: t}).Enter()
-}
-
-// Affirm rules, in a transaction on their arbiter, that some parts take effect. It writes nothing, and reports false, if one of them
-// has been ruled out.
-func Affirm(tx *Tx, parts []Part) bool {
-	for _, p := range parts {
-		if takesEffect, isRuled := rulingOn(tx, p); p.Epoch != tx.Epoch() || isRuled && !takesEffect {
-			return false
-		}
-	}
-	for _, p := range parts {
-		rule(tx, p, true)
-	}
-	return true
-}
-
-// rulingOn says what the arbiter has ruled on a part of its epoch. Once it has ruled on a later one, the answer can change nothing.
-func rulingOn(tx *Tx, p Part) (takesEffect, isRuled bool) {
-	tx.Decode(rulingRows, p.Space, func(r *wire.Reader) {
-		epoch, revision, isFor := r.Uint(), r.Uint(), r.Bool()
-		isRuled = epoch == p.Epoch && revision >= p.Revision
-		takesEffect = isRuled && revision == p.Revision && isFor
-	})
-	return takesEffect, isRuled
-}
-
-func rule(tx *Tx, p Part, takesEffect bool) {
-	tx.Put(rulingRows, p.Space, wire.Freeze(wire.AppendBool(wire.AppendUint(wire.AppendUint(nil, p.Epoch), p.Revision), takesEffect)))
-}
-
-type question struct {
-	Arbiter string
-	Part
-}
-
-var askRuling = Method[question, bool]{Name: "ruling on a stage"}
-
-// answerRuling gives the arbiter's ruling on a part, which is against it unless there is one already.
-func (l *Leader) answerRuling(ctx context.Context, shard uint32, q question) (takesEffect bool, _ error) {
-	// After a split, an old map may lead the asker back to its own shard. Its round may then hold the arbiter's queue too.
-	if f := l.Replica(shard).Facts(); f != nil && f.Bounds.Reached(command.Frozen, q.Arbiter) {
-		return false, space.ErrMoved
-	}
-	isInEpoch := false
-	err := l.DoAtGate(ctx, shard, q.Arbiter, func(tx *Tx) error {
-		var isRuled bool
-		takesEffect, isRuled = rulingOn(tx, q.Part)
-		if isInEpoch = tx.Epoch() == q.Epoch; isInEpoch && !isRuled {
-			rule(tx, q.Part, false)
-		}
-		return nil
-	})
-	if err == nil && !isInEpoch {
-		err = errEpochEnded
-	}
-	return takesEffect, err
-}
-
-var errEpochEnded = errors.New("the epoch in which the edits were staged has ended")
-
-// A Router has work done at the shard that holds a space, and again at the next if the space turns out to have moved.
-type Router func(ctx context.Context, name string, work func(shard uint32) error) error
-
-// SetRouter tells the leader how to reach arbiters. Until then, it releases only the parts that it is told the ruling on.
-func (l *Leader) SetRouter(router Router) { l.router.Store(&router) }
-
-func (l *Leader) ask(ctx context.Context, arbiter string, p Part) (takesEffect bool, _ error) {
-	router := l.router.Load()
-	if router == nil {
-		return false, cluster.ErrBusy
-	}
-	ctx, cancel := context.WithTimeout(ctx, rulingTime)
-	defer cancel()
-	err := (*router)(ctx, arbiter, func(shard uint32) (err error) {
-		takesEffect, err = askRuling.Call(ctx, l, shard, question{arbiter, p})
-		return err
-	})
-	if err != nil { // whatever it is, it is not about the caller's own space
-		return false, fmt.Errorf("%w: %s waits for a ruling of %s: %s", cluster.ErrBusy, p.Space, arbiter, err.Error())
-	}
-	return takesEffect, nil
 }
 
 // A Release names some parts on one shard.
@@ -222,7 +134,8 @@ func (l *Leader) Overdue(shard uint32) []string {
 
 // ReleaseOverdue releases whatever a space has staged, as its arbiter rules.
 func (l *Leader) ReleaseOverdue(ctx context.Context, shard uint32, name string) error {
-	stage, basis, epoch, err := l.stageOf(l.Replica(shard), spaceID{shard, name})
+	replica := l.Replica(shard)
+	stage, basis, epoch, err := l.stageOf(replica, spaceID{shard, name})
 	if stage == nil {
 		return err
 	}
@@ -230,6 +143,8 @@ func (l *Leader) ReleaseOverdue(ctx context.Context, shard uint32, name string) 
 	if stage.Epoch == epoch {
 		if takesEffect, err = l.ask(ctx, stage.Arbiter, Part{name, epoch, stage.Revision}); err != nil {
 			return err
+		} else if !takesEffect {
+			replica.NoteRuledOut(name)
 		}
 	}
 	return busyIfStale(l.proposeAlone(shard, epoch, proposalOf([]*command.Transaction{stage.Release(basis, takesEffect)})))

@@ -28,6 +28,8 @@ const (
 	maxFailedSpans = 3
 	// minSharesAtOnce is the fewest shares that are staged at once. That saves little with fewer, and a rival then costs as a failure does.
 	minSharesAtOnce = 3
+	// slowPause is for how long a submission sends no span after it has met a slow space.
+	slowPause = time.Second
 	// overduePoll is how often a node looks for staged spaces that their senders have left.
 	overduePoll = 250 * time.Millisecond
 )
@@ -55,12 +57,21 @@ type spans struct {
 	obstacle numbers
 	// hasMetRival says that another sender had staged one of its spaces.
 	hasMetRival bool
+	// pausedUntil is zero unless one of its spaces has been slow.
+	pausedUntil time.Time
+}
+
+func (s *spans) areWorthTrying() bool {
+	return s.failed < maxFailedSpans && time.Until(s.pausedUntil) <= 0
 }
 
 // sendFront has the first few of some runs decided, as a span if that pays and takes effect, and otherwise as a stretch.
 func (k *carrier) sendFront(ctx context.Context, runs []Run) (decide.Reply, error) {
 	for s := k.spanOf(runs); s != nil; s = k.spanOf(runs) {
-		if outcomes, err := k.sendSpan(ctx, s); err != nil || outcomes != nil {
+		if outcomes, err := k.sendSpan(ctx, s); space.Is(err, space.ErrSlow) {
+			k.spans.pausedUntil = time.Now().Add(slowPause)
+			break
+		} else if err != nil || outcomes != nil {
 			return decide.Reply{Outcomes: outcomes}, err
 		}
 	}
@@ -69,7 +80,7 @@ func (k *carrier) sendFront(ctx context.Context, runs []Run) (decide.Reply, erro
 
 // spanOf returns nil unless the first of some runs would take fewer steps as a span than one stretch at a time.
 func (k *carrier) spanOf(runs []Run) *span {
-	if k.SendsNoSpans || len(runs) < stepsOfSpan(2) || k.mayStopSoon() || k.spans.failed == maxFailedSpans || !k.leader.MayBatch() {
+	if len(runs) < stepsOfSpan(2) || k.mayStopSoon() || !k.spans.areWorthTrying() || !k.leader.MayBatch() {
 		return nil
 	}
 	var s span
@@ -101,20 +112,21 @@ func (k *carrier) spanOf(runs []Run) *span {
 // stepsOfSpan returns how many stretches cost as much as a span on so many shards, with one to spare for keeping their readers waiting.
 func stepsOfSpan(shards int) int { return 2*shards + 2 }
 
-// isServing is answered by a shard that has a quorum.
-var isServing = query.Read[struct{}, struct{}]{
-	Name: "is serving", Only: func(struct{}) string { return space.Own },
-	Run: func(*space.Reader, struct{}) (struct{}, error) { return struct{}{}, nil },
+// readIsSlow is answered by a shard that has a quorum, about one of its spaces.
+var readIsSlow = query.Read[string, bool]{
+	Name: "is slow", AtLeader: true, Only: func(string) string { return space.Own },
+	Run: func(r *space.Reader, name string) (bool, error) { return r.IsSlow(name), nil },
 }
 
 // sendSpan returns the outcomes of all of a span's runs, or of none.
 func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error) {
 	earlier, last := s.shares[:len(s.shares)-1], &s.shares[len(s.shares)-1]
-	// Only the arbiter can free a staged space whose sender has gone, so none is staged for one that is known to be down.
-	if _, err := Ask(ctx, k.Client, last.home.Shard, isServing, struct{}{}); err != nil {
-		return nil, err
+	// Only the arbiter can free a staged space whose sender has gone, so none is staged for one that is known to be down, or slow.
+	arbiter := last.runs[0].Seat()
+	if isSlow, err := Ask(ctx, k.Client, last.home.Shard, readIsSlow, arbiter); err != nil || isSlow {
+		return nil, cmp.Or(err, space.ErrSlow)
 	}
-	fate, err := lead.Withdrawn, k.stage(ctx, earlier, last.runs[0].Seat())
+	fate, err := lead.Withdrawn, k.stage(ctx, s, arbiter)
 	if err == nil && !slices.ContainsFunc(earlier, share.isUndecided) {
 		fate = lead.Unknown // even if this call says no, an earlier try of it may yet arrive
 		if k.sendShare(ctx, last, decide.Share{Staged: partsOf(earlier)}); !last.isUndecided() {
@@ -126,7 +138,7 @@ func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error)
 	if i := slices.IndexFunc(s.shares, share.isUndecided); i >= 0 {
 		failed := &s.shares[i]
 		k.spans.failed, k.spans.obstacle = k.spans.failed+1, numbersOf(&failed.runs[min(failed.reply.Clear, len(failed.runs)-1)])
-		return nil, cmp.Or(failed.err, err)
+		return nil, cmp.Or(err, failed.err)
 	}
 	outcomes := make([]wire.Outcome, s.count)
 	for _, share := range s.shares {
@@ -137,10 +149,10 @@ func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error)
 	return outcomes, err
 }
 
-// stage has some shares staged, in effect one after another until one is left undecided. If they are many it tries them all at once, and
+// stage has all shares but the last staged, in effect one after another until one is left undecided. If they are many it tries them all at once, and
 // goes on in order from the first that would have had to wait for another sender.
-func (k *carrier) stage(ctx context.Context, shares []share, arbiter string) error {
-	first := 0
+func (k *carrier) stage(ctx context.Context, s *span, arbiter string) error {
+	shares, first := s.shares[:len(s.shares)-1], 0
 	if len(shares) >= minSharesAtOnce && !k.spans.hasMetRival {
 		k.eachAtOnce(len(shares), func(i int) {
 			k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter, IsOutOfOrder: true}})
@@ -159,11 +171,36 @@ func (k *carrier) stage(ctx context.Context, shares []share, arbiter string) err
 		}
 	}
 	for i := first; i < len(shares); i++ {
-		if k.sendShare(ctx, &shares[i], decide.Share{Staging: lead.Staging{Arbiter: arbiter}, Staged: partsOf(shares[:i])}); shares[i].isUndecided() {
+		q := decide.Share{Staging: lead.Staging{Arbiter: arbiter}, Staged: partsOf(shares[:i])}
+		if i == 0 {
+			q.Least = s.leastOfFirst()
+		}
+		k.sendShare(ctx, &shares[i], q)
+		if n := len(shares[i].reply.Outcomes); q.Least > 0 && q.Least <= n && n < len(shares[i].runs) {
+			s.cut(shares[i].places[n])
+		}
+		if shares[i].isUndecided() {
 			break
 		}
 	}
 	return nil
+}
+
+// leastOfFirst returns after how many of its runs the first share may end, if every other is to keep a run.
+func (s *span) leastOfFirst() int {
+	latest := slices.MaxFunc(s.shares, func(a, b share) int { return cmp.Compare(a.places[0], b.places[0]) }).places[0]
+	least, _ := slices.BinarySearch(s.shares[0].places, latest+1)
+	return least
+}
+
+// cut shortens a span to its first so many runs. So the slower its first share is, the less the others have to do.
+func (s *span) cut(count int) {
+	s.count = count
+	for i := range s.shares {
+		share := &s.shares[i]
+		n, _ := slices.BinarySearch(share.places, count)
+		share.runs, share.places = share.runs[:n], share.places[:n]
+	}
 }
 
 // sendShare gives a share its reply, or its error.

@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -54,7 +55,7 @@ func TestAPushTakesThreeCommitsHoweverOftenItChangesBetweenTwoShards(t *testing.
 		"with a node of 0.3": {20, true, []uint64{20, 20}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNode(t)
+			n := startPatientNode(t, time.Hour)
 			first, second := n.inHashOrder()
 			n.isGateShut = c.isGateShut
 			before := []uint64{n.commits(first.space), n.commits(second.space)}
@@ -106,6 +107,106 @@ func TestAReadWaitsForAStagedSpaceWhoseSenderHasGone(t *testing.T) {
 			bo.OnlyNew = true
 			bo.device = first.node.tablet("bo", "empty:crew").device
 			n.expect(bo.push(bo.edit(create("0", ``))), []string{"ok", "id_taken"}[want])
+		})
+	}
+}
+
+// occupy begins work on a space, and returns once that has paused. The work goes on when resume is called, which waits for its end.
+func (n *node) occupy(name string, work func(*lead.Tx)) (resume func()) {
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	var worker sync.WaitGroup
+	pause := sync.OnceFunc(func() { close(paused); <-resumed })
+	worker.Go(func() { n.do(name, func(tx *lead.Tx) { work(tx); pause() }) })
+	<-paused
+	resume = sync.OnceFunc(func() { close(resumed); worker.Wait() })
+	n.Cleanup(resume)
+	return resume
+}
+
+// A repair after an amendment can hold a space for many seconds.
+func TestARulingDoesNotWaitForABusyArbiter(t *testing.T) {
+	for name, want := range map[string]int{"before the last share": 0, "after it": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := startPatientNode(t, time.Hour)
+			first, second := n.inHashOrder()
+			runs := inTurn(1, first, second)
+			staged := first.share(decide.Share{Staging: lead.Staging{Arbiter: second.space}}, runs[0]).Staged
+			last := func() int { return len(second.share(decide.Share{Staged: staged}, runs[1]).Outcomes) }
+			if want == 1 {
+				last()
+			}
+			resume := n.occupy(second.space, func(*lead.Tx) {})
+			n.releaseOverdue(first.space)
+			n.expect(n.head(first.space), uint64(want))
+			resume()
+			n.expect([]any{last(), n.head(second.space)}, []any{want, uint64(want)})
+		})
+	}
+}
+
+// releaseOverdue has a staged space ruled on now. One try may run out of time on a busy machine.
+func (n *node) releaseOverdue(name string) {
+	err := errors.New("not tried")
+	for tries := 0; err != nil && tries < 15; tries++ {
+		err = n.leader.ReleaseOverdue(n.Context(), n.Of(name), name)
+	}
+	must.Do(n.T, err)
+}
+
+func TestWorkThatHasAffirmedAStageRunsAgainIfThatIsRuledOutFirst(t *testing.T) {
+	n := startPatientNode(t, time.Hour)
+	first, second := n.inHashOrder()
+	staged := first.share(decide.Share{Staging: lead.Staging{Arbiter: second.space}}, inTurn(1, first)...).Staged
+	var answers []bool
+	resume := n.occupy(second.space, func(tx *lead.Tx) { answers = append(answers, lead.Affirm(tx, staged)) })
+	n.releaseOverdue(first.space)
+	resume()
+	n.expect([]any{answers, n.head(first.space)}, []any{[]bool{true, false}, uint64(0)})
+}
+
+func TestASlowSpaceTakesPartInNoSpan(t *testing.T) {
+	const turns = 10
+	for name, slowDown := range map[string]func(n *node, first, second *tablet){
+		"a stage was ruled out": func(n *node, first, second *tablet) {
+			bo := n.tablet("bo", first.space)
+			bo.share(decide.Share{Staging: lead.Staging{Arbiter: second.space}}, inTurn(1, bo)...)
+			n.releaseOverdue(first.space)
+		},
+		"the arbiter's work took long": func(n *node, _, second *tablet) {
+			n.leader.Replica(n.Of(second.space)).NoteWork(second.space, time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startPatientNode(t, time.Hour)
+			first, second := n.inHashOrder()
+			slowDown(n, first, second)
+			before := n.commits(first.space)
+			n.expect(codes(first.submit(inTurn(turns, second, first)...)), strings.TrimSpace(strings.Repeat("ok ", 2*turns)))
+			n.expect(n.commits(first.space)-before, uint64(turns))
+		})
+	}
+}
+
+// With so little patience every share runs out of time after its first run, and no space is slow for long.
+func TestSharesThatRunOutOfTime(t *testing.T) {
+	const turns = 10
+	for name, c := range map[string]struct {
+		isArbiterFirst bool
+		leastCommits   uint64
+	}{
+		"the first cuts its span short": {false, 2*(turns-2) + 2}, // the last two turns are too few for a span
+		"the last fails its span":       {true, turns + 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startPatientNode(t, time.Nanosecond)
+			first, second := n.inHashOrder()
+			before, order := n.commits(first.space), []*tablet{first, second}
+			if c.isArbiterFirst {
+				slices.Reverse(order)
+			}
+			n.expect(codes(first.submit(inTurn(turns, order...)...)), strings.TrimSpace(strings.Repeat("ok ", 2*turns)))
+			commits := min(n.commits(first.space)-before, c.leastCommits)
+			n.expect([]uint64{commits, n.head(first.space), n.head(second.space)}, []uint64{c.leastCommits, turns, turns})
 		})
 	}
 }

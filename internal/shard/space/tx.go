@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -26,10 +27,8 @@ type Tx struct {
 
 // Begin begins a transaction on a space as this replica has it now.
 func (r *Replica) Begin(name string) (*Tx, error) {
-	if name != Own {
-		if err := wire.CheckSpace(name); err != nil {
-			return nil, err
-		}
+	if err := store.CheckName(name); err != nil {
+		return nil, err
 	}
 	reader, err := r.newReader(func(reader *Reader) { reader.openSpace(name, r.Shard.LazyRows(name)) })
 	if err != nil {
@@ -43,6 +42,9 @@ func (r *Replica) Begin(name string) (*Tx, error) {
 	}
 	return &Tx{View: reader.only}, nil
 }
+
+// BeginAnnex begins a transaction on the space's annex, as the replica has that now. See [store.AnnexOf].
+func (tx *Tx) BeginAnnex() (*Tx, error) { return tx.replica.Begin(store.AnnexOf(tx.name)) }
 
 // Basis identifies the state on which the transaction began.
 func (tx *Tx) Basis() command.Basis {

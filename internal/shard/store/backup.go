@@ -93,7 +93,7 @@ func ReadBackup(r io.Reader, fact func(Fact) error, item func(command.Item) erro
 			return fact(Fact{string(k[kindEnd:]), string(stored)})
 		}
 		space, row, ok := key(k).split()
-		if !ok || !IsRowKind(row[0]) && row != headerRow || space != "" && wire.CheckSpace(space) != nil {
+		if !ok || !IsRowKind(row[0]) && row != headerRow || CheckName(space) != nil {
 			return fmt.Errorf("key %.80q: %w", k, wire.ErrMalformed)
 		}
 		return item(command.Item{Space: space, Key: row, Value: string(stored)})

@@ -63,6 +63,21 @@ func Hash(space string) uint32 {
 	return uint32(xxh3.HashString(wire.Group(space)) >> 32)
 }
 
+// annexSuffix has a character that the name of no user's space has.
+const annexSuffix = "/annex"
+
+// AnnexOf names the annex of a space. That has rows but no log, and a revision of its own, so writing to it disturbs no transaction on
+// the space. It is in the same group, so splits and backups take the two together.
+func AnnexOf(space string) string { return space + annexSuffix }
+
+// CheckName returns an error unless a name is that of a space, of its annex, or of the shard's own space.
+func CheckName(name string) error {
+	if name == "" {
+		return nil
+	}
+	return wire.CheckSpace(strings.TrimSuffix(name, annexSuffix))
+}
+
 // spaceKeys makes the keys of one space.
 type spaceKeys struct {
 	shard, hash uint32

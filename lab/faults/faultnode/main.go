@@ -5,7 +5,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"syscall"
 
@@ -29,8 +28,6 @@ func main() {
 	runtime.GOMAXPROCS(threads)
 	os.Exit(cli.Main(func(config *node.Config) {
 		r := rig.Start(config.Cluster.Dir, die)
-		_, err := os.Stat(filepath.Join(filepath.Dir(config.Cluster.Dir), rig.SpansFile))
-		config.Spans = err == nil
 		config.Cluster.FS, config.Cluster.Dial = r.Disk, r.Dial
 		config.Cluster.TrimBytes, config.Cluster.AbsenceBytes, config.CacheBytes = trimBytes, absenceBytes, cacheBytes
 	}))

@@ -82,6 +82,3 @@ func (r *Rig) read(dataDir string) *Conditions {
 	}
 	return r.conditions.Load()
 }
-
-// SpansFile, if it is beside the nodes' data directories, has them commit pushes across shards together.
-const SpansFile = "spans"

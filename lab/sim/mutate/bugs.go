@@ -50,11 +50,12 @@ var bugs = []bug{
 	{name: "staged-space-read", spans: true, changes: overlay.StagedSpaceRead},
 	{name: "staged-space-written", spans: true, changes: overlay.InShard("lead/stage.go", "if err != nil || !r.replica.IsStaged(id.name) {", "if true {")},
 	{name: "staged-space-forgotten", spans: true, changes: overlay.InShard("machine/facts.go", "m.replica.FindStaged(snapshot)", "")},
-	{name: "no-ruling-against", spans: true, changes: overlay.InShard("lead/stage.go", "rule(tx, q.Part, false)", "")},
-	{name: "earlier-ruling-counts", spans: true, changes: overlay.InShard("lead/stage.go", "revision >= p.Revision\n\t\ttakesEffect = isRuled && revision == p.Revision &&", "revision > 0\n\t\ttakesEffect = isRuled &&")},
+	{name: "no-ruling-against", spans: true, changes: overlay.InShard("lead/ruling.go", "rule(annex, q.Part, false)", "")},
+	{name: "no-ruling-for", spans: true, changes: overlay.InShard("lead/ruling.go", "rule(annex, p, true)", "")},
+	{name: "earlier-ruling-counts", spans: true, changes: overlay.InShard("lead/ruling.go", "revision >= p.Revision\n\t\ttakesEffect = isRuled && revision == p.Revision &&", "revision > 0\n\t\ttakesEffect = isRuled &&")},
 	{name: "ruling-not-asked-for", spans: true, changes: overlay.InShard("lead/stage.go", "if stage.Epoch == epoch {", "if false {")},
 	{name: "withdrawn-too-late", spans: true, changes: overlay.InShard("routing/span.go", "fate = lead.Unknown //", "//")},
-	{name: "stopped-share-kept", spans: true, changes: overlay.InShard("decide/answer.go", "if planned.isWhole && p.reply.Stop != NotStopped {", "if false {")},
+	{name: "stopped-share-kept", spans: true, changes: overlay.InShard("decide/answer.go", "if planned.isWhole && !p.isComplete() {", "if false {")},
 
 	// Each of these takes away one rule of the fence, or one thing that its proof rests on.
 	{name: "no-floor", changes: in("replica/fence.go", "\t\tr.floor = floor\n\t\tr.admit()", "\t\tr.admit()")},
