@@ -182,7 +182,7 @@ func writable(token string) []string {
 	if text, ok := claims["spaces"].(string); ok {
 		_ = json.Unmarshal([]byte(text), &spaces)
 	}
-	return patternsIn([]any{spaces["write"], claims["spaces_write"]})
+	return patternsIn([]any{spaces["write"], spaces["write_part"], claims["spaces_write"], claims["spaces_write_part"]})
 }
 
 func patternsIn(claim any) (patterns []string) {

@@ -63,7 +63,7 @@ func (c *Client) Conflicts() (all []Conflict) {
 	}
 	for _, n := range notices {
 		shown, key := c.shown.Space(n.space), n.Record.Key
-		if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), &n.Conflict, c.version.Number, shown); ok && !c.space(n.space).isHidden() {
+		if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), &n.Conflict, c.version.Number, shown); ok && c.space(n.space).showsNotice(&n.Conflict) {
 			all = append(all, Conflict{n.space, named, n.Settled, key, n.ID(), n.Digest, n.Position()})
 		}
 	}

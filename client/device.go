@@ -134,7 +134,6 @@ func (c *Client) takeFrame(name string, handle func(*Client, *Space) error) erro
 }
 
 func (c *Client) applyFrame(s *Space, handle func(*Client, *Space) error) error {
-	s.admit()
 	if err := handle(c, s); err != nil {
 		return fmt.Errorf("%s: %w", s.name, err)
 	}
@@ -174,6 +173,7 @@ func advancing(change *wire.Change) func(*Client, *Space) error {
 		if err != nil {
 			return err
 		}
+		s.admit()
 		c.dropStaged(s) // the server chose the log after all
 		c.saveNews(s, &news)
 		c.takeNotices(s.name, &news)
@@ -262,6 +262,7 @@ func taking(step *wire.Snapshot) func(*Client, *Space) error {
 		c.saveState(s.name, old.State, false)
 		c.saveState(s.name, s.replica.State, true)
 		s.former = nil
+		s.admit()
 		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
 		c.findReapplied(s)

@@ -1,18 +1,18 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A request for a move is tried on one node for moveTimeout, and after movePause on the next.
@@ -39,8 +39,8 @@ type MoveOption int
 const CutOff MoveOption = 1
 
 // Move moves a record to another space, with its children, once the edits made so far have their verdicts. It
-// returns when the device shows the result. A move is not queued as an edit is: if ctx ends first, it may or
-// may not happen, and to ask again is safe.
+// returns when the device shows the result. If ctx ends first, it may or may not happen, and to ask again is safe.
+// It needs a connection, but not the record. An app that may be offline calls [Space.QueueMove].
 func (s *Space) Move(ctx context.Context, collection, id, to string, options ...MoveOption) error {
 	body, _ := json.Marshal(map[string]any{"to": to, "cutOff": slices.Contains(options, CutOff)}) // it holds only text and a flag
 	c, network := s.client, &s.client.config.Network
@@ -48,16 +48,11 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 	if err := sync(); err != nil {
 		return err
 	}
-	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: network.TLS}
-	defer transport.CloseIdleConnections()
-	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d&key=%s", url.PathEscape(s.name), url.PathEscape(collection),
-		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number, rand.Text())
-	client := &http.Client{Transport: transport, Timeout: moveTimeout}
+	client := c.httpClient(moveTimeout)
+	defer client.CloseIdleConnections()
+	path := fmt.Sprintf("%s/move?version=%d&key=%s", s.pathOf(collection, id), c.version.Number, rand.Text())
 	for try, strangers := 0, 0; ; try++ {
-		node := strings.TrimSuffix(network.URLs[try%len(network.URLs)], "/")
-		if rest, ok := strings.CutPrefix(node, "ws"); ok {
-			node = "http" + rest
-		}
+		node := httpURL(network.URLs[try%len(network.URLs)])
 		refusal, err := c.askToMove(ctx, client, node+path, to, body)
 		if refusal != nil {
 			return refusal
@@ -80,39 +75,29 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 
 // askToMove asks one node. Its error is a delay.
 func (c *Client) askToMove(ctx context.Context, client *http.Client, target, to string, body []byte) (*MoveError, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	if source := c.config.Network.Token; source != nil {
-		token, err := source(ctx)
-		if err != nil {
-			return nil, err
-		}
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, 64<<10))
-	if err != nil {
-		return nil, err
-	}
-	answer := struct {
-		MoveError
+	text, refusal, err := c.request(ctx, client, http.MethodPost, target, body)
+	var answer struct {
 		To      string
 		Arrived any
-	}{MoveError: MoveError{Detail: response.Status}}
-	_ = json.Unmarshal(text, &answer) // a proxy may answer in its own words
-	switch status := response.StatusCode; {
-	case status == http.StatusOK && answer.To == to && answer.Arrived != nil:
-		return nil, nil
-	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
-		return nil, &answer.MoveError
-	case answer.Code != "" && strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json"):
-		return &answer.MoveError, nil
 	}
-	return nil, fmt.Errorf("%w %d", errStranger, response.StatusCode)
+	if refusal == nil && err == nil && (json.Unmarshal(text, &answer) != nil || answer.To != to || answer.Arrived == nil) {
+		err = fmt.Errorf("%w %d", errStranger, http.StatusOK)
+	}
+	return refusal, err
+}
+
+// QueueMove moves a record to another space, with its children, and there gives it the fields in set, which may be nil. It is an edit:
+// it returns once it is safe on the device, keeps its place among the others, and gets a verdict. Until then the record stays on show here.
+// If the move or the fields are refused, neither takes effect.
+func (s *Space) QueueMove(collection, id, to string, set map[string]any, options ...MoveOption) (*Edit, error) {
+	if err := wire.CheckSpace(to); err != nil {
+		return nil, err
+	}
+	var named []lens.NamedOp
+	if len(set) > 0 {
+		named = append(named, lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
+	}
+	return s.write(func(e *pending.Edit) error {
+		return s.shown().Transfer(e, collection, id, lens.Transfer{To: to, CutOff: slices.Contains(options, CutOff)}, named...)
+	})
 }

@@ -5,17 +5,26 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // The users of a device share its copy of a space, but each sees that only once the server has sent them the space.
+// A copy of a scope has one reader, and so has the whole copy that replaces it.
 
 func (s *Space) isHidden() bool {
 	return len(s.readers) > 0 && !slices.Contains(s.readers, s.client.config.User)
 }
 
-// admit notes that the server lets the user read the space.
+// admit notes that the server has brought the copy up to date for the user, or found it so.
 func (s *Space) admit() {
+	isScope := wire.IsMark(s.replica.Time)
+	if s.addReader(); isScope || s.isScope {
+		s.readers, s.isScope = []string{s.client.config.User}, isScope
+	}
+}
+
+func (s *Space) addReader() {
 	if slices.Contains(s.readers, s.client.config.User) {
 		return
 	}
@@ -23,6 +32,12 @@ func (s *Space) admit() {
 	if s.readers = append(s.readers, s.client.config.User); wasHidden {
 		s.showCopy()
 	}
+}
+
+// showsNotice reports whether the user may see a notice from the space. The device's other users may have had conflicts over what her scope lacks.
+func (s *Space) showsNotice(c *lens.Conflict) bool {
+	subject := s.client.identity.Subjects[s.client.config.User]
+	return !s.isHidden() && (!s.isScope || c.Lost.Subject == subject || c.Won.Subject == subject)
 }
 
 // adoptCopies gives the user the copies that were downloaded with none, unless that was with another person's token.
@@ -34,7 +49,7 @@ func (c *Client) adoptCopies() {
 	}
 	for _, s := range c.spaces {
 		if i := slices.Index(s.readers, ""); i >= 0 && (s.isHidden() || subjects[""] != "") {
-			if s.admit(); subjects[""] != "" { // a copy that needed no token stays open to all
+			if s.addReader(); subjects[""] != "" { // a copy that needed no token stays open to all
 				s.readers = slices.Delete(s.readers, i, i+1)
 			}
 			c.saveSpace(s)
@@ -50,7 +65,10 @@ func (d *device) CaughtUp(at *wire.CaughtUp) error {
 	if !isNews { // so that it needs no room
 		return nil
 	}
-	return d.onFeed(at.Space, func(*Client, *Space) error { return nil })
+	return d.onFeed(at.Space, func(_ *Client, s *Space) error {
+		s.admit()
+		return nil
+	})
 }
 
 // Denied hides a space from the user. If nobody else may read it, its copy leaves the device, which would hear of no erasure there.
@@ -59,6 +77,7 @@ func (d *device) Denied(denied *wire.Denied) error {
 	return c.update(func() error {
 		s := c.space(denied.Space)
 		if s.denied = denied.Reason; len(s.readers) == 0 || s.isHidden() {
+			c.dropStaged(s)
 			return nil
 		}
 		if s.readers = slices.DeleteFunc(s.readers, func(user string) bool { return user == c.config.User }); len(s.readers) == 0 {

@@ -40,6 +40,8 @@ type held struct {
 	replica  *replica.Replica
 	// readers are the users who may see the replica: see readers.go. It has some unless it is empty.
 	readers []string
+	// isScope says that the replica has only what its one reader may read.
+	isScope bool
 	// former is nil unless the replica is from before a restore.
 	former *former
 	// left is how far the device had read the space when it left that with edits still to send, or nil.
@@ -171,7 +173,7 @@ func (s *Space) dropCopy() {
 	c.dropStaged(s)
 	c.dropNotices(s.name)
 	c.saveState(s.name, s.replica.State, false)
-	s.replica, s.readers, s.former, s.converted = replica.New(c.translator, c.identity.Author), nil, nil, lens.Cursor{}
+	s.replica, s.readers, s.isScope, s.former, s.converted = replica.New(c.translator, c.identity.Author), nil, false, nil, lens.Cursor{}
 }
 
 func (c *Client) hasEditsTo(space string) bool {

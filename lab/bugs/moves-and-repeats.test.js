@@ -24,7 +24,10 @@ story("a move whose answer is lost does not undo a later move back", async () =>
     throw new Error("the signal is lost");
   };
   await ana.launch();
+  await ana.db.leave(SPACE); // the move of a record that the device holds is queued, and needs no request
   await ana.s.jobs.move("j", OTHER);
+  await ana.db.follow(SPACE);
+  await ana.db.synced();
   assert.deepEqual([calls, ana.s.jobs.get("j")?.id], [2, "j"]);
   await ana.s.jobs.move("j", OTHER);
   assert.equal((await there(w, "records/jobs/j?version=1")).id, "j");

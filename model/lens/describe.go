@@ -23,6 +23,9 @@ func (t *Translator) Describe(version uint32, op *Op) NamedOp {
 
 func describe(sh *shape, op *Op) NamedOp {
 	n := NamedOp{Op: op.Kind().String(), ID: op.ID}
+	if op.Transfer != nil {
+		n.To = op.Transfer.To
+	}
 	if sh == nil {
 		return n
 	}

@@ -13,7 +13,7 @@ func (op *Op) Bare() Op {
 
 // IsBare reports whether an op would do nothing.
 func (op *Op) IsBare() bool {
-	return !op.Create && len(op.Writes) == 0 && op.Move == nil && op.Settle == nil && op.Extra == ""
+	return !op.Create && len(op.Writes) == 0 && op.Move == nil && op.Settle == nil && op.Transfer == nil && op.Extra == ""
 }
 
 // EraseSlot takes every value of a slot out of r. It returns the conflicts that it has closed because they had one,

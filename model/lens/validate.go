@@ -33,6 +33,9 @@ func (t *Translator) Validate(version uint32, ops []Op) error {
 		if sh == nil || sh.Slot != op.Table {
 			return invalid("op %d: version %d has no collection with slot %d", i+1, version, op.Table)
 		}
+		if op.Transfer != nil && (i < len(ops)-1 || op.Create || len(op.Writes) > 0 || op.Move != nil || op.Settle != nil) {
+			return invalid("op %d: only the last op can move its record to another space, and it can do nothing else", i+1)
+		}
 		if named := v.shapes[op.Through]; op.Through != 0 && (!slices.Contains(sh.siblings, named) || named.Part != nil) {
 			return invalid("op %d: its record cannot be created in the collection with slot %d", i+1, op.Through)
 		}

@@ -54,6 +54,8 @@ type Rule struct {
 	// Claims are those of the token that Test reads by name.
 	Claims []string   `json:"claims,omitempty"`
 	Test   *expr.Node `json:"test"`
+	// FormerHolders may be nil.
+	FormerHolders *FormerHolders `json:"formerHolders,omitempty"`
 }
 
 // A RuleInput is one input of a rule's test.
@@ -119,6 +121,9 @@ func checkRule(v *Version, r *Rule) error {
 		if !ok {
 			return errors.New("an input is malformed")
 		}
+	}
+	if r.FormerHolders != nil && !r.FormerHolders.fits(v, table, r) {
+		return errors.New("its former holders are malformed")
 	}
 	return checkExpressions([]*expr.Node{r.Test}, len(r.Inputs), 1, expr.Level)
 }

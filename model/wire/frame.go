@@ -22,7 +22,7 @@ const CanKeepScopesApart Capabilities = 2
 const NodeCapabilities = CanAskTogether | CanKeepScopesApart
 
 // OurCapabilities are those of this release's Go client.
-const OurCapabilities Capabilities = CanAskTogether
+const OurCapabilities Capabilities = CanAskTogether | CanKeepScopesApart
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"

@@ -22,6 +22,7 @@ const (
 	opConfirmed
 	opRetyped
 	opTie
+	opTransfer
 )
 
 func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
@@ -49,7 +50,10 @@ func appendOpDetails(b []byte, op *lens.Op, shared lens.Cursor) []byte {
 	if b = appendNumberField(b, opThrough, uint64(op.Through)); op.Confirmed != (lens.Cursor{}) {
 		b = appendField(b, opConfirmed, &op.Confirmed, AppendCursor)
 	}
-	return append(appendFields(b, opTie, op.Ties, appendTie), op.Extra...)
+	if b = appendFields(b, opTie, op.Ties, appendTie); op.Transfer != nil {
+		b = appendField(b, opTransfer, op.Transfer, appendTransfer)
+	}
+	return append(b, op.Extra...)
 }
 
 func appendWriteDetails(b []byte, w *lens.Write, index uint64) []byte {
@@ -103,6 +107,8 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 			op.Confirmed = ReadCursor(r)
 		case opTie:
 			op.Ties = append(op.Ties, lens.Tie{Child: ReadAddress(r), Slot: readSlot(r), Parent: ReadAddress(r), At: ReadCursor(r)})
+		case opTransfer:
+			op.Transfer = &lens.Transfer{To: r.Text(), CutOff: r.Bool(), After: ReadList(r, readText)}
 		default:
 			return false
 		}
@@ -143,6 +149,10 @@ func appendParent(p *lens.Parent, b []byte) []byte {
 
 func appendTie(t *lens.Tie, b []byte) []byte {
 	return AppendCursor(&t.At, AppendAddress(&t.Parent, AppendUint(AppendAddress(&t.Child, b), t.Slot)))
+}
+
+func appendTransfer(t *lens.Transfer, b []byte) []byte {
+	return AppendList(AppendBool(AppendString(b, t.To), t.CutOff), t.After, appendText)
 }
 
 func appendItemMove(m *lens.ItemMove, b []byte) []byte {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,6 +66,11 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 		}
 		if err := s.mayPublishScopes(&entry); err != nil {
 			return entry, false, refused(err)
+		}
+		if entry.Rules != nil && slices.ContainsFunc(entry.Rules.List, func(r schema.Rule) bool { return r.FormerHolders != nil }) {
+			if err := s.Cluster.Require(cluster.Gate{Name: "rules with former_holders", Protocol: 21}); err != nil {
+				return entry, false, refused(err)
+			}
 		}
 		entry.Time, entry.By = time.Now().UnixMilli(), by
 		return entry, changed, nil

@@ -155,6 +155,8 @@ type Request struct {
 	Backlog uint32
 	// Visit is nil unless the request is one edit whose records the sender has looked for.
 	Visit *Visit
+	// Moved answers the last [MustMove].
+	Moved Moved
 }
 
 // A Visit takes an edit to the seat of its first op's record.
@@ -190,6 +192,7 @@ const (
 	newWriterTag  = 2 // [Visit.IsNewWriter]
 	lateTag       = 3 // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
 	backlogTag    = 7 // [Request.Backlog]
+	movedTag      = 4 // [Request.Moved]
 	inheritedTag  = 1 // [Reply.IsInherited]
 )
 
@@ -220,7 +223,7 @@ func (q *Request) Encode() []byte {
 	if q.Backlog > 0 {
 		b = wire.AppendString(wire.AppendUint(b, backlogTag), wire.Freeze(wire.AppendUint(nil, q.Backlog)))
 	}
-	return appendLate(b, q.Runs)
+	return appendMoved(appendLate(b, q.Runs), &q.Moved)
 }
 
 // append appends all but the later fields.
@@ -257,6 +260,8 @@ func (q *Request) decode(encoded []byte) error {
 			q.Visit.IsNewWriter = true
 		case tag == backlogTag:
 			q.Backlog = new(wire.NewReader(field)).Uint32()
+		case tag == movedTag:
+			q.Moved = readMoved(field)
 		case tag == lateTag && q.readLate(field) != nil:
 			r.Fail()
 		}
@@ -285,6 +290,7 @@ const (
 	ShardSplit       // the space has gone to another shard
 	Full             // the transaction has as many results as it should hold, and another can decide the rest
 	Alone            // the next edit of a late run must be carried by itself
+	MustMove         // the edit asks for a move of the record in [Reply.Search]: see transfer.go
 )
 
 // A Reply answers a [Request].
@@ -292,7 +298,7 @@ type Reply struct {
 	// Outcomes are those of the first runs, and of at least one. If there is a Stop, the last lacks some of its verdicts, or all.
 	Outcomes []wire.Outcome
 	Stop     Stop
-	// Search is set if Stop is [Elsewhere].
+	// Search is set if Stop is [Elsewhere] or [MustMove].
 	Search Search
 	// Work is what the sender could not price from the edits' sizes: their ops beyond the first, and the time for which they held their spaces.
 	Work time.Duration

@@ -86,7 +86,7 @@ func (c *Client) Reapply(ctx context.Context, name string, position uint64, clai
 	}
 	outcomes, err := c.Submit(ctx, Submission{
 		Subject: kept.Subject, Author: kept.Author, Caller: t.Catalog().Head(), Runs: []Run{run},
-		Claims: claims, Admin: true, CanWrite: func(string) bool { return true },
+		Claims: claims, Admin: true, CanWrite: func(string) bool { return true }, CanMove: func(string) bool { return true },
 	})
 	if err != nil {
 		return wire.Verdict{}, err

@@ -45,6 +45,8 @@ type moveOrder struct {
 	Addresses []byte
 	// HasPairs says that a fetch has a parent before each child.
 	HasPairs bool `json:",omitempty"`
+	// Queued is nil unless an edit asks for the move.
+	Queued *queuedMove `json:",omitempty"`
 }
 
 func (o *moveOrder) request() move.Request {
@@ -57,6 +59,8 @@ type moveAnswer struct {
 	Refusal              *lens.Error
 	IsMissing, HasParent bool
 	Records, Bytes       int
+	// IsOutdated says that a queued move's record has left since it was found, or that its edit has a verdict.
+	IsOutdated bool `json:",omitempty"`
 }
 
 type delivery struct {
@@ -258,6 +262,8 @@ func (m *Mover) family(shard uint32, tx *lead.Tx, order *moveOrder, key lens.Key
 	} else if order.request().WasUndone(tx.View, key, s) {
 		past := seat.PastOf(tx.View, lens.Address{Key: key, Home: s.Home})
 		answer.Departure = Departure{past.LastExit(order.From), past.LastExit(order.To)}
+		return nil, nil
+	} else if order.Queued != nil && order.Queued.isStopped(tx.View, order, key, s, answer) {
 		return nil, nil
 	} else if answer.IsMissing = !s.IsHere() || s.Erased || record.Deleted() || s.Stay > order.Seen; answer.IsMissing {
 		return nil, nil

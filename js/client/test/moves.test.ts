@@ -673,7 +673,6 @@ test("a form is saved on a job that has come back", async () => {
   const shown = jobs.get("y");
   await office.space(NORTH).jobs.move("y", WEST);
   await ana.synced();
-  await expect(jobs.update(shown, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
   await office.space(WEST).jobs.move("y", NORTH);
   await ana.synced();
   await jobs.update(shown, { mark: 1 });

@@ -3,7 +3,7 @@
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch } from "./support/device.js";
+import { SPACE, launch } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
@@ -12,12 +12,14 @@ afterAll(() => cluster.stop());
 
 /** Moves a new record with an app's own `fetch`, which gives these answers before it reaches the node. */
 async function move(id: string, answers: Response[]) {
-  const { inspections } = await launch(5, {
+  const { db, inspections } = await launch(5, {
     url: cluster.url,
     fetch: async (url, request) => (url.includes("/move") && answers.pop()) || fetch(url, request),
   });
   await inspections.create({ id, title: "Pump" });
-  await inspections.move(id, `south:${id}`);
+  await db.synced();
+  await db.leave(SPACE); // the move of a record that the device holds is queued, and needs no request
+  await db.space(SPACE).inspections.move(id, `south:${id}`);
 }
 
 test("a move waits out a captive portal, and uses the app's own fetch", async () => {

@@ -126,9 +126,13 @@ test("an applied edit returns after a restore, though one of its records has bee
 });
 
 test("a second job with one id conflicts with its author's first, which a restore has brought back", async () => {
-  const { ana, backUp } = await crew({ status: "first" });
+  const { cluster, schemaOf, ana, backUp } = await crew({ status: "first" });
   const restore = await backUp();
-  await ana.jobs.move("j", "south:crew-1");
+  // Ana's own device would send its move again after the restore.
+  const office = await launch(1, { url: cluster.url, schema: schemaOf(1) });
+  await office.jobs.move("j", "south:crew-1");
+  await office.db.close();
+  await ana.db.synced();
   ana.db.disconnect();
   await ana.jobs.create({ id: "j", status: "second" });
   const { db } = await (await restore())("ana");

@@ -66,7 +66,7 @@ type ruleCompiler struct {
 
 // compile returns the node of the rule's test.
 func (c *ruleCompiler) compile(n *node) (test *node) {
-	n.allow("name", "collection", "on", "fields", "allow", "valid", "message")
+	n.allow("name", "collection", "on", "fields", "allow", "valid", "message", "former_holders")
 	name := n.need("name: own-jobs", "name")
 	if c.Name = name.string(); !schema.RuleName.MatchString(c.Name) {
 		name.fail("use up to 64 letters, digits, dots, dashes and underscores", "%q cannot be the name of a rule", c.Name)
@@ -91,6 +91,9 @@ func (c *ruleCompiler) compile(n *node) (test *node) {
 		for _, field := range fields.list() {
 			c.addField(field)
 		}
+	}
+	if former := n.get("former_holders"); former != nil {
+		c.compileFormerHolders(former)
 	}
 	c.findActions(n, test)
 	return test

@@ -63,7 +63,11 @@ export class Conflicts {
     const open = [...rows.all(CONFLICTS).values()].filter((row) => {
       const isThere =
         mayRead(rows, row.space, this.user) && (row.notice || placeOf(rows, row) === row.space);
-      return isThere && !isHidden(rows, row) && !this.isBeingSettled(row);
+      // The device's other users may have had conflicts over what this one's scope lacks.
+      const isOwn =
+        !rows.get(READERS, row.space)?.isScope ||
+        [row.lost, row.won].some(({ stamp }) => stamp.subject === this.user);
+      return isThere && isOwn && !isHidden(rows, row) && !this.isBeingSettled(row);
     });
     // A notice stands in for a conflict only while the device has no record with it.
     const withRecords = new Set(

@@ -1,5 +1,6 @@
+import { checkSpace } from "./collection.js";
 import { convert } from "./convert.js";
-import { checkSpace, Database } from "./database.js";
+import { Database } from "./database.js";
 import { invalid, isFull } from "../base/errors.js";
 import type { KeepFiles } from "../files/types.js";
 import type { Bundle } from "../lens/index.js";

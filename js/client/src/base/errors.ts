@@ -1,4 +1,4 @@
-/** Why a call failed. The server's objections to an edit are verdicts, and only a move can be "refused". */
+/** Why a call failed. The server's objections to an edit are verdicts, and only a move or a look-up can be "refused". */
 export type ErrorCode =
   | "invalid"
   | "too_large"
@@ -6,6 +6,7 @@ export type ErrorCode =
   | "record_deleted"
   | "id_taken"
   | "refused"
+  | "offline"
   | "storage"
   | "file_unavailable"
   | "upload_failed"

@@ -1,15 +1,16 @@
-// Sums and joins. The package's main entry adds them to each collection, and /core does without them.
+// Sums, joins and the look-up. The package's main entry adds them to each collection, and /core does without them.
 
 import { places, type PlainCollection } from "../api/collection.js";
-import type { Database } from "../api/database.js";
+import { Database } from "../api/database.js";
 import type { Collection, Query, SchemaTypes } from "../api/types.js";
 import type { Fields } from "../lens/index.js";
+import { lookUp } from "../sync/look-up.js";
 import { Aggregate } from "./aggregate.js";
 import { Join } from "./join.js";
 
 type Joining = Query<any> & { with?: unknown };
 
-/** Adds sums and joins to each collection that a database gives from now on. */
+/** Adds sums, joins and the look-up to each collection that a database gives from now on. */
 export function withQueries<C extends SchemaTypes<C>>(db: Database<C>): Database<C> {
   const plainSpace = db.space.bind(db);
   const extended = new WeakSet<object>();
@@ -17,7 +18,16 @@ export function withQueries<C extends SchemaTypes<C>>(db: Database<C>): Database
     const space = plainSpace(name);
     if (extended.has(space)) return space;
     for (const collection of Object.values<PlainCollection>(space))
-      Object.assign(collection, queriesOf(collection));
+      Object.assign(collection, queriesOf(collection), {
+        async lookUp(id: string) {
+          const { view, name: table } = places.get(collection)!;
+          return lookUp(
+            Database.callerOf(db),
+            [name, "records", table, id],
+            view.lenses.fingerprint,
+          );
+        },
+      });
     extended.add(space);
     return space;
   };

@@ -9,14 +9,15 @@ import { beginDownload, getStaged, install as installDownload } from "../store/d
 import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
 import type { Erasure } from "../store/erase.js";
 import { arriving, cursorOf, device, QUEUE, REJECTED, SPACES, STAGED } from "../store/layout.js";
-import type { WrittenEdit } from "../store/layout.js";
+import { READERS, type WrittenEdit } from "../store/layout.js";
 import { hasTravelled, noteArrival } from "../store/places.js";
 import { acknowledge, askAboutHeld, asWritten, findReapplied } from "../store/queue.js";
+import { admitReader } from "../store/readers.js";
 import type { Transaction } from "../store/rows.js";
 import { entryOf, type Change } from "../wire/change.js";
 import { ProtocolError } from "../wire/codec.js";
 import { changesIn } from "../wire/decode.js";
-import type { ServerFrame, Snapshot } from "../wire/frames.js";
+import { isMark, type ServerFrame, type Snapshot } from "../wire/frames.js";
 import { compareKeys } from "../wire/pages.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 import { listOp, noteEarlierEpochs } from "../wire/writers.js";
@@ -69,11 +70,15 @@ interface Target {
 export class Intake {
   /** The caller carries these out, once all else is in its place. */
   readonly erasures: Erasure[] = [];
+  /** The times to which these frames have brought their feeds. */
+  private readonly times = new Map<string, number>();
 
   constructor(
     private readonly tx: Transaction,
     private readonly translator: () => Translator,
     private readonly by: Speaker,
+    /** Returns the time of the cursor to which the server had brought a feed, before these frames. */
+    private readonly timeOfFeed: (space: string) => number | undefined,
     /** Throws if a record that has come whole must wait. */
     private readonly admit?: (record: StoredRecord) => void,
   ) {}
@@ -87,6 +92,8 @@ export class Intake {
       throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${position}`);
     const changes = all.filter((change) => lastOf(change) > cursor);
     const last = changes.at(-1);
+    if (last) this.checkMark(space);
+    this.times.set(space, all.at(-1)!.time);
     if (!last) return;
     if (tx.get(SPACES, space)?.refetch)
       throw new ProtocolError(`the records of ${space} must be downloaded again`);
@@ -103,9 +110,24 @@ export class Intake {
       epoch: device(tx).epoch,
       time: last.time,
     });
+    admitReader(tx, space, this.by.user);
     for (const change of changes)
       if (change.author === device(tx).author) this.takeAsVerdicts(change);
     if (changes.some(({ author }) => !author)) findReapplied(tx, space); // records may have moved in
+  }
+
+  /** The server has nothing more to send, so the copy that it knows of is one that the user may see. */
+  caughtUp(space: string): void {
+    this.checkMark(space);
+    admitReader(this.tx, space, this.by.user);
+  }
+
+  /** The frames of a scope are right only for the copy that the server knows of. Another process may have replaced that, perhaps for another user. */
+  private checkMark(space: string): void {
+    const known = this.times.get(space) ?? this.timeOfFeed(space);
+    const { time } = this.tx.get(SPACES, space) ?? {};
+    if ((isMark(known) || this.tx.get(READERS, space)?.isScope) && time !== known)
+      throw new ProtocolError(`the copy of ${space} is not the one that its feed continues`);
   }
 
   /** Takes a step of a download. `resume` is that of the last which this connection brought, or asked to follow. */
@@ -142,9 +164,11 @@ export class Intake {
     if (this.erasures.length > erasures) updateDownload(tx, space, { erased: true, erasedFields });
     if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
     if (step.resume) return updateDownload(tx, space, { resume: step.resume });
+    this.times.set(space, step.time);
     // A view never goes back, even if another process has got further meanwhile.
     if (step.cursor < known) return discardPages(tx, space);
     if (!installDownload(tx, step)) return;
+    admitReader(tx, space, this.by.user);
     this.installArrivals(space);
     findReapplied(tx, space);
     askAboutHeld(tx, this.by.user);

@@ -1,8 +1,8 @@
-// Asking for a record to move to another space. arrivals.ts has what a device does when one has.
+// Asking for a move that cannot be queued, since the device does not hold the record or it is made from others.
 
 import { ShapeshiftError } from "../base/errors.js";
 import { newId } from "../base/random.js";
-import type { Fetch } from "./polling.js";
+import { pathOf, read, urlOf, type Caller } from "./http.js";
 
 const RETRY_MS = 1000;
 /** How long the first node has to answer. Each later one has that much longer, in case it is the link that is slow. */
@@ -10,11 +10,7 @@ const PATIENCE_MS = 15_000;
 /** How often something else may answer in a node's place, although the device syncs in between, before the move fails. */
 const MAX_STRANGERS = 5;
 
-export interface Mover {
-  urls: readonly string[];
-  fetch?: Fetch;
-  version: number;
-  token(): Promise<string>;
+export interface Mover extends Caller {
   synced(): Promise<void>;
 }
 
@@ -24,12 +20,10 @@ export async function askToMove(
   record: readonly string[],
   body: { to: string; cutOff?: boolean },
 ): Promise<void> {
-  // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
-  const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
-  const path = `/v1/spaces/${parts.join("/")}/move?version=${version}`;
+  const path = `${pathOf(record)}/move?version=${version}`;
   const key = `&key=${newId()}`; // or a repeat would undo a later move back
   for (let i = 0, strangers = 0; ; i++) {
-    const url = urls[i % urls.length].replace(/^ws/i, "http").replace(/\/$/, "") + path;
+    const url = urlOf(urls[i % urls.length]) + path;
     const headers = { Authorization: `Bearer ${await token()}` };
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);
@@ -49,14 +43,5 @@ export async function askToMove(
       await synced();
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-  }
-}
-
-async function read(response: Response) {
-  const [{ status, headers }, text] = [response, await response.text()];
-  try {
-    return { status, type: headers.get("Content-Type"), json: JSON.parse(text) };
-  } catch {
-    return { status };
   }
 }

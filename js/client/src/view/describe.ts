@@ -20,7 +20,7 @@ import type { StoredConflict } from "../store/layout.js";
 import type { SpaceView } from "./space-view.js";
 import type { ConflictSide, NamedOp } from "./types.js";
 
-type Described = Pick<Op, "table" | "id" | "create" | "writes" | "move">;
+type Described = Pick<Op, "table" | "id" | "create" | "writes" | "move" | "transfer">;
 
 /** Returns an op as its writer named it. The move of an item is an update of its row, and a settlement is one that sets nothing. */
 export function describe(translator: Translator, version: number, op: Described): NamedOp {
@@ -78,6 +78,7 @@ export function translate(view: SpaceView, version: number, op: Op): NamedOp[] {
 
 function name(shape: Shape, op: Described, values: Map<number, Value>): NamedOp {
   const named: Fields = { op: kindOf(op), collection: shape.name, id: op.id };
+  if (op.transfer) named.to = op.transfer.to;
   if (!values.has(DELETED)) named.set = {};
   for (const [slot, value] of values) {
     const field = shape.bySlot.get(slot);

@@ -21,6 +21,8 @@ export interface NamedOp {
   readonly id: string;
   readonly parent?: string;
   readonly position?: string;
+  /** The space to which a queued move takes the record. */
+  readonly to?: string;
   readonly set?: { readonly [field: string]: Json };
 }
 

@@ -14,7 +14,7 @@ const [CREATE, WHOLE_COPY, PROVISIONAL] = [1, 2, 8];
 /** The tags of an op's details. */
 const [HOME, CURSOR, MINE, EXCEPTION, NEEDS, PARENT] = [1, 2, 3, 4, 5, 6];
 const [MOVE, SETTLE, AGAIN, INCREMENT, FILL, ITEMS] = [7, 8, 9, 10, 11, 12];
-const [THROUGH, CONFIRMED, TIE] = [13, 14, 16];
+const [THROUGH, CONFIRMED, TIE, TRANSFER] = [13, 14, 16, 17];
 /** The forms of a base. */
 const [NO_BASE, WHOLE, SPLICE] = [0, 1, 2];
 
@@ -56,7 +56,7 @@ function writeValue(w: Writer, value: Value): Writer {
 const writeText = (w: Writer, text: string) => w.text(text);
 
 function writeDetails(w: Writer, op: Op, shared: Cursor): void {
-  const { home, seen, needs, move, settle, again, through, confirmed = START } = op;
+  const { home, seen, needs, move, settle, again, through, transfer, confirmed = START } = op;
   if (home) w.number(HOME).text(home);
   if (!isSameCursor(seen.cursor, shared)) w.field(CURSOR, () => writeCursor(w, seen.cursor));
   for (const { writer, seq } of seen.mine ?? []) w.field(MINE, () => w.number(writer).number(seq));
@@ -84,6 +84,10 @@ function writeDetails(w: Writer, op: Op, shared: Cursor): void {
   if (!isSameCursor(confirmed, START)) w.field(CONFIRMED, () => writeCursor(w, confirmed));
   for (const { child, slot, parent, at } of op.ties ?? [])
     w.field(TIE, () => writeCursor(writeAddress(writeAddress(w, child).number(slot), parent), at));
+  if (transfer)
+    w.field(TRANSFER, () =>
+      w.text(transfer.to).flag(!!transfer.cutOff).list(transfer.after, writeText),
+    );
 }
 
 function writeNotes(w: Writer, write: SlotWrite, index: number) {

@@ -1,0 +1,98 @@
+package decide
+
+import (
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// An edit whose last op has a [lens.Transfer] is a move that a device has queued. It is decided in three steps:
+//
+//  1. The space that has the record tries the edit, as it would any other. If that is not rejected, it changes nothing, and stops with [MustMove].
+//  2. The carrier has the record moved, and sends the edit again with a [Moved] that says how that went.
+//  3. The edit follows its record, and is applied there. Or else it is rejected for the reason that the move was refused.
+//
+// So neither the move nor the fields take effect if either is refused, unless somebody changes the record between steps 1 and 3.
+
+// Moved says how the move that an edit asks for has ended. The zero Moved is about no edit.
+type Moved struct {
+	lens.Numbered
+	// Refusal has no code if the record has moved.
+	Refusal lens.Error
+}
+
+func appendMoved(b []byte, m *Moved) []byte {
+	if m.Writer == 0 {
+		return b
+	}
+	field := wire.AppendString(wire.AppendString(wire.AppendUint(wire.AppendUint(nil, m.Writer), m.Seq), m.Refusal.Code), m.Refusal.Reason)
+	return wire.AppendString(wire.AppendUint(b, movedTag), wire.Freeze(field))
+}
+
+func readMoved(field string) Moved {
+	r := wire.NewReader(field)
+	return Moved{lens.Numbered{Writer: r.Uint(), Seq: r.Uint()}, lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}}
+}
+
+// errMustMove ends step 1. It is never a verdict.
+var errMustMove = &lens.Error{}
+
+func (w *work) lastOp() *lens.Op { return &w.edit.Ops[len(w.edit.Ops)-1] }
+
+// transfer returns the move that the edit asks for, or nil.
+func (w *work) transfer() *lens.Transfer {
+	if len(w.edit.Ops) == 0 {
+		return nil
+	}
+	return w.lastOp().Transfer
+}
+
+// checkTransfer returns nil if an edit that could otherwise be applied waits for no move.
+func (w *work) checkTransfer(e *edit, out *resolve.Outcome) *lens.Error {
+	transfer := w.transfer()
+	if transfer == nil || out.AppliedAt != nil && out.AppliedAt[len(out.AppliedAt)-1] != 0 {
+		return nil
+	}
+	moved, isThere := w.request.Moved, transfer.To == w.tx.Name()
+	switch hasEnded := moved.Numbered == (lens.Numbered{Writer: w.run.Writer, Seq: e.seq}); {
+	case hasEnded && moved.Refusal.Code != "" && (!isThere || transfer.CutOff):
+		return &moved.Refusal
+	case hasEnded, isThere && !transfer.CutOff:
+		return nil
+	case !w.config.Leader.MayBatch():
+		return rejection(lens.Invalid, "a move can be queued only once every node of the cluster has been upgraded")
+	case wire.CheckSpace(transfer.To) != nil:
+		return rejection(lens.Invalid, "the record would move to something that is no space")
+	}
+	if left := move.Stranded(w.tx.View, w.tx.Translator().Catalog().Version(w.run.Version), w.lastOp().Key); left != nil {
+		return rejection(lens.Invalid, "version %d is no longer in use, and the record's %s would stay behind", w.run.Version, left.Name)
+	}
+	return errMustMove
+}
+
+// rejectTransfer is [work.reject] for an edit that asks for a move. That is never held, since nobody could later say what its token may write.
+func (w *work) rejectTransfer(problem *lens.Error) (*lens.Error, Stop) {
+	switch {
+	case problem == errMustMove:
+		w.reply.Search = Search{Named: []lens.Address{seat.Rebase(w.lastOp().Address, w.tx.Name(), "")}}
+		return nil, MustMove
+	case problem.Code == lens.RuleUndecided:
+		problem = &lens.Error{Code: lens.RuleRefused, Reason: problem.Reason}
+	}
+	if w.isGuest() && w.transfer().To == w.tx.Name() {
+		problem = &lens.Error{Code: problem.Code, Reason: problem.Reason + " (the record is in its new space all the same)"}
+	}
+	return problem, NotStopped
+}
+
+// HasVerdict reports whether a space, or a record's seat there, has a verdict on an edit.
+func HasVerdict(v *space.View, record lens.Address, subject string, edit lens.Numbered) bool {
+	if receipt, isFound := seat.Next(v, record, subject, edit.Writer, edit.Seq); isFound && receipt.Seq == edit.Seq {
+		return true
+	}
+	rs := readReceipts(v, subject, edit.Writer)
+	return len(rs.between(edit.Seq, edit.Seq+1)) > 0
+}

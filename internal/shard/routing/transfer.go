@@ -1,0 +1,140 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// This is step 2 of a move that a device has queued: see decide/transfer.go.
+
+// A queuedMove is what a [moveOrder] has besides, if an edit asks for it.
+type queuedMove struct {
+	// Edit must have no verdict, or a slow twin of its carrier could move the record after its device was told otherwise.
+	// It is zero if an admin applies the edit again.
+	Edit lens.Numbered
+	// Obstacle, unless it is nil, refuses the move unless that has happened already.
+	Obstacle *lens.Error
+}
+
+// isStopped reports whether a move that has yet to happen must not begin, and says why in the answer.
+func (q *queuedMove) isStopped(v *space.View, order *moveOrder, key lens.Key, s seat.Seat, answer *moveAnswer) bool {
+	if q.Obstacle != nil {
+		answer.Refusal = q.Obstacle
+	} else {
+		answer.IsOutdated = !s.IsHere() || q.Edit.Writer != 0 && decide.HasVerdict(v, lens.Address{Key: key, Home: s.Home}, order.Subject, q.Edit)
+	}
+	return q.Obstacle != nil || answer.IsOutdated
+}
+
+var transferCodes = map[move.Obstacle]lens.Code{move.IDTaken: lens.IDTaken, move.TooLarge: lens.TooLarge, move.OverQuota: lens.QuotaExceeded}
+
+// transfer has the record of the next edit moved, and notes how that has ended. It notes nothing if the edit must be tried again.
+func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
+	run := &k.rest[0]
+	op, err := transferOp(run)
+	if err != nil {
+		return err
+	}
+	places, err := k.locate(ctx, k.Account, run.Space, "", 0, []lens.Address{record})
+	if err != nil {
+		return err
+	}
+	k.hasMetMove, k.found = true, nil
+	delete(k.itineraries, run.Space) // its visits to the record are about to fail
+	edit, order := lens.Numbered{Writer: run.Writer, Seq: run.Seq}, k.orderFor(run, op, places[0].Space)
+	if order.From == order.To { // it has never left, or has come back
+		k.moved = decide.Moved{Numbered: edit}
+		return nil
+	} else if problem := k.mayMove(order.To, run.Space); problem != nil {
+		k.moved = decide.Moved{Numbered: edit, Refusal: *problem}
+		return nil
+	}
+	answer, err := k.order(ctx, k.Account, order)
+	if err != nil {
+		return err
+	} else if answer.IsOutdated {
+		return k.awaitMove(ctx)
+	} else if answer.Obstacle == move.Quarantined {
+		return obstacles[answer.Obstacle]
+	}
+	k.moved = decide.Moved{Numbered: edit, Refusal: refusalOf(&answer)}
+	return nil
+}
+
+// transferOp returns the last op of a run's first edit.
+func transferOp(run *Run) (*lens.Op, error) {
+	bodies, err := run.Edits.After(0)
+	var edit wire.Edit
+	if err == nil {
+		err = edit.Decode(new(wire.NewReader(bodies.Joined())).Text())
+	}
+	if err == nil && (len(edit.Ops) == 0 || edit.Ops[len(edit.Ops)-1].Transfer == nil) {
+		err = errors.New("a shard wants a move for an edit that asks for none")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &edit.Ops[len(edit.Ops)-1], nil
+}
+
+// orderFor returns the order for the first edit of a run, whose record has been found in a space.
+func (k *carrier) orderFor(run *Run, op *lens.Op, found string) moveOrder {
+	transfer, key := op.Transfer, lens.OpKey{Writer: run.Writer, Seq: run.Seq}
+	if op.Again != nil {
+		key = op.Again.Key
+	}
+	order := moveOrder{
+		From: found, To: transfer.To, Seen: math.MaxUint64, CutOff: transfer.CutOff, Subject: k.Subject, Claims: []byte(k.Claims), Admin: k.Admin,
+		Key:       decide.ProgramOf(k.Subject, fmt.Sprintf("queued move %d %d", key.Writer, key.Seq)),
+		Addresses: wire.AppendList(nil, []lens.Address{{Key: op.Key}}, wire.AppendAddress), Queued: &queuedMove{},
+	}
+	if run.Redo == nil {
+		order.Queued.Edit = lens.Numbered{Writer: run.Writer, Seq: run.Seq}
+	}
+	switch {
+	case found == transfer.To: // all that may be left is to cut off the space that it has come from
+		order.From = run.Space
+		order.Queued.Obstacle = &lens.Error{Code: lens.RecordMissing, Reason: "the record has come by way of another space, so nobody has been cut off"}
+	case found != run.Space && !slices.Contains(transfer.After, found):
+		order.Queued.Obstacle = &lens.Error{Code: lens.RecordMissing, Reason: "the record has meanwhile been moved to another space"}
+	default:
+		order.Queued.Obstacle = k.mayMove(found)
+	}
+	order.CutOff = order.CutOff && (found == transfer.To || order.Queued.Obstacle == nil)
+	return order
+}
+
+// mayMove returns nil if the token may write to the whole of each of some spaces.
+func (k *carrier) mayMove(spaces ...string) *lens.Error {
+	for _, name := range spaces {
+		if k.CanMove == nil || !k.CanMove(name) {
+			return &lens.Error{Code: lens.Forbidden, Reason: "a move needs a token that may write to the whole of both spaces, and this does not allow " + name}
+		}
+	}
+	return nil
+}
+
+// refusalOf returns the rejection of an edit whose move has had an answer. It has no code if the record has moved.
+func refusalOf(answer *moveAnswer) lens.Error {
+	switch {
+	case answer.Refusal != nil:
+		return *answer.Refusal
+	case answer.IsMissing:
+		return lens.Error{Code: lens.RecordMissing, Reason: "the record cannot move, since it has been deleted"}
+	case answer.HasParent:
+		return lens.Error{Code: lens.Invalid, Reason: ErrHasParent.Error()}
+	case obstacles[answer.Obstacle] != nil:
+		return lens.Error{Code: transferCodes[answer.Obstacle], Reason: "the record cannot move: " + obstacles[answer.Obstacle].Error()}
+	}
+	return lens.Error{}
+}

@@ -1,0 +1,25 @@
+// What the device's requests to the HTTP API share.
+
+import type { Fetch } from "./polling.js";
+
+export interface Caller {
+  urls: readonly string[];
+  fetch?: Fetch;
+  version: number;
+  token(): Promise<string>;
+}
+
+export const urlOf = (node: string) => node.replace(/^ws/i, "http").replace(/\/$/, "");
+
+/** A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front. */
+export const pathOf = (record: readonly string[]) =>
+  `/v1/spaces/${record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&")).join("/")}`;
+
+export async function read(response: Response) {
+  const [{ status, headers }, text] = [response, await response.text()];
+  try {
+    return { status, type: headers.get("Content-Type"), json: JSON.parse(text) };
+  } catch {
+    return { status };
+  }
+}
