@@ -26,6 +26,7 @@ const (
 	scraper                // the metrics scope
 	checker                // the check scope
 	reader                 // a token that may read the route's space
+	holder                 // one that may read the route's space, or a part of it
 	signedIn               // any valid token
 	anyone
 )
@@ -60,7 +61,7 @@ func (s *Server) authorize(access access, c *call) (*auth.Grant, error) {
 		return grant, model.Forbidden.With("this needs the scope %s", auth.MetricsScope)
 	case access == checker && !grant.Check:
 		return grant, model.Forbidden.With("this needs the scope %s or %s", auth.CheckScope, auth.AdminScope)
-	case access == reader && !grant.CanRead(space):
+	case access == reader && !grant.CanRead(space), access == holder && !grant.CanFollow(space):
 		return grant, model.Forbidden.With("the token does not allow reading %.200s", space)
 	}
 	return grant, nil
@@ -68,7 +69,8 @@ func (s *Server) authorize(access access, c *call) (*auth.Grant, error) {
 
 // audit notes a call that was refused, or that an admin makes to read data or to operate the cluster.
 func (s *Server) audit(access access, c *call, refusal error) {
-	if refusal == nil && (c.grant.Subject == "" || access == scraper || access == signedIn || access == reader && !c.grant.Admin) {
+	isRead := access == reader || access == holder
+	if refusal == nil && (c.grant.Subject == "" || access == scraper || access == signedIn || isRead && !c.grant.Admin) {
 		return
 	}
 	event := trail.Event{Action: c.r.Method + " " + c.r.URL.Path}

@@ -46,7 +46,7 @@ func TestTheOpenAPIFileHasExactlyTheRoutes(t *testing.T) {
 func allowed(path string) []string {
 	switch {
 	case path == "/v1/catalog" || path == "/v1/changes" || strings.HasSuffix(path, "/edits"):
-		return []string{"admin", "reader", "writer", "neighbour", "scraper", "ci"}
+		return []string{"admin", "reader", "writer", "neighbour", "part", "scraper", "ci"}
 	case path == "/v1/admin/catalog/check":
 		return []string{"admin", "ci"}
 	case strings.HasPrefix(path, "/v1/spaces/") && !strings.HasSuffix(path, "/erase"):
@@ -98,6 +98,7 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 		"reader":    s.as(auth.Grant{Subject: "a", Read: []string{"north:*"}}),
 		"writer":    s.as(auth.Grant{Subject: "b", Write: []string{"north:crew"}}),
 		"neighbour": s.as(auth.Grant{Subject: "c", Write: []string{"north:crew-2", "north:cre", "south:*"}}),
+		"part":      s.as(auth.Grant{Subject: "f", ReadPart: []string{"north:*"}, WritePart: []string{"north:crew"}}),
 		"ci":        s.as(auth.Grant{Subject: "e", Check: true}),
 		"scraper":   s.as(auth.Grant{Subject: "d", Metrics: true}),
 	}
@@ -132,12 +133,16 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 			check(name, &caller, map[bool]int{true: http.StatusOK, false: http.StatusUnauthorized}[public])
 		}
 		for name, caller := range callers {
+			if name == "part" && strings.HasSuffix(path, "/records/{collection}/{id}") { // no scope gives it the record
+				check(name, caller, http.StatusNotFound)
+				continue
+			}
 			may := public || slices.Contains(allowed(path), name)
 			check(name, caller, map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[may])
 		}
 	}
 
-	for _, name := range []string{"reader", "neighbour", "scraper"} {
+	for _, name := range []string{"reader", "neighbour", "part", "scraper"} {
 		callers[name].write(1, name, 1, update("i1", `{"title": "defaced"}`),
 			update("nobody", `{}`)).verdicts("forbidden", "forbidden")
 		callers[name].get("/v1/catalog").has(`{"entries": [{"source": null}, {}, {}, {}, {}]}`)

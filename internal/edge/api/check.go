@@ -93,7 +93,7 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 	}
 	if last := len(report.Versions) - 1; last >= 0 {
 		report.Versions[last].Warnings = slices.Concat(report.Versions[last].Warnings,
-			misfits(catalog, run.Proposed...), s.outgrownSDKs(c.ctx, catalog, run.Proposed))
+			misfits(catalog, run.Proposed...), newScopeNotes(catalog, run.Proposed), s.outgrownSDKs(c.ctx, catalog, run.Proposed))
 	}
 	if !c.grant.Admin {
 		report.Redact()

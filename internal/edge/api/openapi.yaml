@@ -77,7 +77,7 @@ paths:
     get:
       operationId: getRecord
       summary: Read one record, with its lists
-      description: A record that is missing, deleted, or hidden with its parent gets 404.
+      description: A record that is missing, deleted, or hidden with its parent gets 404. So does one outside the scope of a token that holds a part of the space.
       parameters:
         - $ref: "#/components/parameters/space"
         - $ref: "#/components/parameters/collection"
@@ -805,6 +805,39 @@ paths:
         "200":
           description: The shard has logged it.
           content: *quarantine
+        default: *problem
+
+  /v1/admin/spaces/{space}/why/{collection}/{id}:
+    post:
+      operationId: explainScope
+      summary: Say why a token has or lacks a record
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [claims]
+              properties:
+                claims: { type: object, description: "Those of the token. If they list no spaces, it is taken to hold a part of this one." }
+      responses:
+        "200":
+          description: The explanation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [holds, mayLookUp, reasons, hidden]
+                properties:
+                  holds: { type: boolean, description: The user's devices hold it once they have synced. }
+                  mayLookUp: { type: boolean }
+                  reasons: { type: array, items: { type: string } }
+                  hidden: { type: array, items: { type: string }, description: The record's fields that the user does not see. }
         default: *problem
 
   /v1/admin/spaces/{space}/revert-plan:
@@ -1779,6 +1812,8 @@ components:
               collection: { type: string }
               "on": { type: array, items: { type: string, enum: [create, update, delete, move] } }
               misfit: { type: string, description: Why it does not fit the newest version. }
+        scopes: { type: array, items: { type: string }, description: The collections that have one. }
+        scopeNotes: { type: array, items: { type: string }, description: "What does not fit in those, or may surprise their author." }
         held: { type: object, additionalProperties: { type: integer }, description: How many edits each space holds. }
         complete: { type: boolean }
 

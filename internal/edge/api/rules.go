@@ -50,6 +50,10 @@ func (s *Server) rules(c *call) error {
 		}
 		out.Rules = append(out.Rules, rule)
 	}
+	for _, scope := range published.Scopes {
+		out.Scopes = append(out.Scopes, catalog.Version(out.Version).TableBySlot(scope.Table).Name)
+	}
+	out.ScopeNotes = slices.Concat(book.Scopes.Misfits(), book.Scopes.Notes())
 	answered := survey(c.ctx, s, reads.CountHeld, countedHeld, func(held map[string]int) {
 		total := 0
 		for _, count := range held {
@@ -136,6 +140,9 @@ func misfits(catalog *schema.Catalog, entries ...schema.Entry) (warnings []strin
 	for _, misfit := range book.Misfits {
 		warnings = append(warnings, misfit.String()+"; the edits that it concerns are held until `shapeshift rules publish` mends it")
 	}
+	for _, misfit := range book.Scopes.Misfits() {
+		warnings = append(warnings, misfit+", until `shapeshift rules publish` mends that")
+	}
 	return warnings
 }
 
@@ -143,6 +150,9 @@ func misfits(catalog *schema.Catalog, entries ...schema.Entry) (warnings []strin
 func (s *Server) replyEvolved(c *call, results ...model.Result) error {
 	catalog := s.Shards.Translator().Catalog()
 	out := model.Evolved{Revision: catalog.Revision(), Results: results, Warnings: misfits(catalog)}
+	if last := catalog.Revision(); last > 0 && catalog.Entries()[last-1].Kind == schema.SetRules {
+		out.Warnings = append(out.Warnings, scopeNotes(catalog)...)
+	}
 	out.Warnings = append(out.Warnings, s.outgrownSDKs(c.ctx, catalog, catalog.Entries())...)
 	for _, warning := range out.Warnings {
 		s.Logger.Warn(warning)

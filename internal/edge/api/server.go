@@ -176,7 +176,7 @@ func (s *Server) routes() []route {
 		// Access to the space is judged by the shard, which first looks for an earlier verdict.
 		{post, "/v1/spaces/{space}/edits", signedIn, s.opened(s.edits)},
 		{get, "/v1/spaces/{space}/records/{collection}", reader, s.opened(s.records)},
-		{get, "/v1/spaces/{space}/records/{collection}/{id}", reader, s.opened(s.record)},
+		{get, "/v1/spaces/{space}/records/{collection}/{id}", holder, s.opened(s.record)},
 		{get, "/v1/spaces/{space}/records/{collection}/{id}/history", reader, s.opened(s.history)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/move", reader, s.opened(s.move)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/erase", operator, s.formed(s.erase)},
@@ -211,6 +211,7 @@ func (s *Server) routes() []route {
 		{get, "/v1/admin/live", operator, s.formed(s.live)},
 		{get, "/v1/admin/spaces", operator, s.formed(s.spaces)},
 		{post, "/v1/admin/spaces/{space}/quarantine", operator, s.formed(s.quarantine)},
+		{post, "/v1/admin/spaces/{space}/why/{collection}/{id}", operator, s.opened(s.why)},
 		{post, "/v1/admin/spaces/{space}/revert-plan", operator, s.opened(s.planRevert)},
 		{post, "/v1/admin/spaces/{space}/rejections/{position}/apply", operator, s.formed(s.reapply)},
 		{post, "/v1/admin/feed", operator, s.opened(s.feed)},

@@ -1,6 +1,10 @@
 package auth
 
-import "slices"
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+)
 
 // A grant of a part leaves [Grant.CanRead] and [Grant.CanWrite] false, so whatever has not been written with scopes in mind refuses it.
 
@@ -50,4 +54,23 @@ func IsGuarded(claims map[string]any, sentTo, decidedIn string) bool {
 	}
 	g := Grant{Read: patterns(lists[0]), ReadPart: patterns(lists[1])}
 	return g.ReadsPart(decidedIn) || g.ReadsPart(sentTo) && !g.CanRead(decidedIn)
+}
+
+// Suppose returns the grant that a token with some claims would have. It is for explanations, and allows nobody anything.
+// If the claims say nothing about spaces, it holds a part of the one given.
+func Suppose(claims json.RawMessage, space string) (*Grant, error) {
+	var p payload
+	var all map[string]any
+	if json.Unmarshal(claims, &all) != nil || all == nil {
+		return nil, errors.New(`write an object, such as {"sub": "ana", "crews": ["12"]}`)
+	} else if err := json.Unmarshal(claims, &p); err != nil {
+		return nil, err
+	}
+	spaces, isMentioned := p.spaces()
+	if !isMentioned {
+		spaces.ReadPart = words{space}
+	}
+	g := &Grant{Read: spaces.Read, Write: spaces.Write, ReadPart: spaces.ReadPart, WritePart: spaces.WritePart}
+	g.Admin, g.Claims = slices.Contains(p.scopes(), AdminScope), claimsForRules(all, &p)
+	return g, nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -21,7 +22,8 @@ const listedSpaces = 20
 
 func newRulesCommand() *cobra.Command {
 	r := new(remote)
-	cmd := newGroup("rules", "Say who may write what, and which values are valid", newRulesPublishCommand(r), newRulesStatusCommand(r))
+	cmd := newGroup("rules", "Say who may write and hold what, and which values are valid",
+		newRulesPublishCommand(r), newRulesStatusCommand(r), newRulesWhyCommand(r))
 	r.bind(cmd)
 	return cmd
 }
@@ -128,7 +130,7 @@ func newRulesStatusCommand(r *remote) *cobra.Command {
 }
 
 func printRules(out io.Writer, rules model.Rules) {
-	if len(rules.Rules) == 0 {
+	if len(rules.Rules)+len(rules.Scopes) == 0 {
 		fmt.Fprintln(out, "There are no rules.")
 	} else {
 		fmt.Fprintf(out, "The rules name the fields of version %d.\n", rules.Version)
@@ -136,6 +138,12 @@ func printRules(out io.Writer, rules model.Rules) {
 	for _, rule := range rules.Rules {
 		fmt.Fprintf(out, "  %s, on %s of %s%s\n", rule.Name, strings.Join(rule.On, ", "), rule.Collection,
 			when(rule.Misfit != "", ": DOES NOT FIT, since "+rule.Misfit))
+	}
+	if len(rules.Scopes) > 0 {
+		fmt.Fprintf(out, "There are scopes for %s.\n", strings.Join(rules.Scopes, ", "))
+	}
+	for _, note := range rules.ScopeNotes {
+		fmt.Fprintf(out, "  %s\n", note)
 	}
 	for i, space := range slices.Sorted(maps.Keys(rules.Held)) {
 		if i == listedSpaces {
@@ -148,5 +156,52 @@ func printRules(out io.Writer, rules model.Rules) {
 		fmt.Fprintln(out, "More edits may be held than were counted.")
 	} else if len(rules.Held) == 0 {
 		fmt.Fprintln(out, "No edit is held.")
+	}
+}
+
+func newRulesWhyCommand(r *remote) *cobra.Command {
+	var claims string
+	var version uint32
+	cmd := &cobra.Command{
+		Use:     "why SPACE COLLECTION ID",
+		Short:   "Say why a user has or lacks a record",
+		Example: `  shapeshift rules why north:depot jobs job-7 --claims '{"sub": "ana", "crews": ["12"]}'`,
+		Args:    cobra.ExactArgs(3),
+		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+			if !json.Valid([]byte(claims)) {
+				return errors.New(`--claims: give those of the user's token as JSON, such as '{"sub": "ana"}'`)
+			}
+			rules, err := client.Rules(cmd.Context())
+			if err != nil {
+				return err
+			} else if len(rules.Scopes) == 0 {
+				return errors.New("the rules have no scopes, so a token has all of a space or none of it")
+			}
+			why, err := client.Why(cmd.Context(), args[0], args[1], args[2], cmp.Or(version, rules.Version), model.AskWhy{Claims: []byte(claims)})
+			if err != nil {
+				return err
+			}
+			return r.print(cmd.OutOrStdout(), why, func() { printWhy(cmd.OutOrStdout(), why) })
+		}),
+	}
+	cmd.Flags().StringVar(&claims, "claims", "", "the claims of the user's token, as `JSON`")
+	cmd.Flags().Uint32Var(&version, "version", 0, "the version that names the collection; by default that of the rules")
+	return cmd
+}
+
+func printWhy(out io.Writer, why model.Why) {
+	switch {
+	case why.Holds:
+		fmt.Fprintln(out, "The user's devices hold the record.")
+	case why.MayLookUp:
+		fmt.Fprintln(out, "The user's devices lack the record, but can look it up online.")
+	default:
+		fmt.Fprintln(out, "The user may not read the record.")
+	}
+	for _, reason := range why.Reasons {
+		fmt.Fprintf(out, "  %s\n", printable(reason))
+	}
+	if len(why.Hidden) > 0 {
+		fmt.Fprintf(out, "Hidden from the user: %s\n", strings.Join(why.Hidden, ", "))
 	}
 }

@@ -60,19 +60,20 @@ func (s *scene) omitting() bool {
 
 // Record is that of the view, and counts as work.
 func (s *scene) Record(table schema.Slot, id string) *lens.Record {
-	record := s.withoutErased(s.then(lens.Key{Table: table, ID: id}, s.View.Record(table, id)))
+	key := lens.Key{Table: table, ID: id}
+	record := s.withoutErased(s.shownOf(key, s.then(key, s.View.Record(table, id))))
 	s.work(record.Weight())
 	return record
 }
 
 // Children is that of the view, and counts as work. It ends early if the read has stopped.
 func (s *scene) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
-	return s.counted(s.childrenThen(table, link, parent))
+	return s.counted(table, s.childrenThen(table, link, parent))
 }
 
 // Scan is that of the view, and counts as work. It ends early if the read has stopped.
 func (s *scene) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
-	return s.counted(s.allThen(table, s.View.Scan(table, after)))
+	return s.counted(table, s.allThen(table, s.View.Scan(table, after)))
 }
 
 // A sweeping is what a scene knows of its passes over the sources of composites.
@@ -96,7 +97,7 @@ func (s *scene) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
 		}
 		s.passes[table]++
 		before, again := s.worked, s.passes[table] > 2
-		for id, record := range s.counted(s.allThen(table, s.View.Scan(table, ""))) {
+		for id, record := range s.counted(table, s.allThen(table, s.View.Scan(table, ""))) {
 			more := yield(id, record)
 			s.letGo(s.worked-before, again)
 			if !more {
@@ -129,13 +130,14 @@ func (s *scene) Keeping(bytes int) {
 	s.kept = max(s.kept, bytes)
 }
 
-func (s *scene) counted(records iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {
+func (s *scene) counted(table schema.Slot, records iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
 		for id, record := range records {
 			if record.IsLive() || s.Deleted { // of any other, only the status is used
 				s.work(record.Weight())
 			}
-			if s.stopped != nil || !yield(id, s.withoutErased(record)) {
+			record = s.shownOf(lens.Key{Table: table, ID: id}, record)
+			if s.stopped != nil || record != nil && !yield(id, s.withoutErased(record)) {
 				return
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -32,6 +33,7 @@ func All() []query.Runner {
 	return []query.Runner{
 		Record, Records, Known, Imported, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan,
 		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events, Movers, Whereabouts, Reparented,
+		LookUp, Why,
 	}
 }
 
@@ -93,6 +95,8 @@ type Question struct {
 	Following bool `json:",omitempty"`
 	// MayWrite asks whether the space has yet to meet the subject that pays: see [decide.Meet].
 	MayWrite bool `json:",omitempty"`
+	// Claims are those of the token that [LookUp] and [Why] are about, encoded.
+	Claims []byte `json:",omitempty"`
 	query.PaidFor
 }
 
@@ -128,6 +132,8 @@ type scene struct {
 	table *schema.Table // of Collection, if the question names one that is not a composite
 	lines []byte
 	err   error // from writing lines
+
+	audience *rules.Audience // nil unless the asker holds only a part of the space
 
 	move         uint64 // see [Answer]
 	shownEntries map[string][]string

@@ -16,7 +16,9 @@ import (
 )
 
 // Record reads the record ID of Collection, as one line. The body is the fields on which a lens failed.
-var Record = define("record", func(s *scene) ([]lens.Untranslated, *model.Problem) {
+var Record = define("record", (*scene).record)
+
+func (s *scene) record() ([]lens.Untranslated, *model.Problem) {
 	s.noteMove()
 	if s.table == nil {
 		return s.compositeRecord()
@@ -32,7 +34,7 @@ var Record = define("record", func(s *scene) ([]lens.Untranslated, *model.Proble
 		s.noteEntries(s.ID)
 	}
 	return untranslated, nil
-})
+}
 
 func (s *scene) document(id string, record *lens.Record) (model.Document, []lens.Untranslated) {
 	if s.Deleted {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -11,6 +12,9 @@ type Rules struct {
 	Version uint32 `json:"version"` // whose fields they name; 0 if none were ever published
 	Source  string `json:"source"`
 	Rules   []Rule `json:"rules"`
+	// Scopes names the collections that have one. ScopeNotes says what does not fit in those, or may surprise their author.
+	Scopes     []string `json:"scopes,omitempty"`
+	ScopeNotes []string `json:"scopeNotes,omitempty"`
 	// Held counts, by space, the edits that wait for a rule to be mended.
 	Held     map[string]int `json:"held"`
 	Complete bool           `json:"complete"` // every held edit was counted
@@ -79,4 +83,18 @@ func (t *Trial) Count(more TriedRule) {
 	r := &t.Rules[i]
 	r.Refused, r.Held, r.Unknown = r.Refused+more.Refused, r.Held+more.Held, r.Unknown+more.Unknown
 	r.Examples = append(r.Examples, more.Examples[:min(len(more.Examples), maxExamples-len(r.Examples))]...)
+}
+
+// AskWhy is a request to explain why a user has or lacks a record.
+type AskWhy struct {
+	// Claims are those of the user's token. If they list no spaces, it is taken to hold a part of this one.
+	Claims json.RawMessage `json:"claims"`
+}
+
+// Why is that explanation.
+type Why struct {
+	Holds     bool     `json:"holds"` // the user's devices do, once they have synced
+	MayLookUp bool     `json:"mayLookUp"`
+	Reasons   []string `json:"reasons"`
+	Hidden    []string `json:"hidden"` // the record's fields that the user does not see, as the newest version names them
 }
