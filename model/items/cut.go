@@ -12,7 +12,7 @@ import (
 type Change struct {
 	ID string
 	// Old is nil if the write adds the item or puts it back, and New is nil if it removes the item.
-	Old, New Item
+	Old, New any
 	// Reordered says that the item is on both sides, and is not among those that have kept their order.
 	Reordered bool
 }
@@ -26,41 +26,53 @@ func Cut(t schema.Type, base, value any) (changes []Change) {
 	before, after := list(base), list(value)
 	if slices.EqualFunc(before, after, hasSameID) { // as after most writes
 		for i, item := range after {
-			if c := (Change{Old: before[i].(Item), New: item.(Item)}); !equalObjects(*t.Of, c.Old, c.New) {
-				c.ID = ID(item)
-				changes = append(changes, c)
+			if !equalItems(t.Of, before[i], item) {
+				changes = append(changes, Change{ID: ID(item), Old: before[i], New: item})
 			}
 		}
 		return changes
 	}
-	indexes, kept := indexesOf(IDs(before)), make([]bool, len(before))
-	var order []int
-	for _, item := range after {
-		if j, ok := indexes[ID(item)]; ok {
-			order, kept[j] = append(order, j), true
-		}
+	sources := sourcesOf(after, before)
+	order := slices.DeleteFunc(slices.Clone(sources), func(j int) bool { return j < 0 })
+	const removed, reordered, stays = 0, 1, 2
+	fates := make([]uint8, len(before))
+	for _, j := range order {
+		fates[j] = reordered
 	}
-	stays := make([]bool, len(before))
 	for _, j := range Ascending(order) {
-		stays[j] = true
+		fates[j] = stays
 	}
-	for _, item := range after {
-		c := Change{ID: ID(item)}
-		c.New, _ = item.(Item)
-		if j, ok := indexes[c.ID]; ok {
-			if c.Old, _ = before[j].(Item); stays[j] && equalObjects(*t.Of, c.Old, c.New) {
+	for i, item := range after {
+		c := Change{ID: ID(item), New: asItem(item)}
+		if j := sources[i]; j >= 0 {
+			if c.Old = asItem(before[j]); fates[j] == stays && equalItems(t.Of, c.Old, c.New) {
 				continue
 			}
-			c.Reordered = !stays[j]
+			c.Reordered = fates[j] != stays
 		}
 		changes = append(changes, c)
 	}
 	for j, item := range before {
-		if old, ok := item.(Item); ok && !kept[j] {
-			changes = append(changes, Change{ID: ID(item), Old: old})
+		if fates[j] == removed && asItem(item) != nil {
+			changes = append(changes, Change{ID: ID(item), Old: item})
 		}
 	}
 	return changes
+}
+
+// sourcesOf returns, for each item of an array, the index of the former one with its id, or -1.
+func sourcesOf(array, former []any) []int {
+	sources, places := make([]int, len(array)), PlacesIn(IDs(former))
+	for i, next := 0, 0; i < len(array); i++ {
+		j, ok := next, next < len(former) && hasSameID(array[i], former[next])
+		if !ok {
+			j, ok = places.Of(ID(array[i]))
+		}
+		if sources[i] = -1; ok {
+			sources[i], next = j, j+1
+		}
+	}
+	return sources
 }
 
 func hasSameID(a, b any) bool {
@@ -132,15 +144,17 @@ func layEntries(t schema.Type, base, value, present any) any {
 		result = map[string]any{}
 	}
 	for _, name := range Differing(t, base, value) {
-		with(result, name, Lay(TypeAt(t, name), field(base, name), field(value, name), result[name]))
+		with(result, name, Lay(TypeAt(t, name), Field(base, name), Field(value, name), result[name]))
 	}
 	return result
 }
 
 // Differing returns the names of the fields or entries in which two objects or maps of type t differ, in order.
 func Differing(t schema.Type, a, b any) (names []string) {
-	first, _ := a.(map[string]any)
-	second, _ := b.(map[string]any)
+	if IsPacked(a) && IsPacked(b) {
+		return a.(*Packed).differing(nil, &t, b.(*Packed))
+	}
+	first, second := Open(a), Open(b)
 	for name, v := range first {
 		if !Equal(TypeAt(t, name), v, second[name]) {
 			names = append(names, name)
@@ -191,7 +205,7 @@ func Take(array any, id string) (rest any, item Item) {
 	if i < 0 {
 		return array, nil
 	}
-	return slices.Delete(slices.Clone(list(array)), i, i+1), list(array)[i].(Item)
+	return slices.Delete(slices.Clone(list(array)), i, i+1), Open(list(array)[i])
 }
 
 // Moved returns an item of an array of type t as it is once it has moved from one record to another.

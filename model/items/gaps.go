@@ -35,14 +35,14 @@ func (d *Direction) Gaps(source, target any) (gaps []Gap) {
 			}
 		case t.Kind == schema.Map:
 			for _, key := range sortedKeys(target.(map[string]any)) {
-				search(*t.Of, *from.Of, route, append(path, key), field(source, key), field(target, key))
+				search(*t.Of, *from.Of, route, append(path, key), Field(source, key), Field(target, key))
 			}
 		case len(route) > 0:
-			search(t.Fields[route[0]], from.Fields[route[0]], route[1:], append(path, route[0]), field(source, route[0]), field(target, route[0]))
+			search(t.Fields[route[0]], from.Fields[route[0]], route[1:], append(path, route[0]), Field(source, route[0]), Field(target, route[0]))
 		default:
 			inputs := p.inputs(from, source, d.from)
 			for i, program := range d.compute {
-				if name := d.to[i]; field(target, name) == nil && slices.ContainsFunc(inputs, func(v any) bool { return v != nil }) {
+				if name := d.to[i]; Field(target, name) == nil && slices.ContainsFunc(inputs, func(v any) bool { return v != nil }) {
 					if _, ok := p.evaluate(program, inputs, t.Fields[name]); ok {
 						continue
 					} else if !expr.Equal(inputs, p.inputs(from, back.walk(from, t, nil, target, nil, nil), d.from)) {

@@ -86,13 +86,13 @@ func (g *giver) give(t schema.Type, route []string, shown, saved any, isNew bool
 	return mapInside(t, saved, func(name string, inner schema.Type, part any) any {
 		switch t.Kind {
 		case schema.Object:
-			return g.give(inner, append(slices.Clip(route), name), field(shown, name), part, isNew)
+			return g.give(inner, append(slices.Clip(route), name), Field(shown, name), part, isNew)
 		case schema.Array:
 			if i, _ := strconv.Atoi(name); i < len(list(shown)) {
 				return g.give(inner, route, list(shown)[i], part, isNew)
 			}
 		}
-		return g.give(inner, route, field(shown, name), part, isNew)
+		return g.give(inner, route, Field(shown, name), part, isNew)
 	})
 }
 
@@ -120,7 +120,7 @@ func (g *giver) giveList(t schema.Type, route []string, shown, saved []any, isNe
 			result[i] = Derive(*t.Of, object)
 		default:
 			if t.Keyed && (object[chosenKey] == nil || object[chosenKey] == shownIDs[j]) {
-				with(object, chosenKey, field(shown[j], chosenKey))
+				with(object, chosenKey, Field(shown[j], chosenKey))
 			}
 			result[i] = g.give(*t.Of, route, shown[j], with(object, IDKey, ID(shown[j])), false)
 			if Equal(*t.Of, result[i], shown[j]) {
@@ -156,7 +156,7 @@ func (g *giver) pair(t schema.Type, route []string, shown, saved []any, isNew bo
 	if t.Keyed {
 		byShownID := indexesOf(ShownIDs(shown))
 		for i, item := range saved {
-			if id, ok := field(item, chosenKey).(string); ok && pairs[i] == Unpaired {
+			if id, ok := Field(item, chosenKey).(string); ok && pairs[i] == Unpaired {
 				if j, ok := byShownID[id]; ok && !taken[j] {
 					pairs[i], taken[j] = j, true
 				} else {
@@ -169,7 +169,7 @@ func (g *giver) pair(t schema.Type, route []string, shown, saved []any, isNew bo
 		var unsure []int
 		known, key := pairs, g.Keys.At(t, route)
 		pairs, unsure = Match(withoutChosen(t), shown, saved, known, key)
-		if t.Keyed && key == "" && slices.ContainsFunc(saved, func(item any) bool { return field(item, chosenKey) != nil }) {
+		if t.Keyed && key == "" && slices.ContainsFunc(saved, func(item any) bool { return Field(item, chosenKey) != nil }) {
 			for i, j := range pairs {
 				if j != known[i] && !AreAlike(withoutChosen(t), shown[j], saved[i]) {
 					pairs[i] = Unpaired

@@ -14,9 +14,11 @@ import (
 // Hides reports whether a value holds something that is not implied. An empty text, array or map holds nothing.
 func Hides(v, implied any) bool {
 	switch v := v.(type) {
+	case *Packed:
+		return !(IsPacked(implied) && v.raw == implied.(*Packed).raw) && Hides(Open(v), Open(implied))
 	case map[string]any:
 		for name, part := range v {
-			if name != IDKey && Hides(part, field(implied, name)) {
+			if name != IDKey && Hides(part, Field(implied, name)) {
 				return true
 			}
 		}
@@ -47,7 +49,7 @@ func PutBack(t schema.Type, before, implied, after any) (_ any, hasLost bool) {
 	members, _ := before.(map[string]any)
 	back := map[string]any{}
 	for name, member := range members {
-		shown, next := field(implied, name), field(after, name)
+		shown, next := Field(implied, name), Field(after, name)
 		if t.Kind == schema.Map && next == nil && Hides(member, shown) {
 			back[name] = member
 		} else if inner, isLost := PutBack(TypeAt(t, name), member, shown, next); isLost {

@@ -3,7 +3,7 @@
 // An array is one value, and each object in it, at any depth, has a hidden id under the key [IDKey]. Writes, bases and cells
 // carry those ids. Apps, expressions and rules never see them: [Strip] takes them out, and [Give] and [Derive] put them in.
 //
-// Values are decoded, as [value.Raw.Decode] gives them. No function changes its arguments, and a result may share parts with them.
+// Values are decoded, as [value.Raw.Decode] gives them, except that the resolver leaves items [Packed]. No function changes its arguments, and a result may share parts with them.
 //
 // spec/arrays.md is the normative text.
 package items
@@ -11,6 +11,7 @@ package items
 import (
 	"hash/fnv"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -53,7 +54,10 @@ func HasIDs(t schema.Type) bool {
 
 // ID returns the hidden id of an item, or "" if it has none.
 func ID(item any) string {
-	id, _ := field(item, IDKey).(string)
+	if p, ok := item.(*Packed); ok {
+		return p.id
+	}
+	id, _ := Field(item, IDKey).(string)
 	return id
 }
 
@@ -187,7 +191,7 @@ func Strip(t schema.Type, v any) any {
 		if nested {
 			item = Strip(*t.Of, item)
 		}
-		if object, ok := item.(Item); ok {
+		if object := Open(item); object != nil {
 			object = with(maps.Clone(object), IDKey, nil)
 			if item = object; t.Keyed && shown[i] != "" {
 				object[chosenKey] = shown[i]
@@ -203,7 +207,7 @@ func Strip(t schema.Type, v any) any {
 func ShownIDs(array any) []string {
 	ids, taken := IDs(array), map[string]bool{}
 	for i, item := range list(array) {
-		if chosen, ok := field(item, chosenKey).(string); ok && !taken[chosen] {
+		if chosen, ok := Field(item, chosenKey).(string); ok && !taken[chosen] {
 			ids[i], taken[chosen] = chosen, true
 		}
 	}
@@ -222,6 +226,9 @@ func Derive(t schema.Type, v any) any {
 func lacksID(t schema.Type, v any) bool {
 	switch v := v.(type) {
 	case []any:
+		if !slices.ContainsFunc(v, func(part any) bool { return !IsPacked(part) }) {
+			return false
+		}
 		nested := t.Of != nil && HasIDs(*t.Of)
 		for _, part := range v {
 			if IsList(t) && ID(part) == "" || nested && lacksID(*t.Of, part) {

@@ -116,7 +116,7 @@ func (d *Direction) translate(v, memory any) any {
 func (d *Direction) unwrap(items []any) any {
 	values := []any{}
 	for _, item := range items {
-		if plain := field(item, schema.ScalarField); plain != nil || d.target.Of.Kind == schema.JSON {
+		if plain := Field(item, schema.ScalarField); plain != nil || d.target.Of.Kind == schema.JSON {
 			values = append(values, plain)
 		}
 	}
@@ -129,7 +129,7 @@ func (d *Direction) wrap(v any, memory []any) any {
 	var visible, shown []any
 	var valueless []int
 	for i, item := range memory {
-		if plain := field(item, schema.ScalarField); plain != nil || d.source.Of.Kind == schema.JSON {
+		if plain := Field(item, schema.ScalarField); plain != nil || d.source.Of.Kind == schema.JSON {
 			visible, shown = append(visible, item), append(shown, with(nil, schema.ScalarField, Strip(*d.source.Of, plain)))
 		} else {
 			valueless = append(valueless, i)
@@ -161,43 +161,82 @@ type pass struct {
 
 // walk translates v, of type from, into a value of type t. former is what v was on that side, and shown is how that looked on this one.
 func (p *pass) walk(t, from schema.Type, route []string, v, former, shown any) any {
-	entries, _ := v.(map[string]any)
 	switch {
 	case v == nil:
 		return nil
 	case t.Kind == schema.Array:
-		formers, shownItems := list(former), list(shown)
-		var indexes map[string]int
-		result := make([]any, len(list(v)))
-		for i, item := range list(v) {
-			at, found := i, i < len(formers) // the parts of an array of arrays or maps have no ids, and go by their place
-			if IsList(t) && len(formers) > 0 && (!found || ID(formers[i]) != ID(item)) {
-				if indexes == nil {
-					indexes = indexesOf(IDs(former))
-				}
-				at, found = indexes[ID(item)]
-			}
-			switch {
-			case !found:
-				result[i] = p.walk(*t.Of, *from.Of, route, item, nil, nil)
-			case shownItems == nil:
-				result[i] = p.walk(*t.Of, *from.Of, route, item, formers[at], nil)
-			default:
-				result[i] = p.walk(*t.Of, *from.Of, route, item, formers[at], shownItems[at])
-			}
-		}
-		return result
+		return p.array(&t, &from, route, v, list(former), list(shown))
 	case t.Kind == schema.Map:
+		entries := Open(v)
 		result := make(map[string]any, len(entries))
 		for _, key := range sortedKeys(entries) {
-			result[key] = p.walk(*t.Of, *from.Of, route, entries[key], field(former, key), field(shown, key))
+			result[key] = p.walk(*t.Of, *from.Of, route, entries[key], Field(former, key), Field(shown, key))
 		}
 		return result
 	case len(route) > 0:
 		name := route[0]
-		return with(maps.Clone(entries), name, p.walk(t.Fields[name], from.Fields[name], route[1:], entries[name], field(former, name), field(shown, name)))
+		return With(v, name, p.walk(t.Fields[name], from.Fields[name], route[1:], Field(v, name), Field(former, name), Field(shown, name)))
 	}
-	return p.object(t, from, entries, former, shown)
+	if item, ok := v.(*Packed); ok && p.onlyCopies() {
+		return p.packed(item, former)
+	}
+	return p.object(t, from, Open(v), former, shown)
+}
+
+// array is walk for an array. One whose packed items all stay as they are is not copied.
+func (p *pass) array(t, from *schema.Type, route []string, v any, formers, shown []any) any {
+	var places *Places
+	array, isCopied, next := list(v), len(list(v)) == 0, 0
+	result := []any{}
+	for i, item := range array {
+		at, found := i, i < len(formers) // the parts of an array of arrays or maps have no ids, and go by their place
+		if IsList(*t) && len(formers) > 0 && (!found || ID(formers[i]) != ID(item)) {
+			if at, found = next, next < len(formers) && hasSameID(formers[next], item); !found {
+				if places == nil {
+					places = new(PlacesIn(IDs(formers)))
+				}
+				at, found = places.Of(ID(item))
+			}
+		}
+		var former, wasShown any
+		if found {
+			former, next = formers[at], at+1
+		}
+		if found && shown != nil {
+			wasShown = shown[at]
+		}
+		translated := p.walk(*t.Of, *from.Of, route, item, former, wasShown)
+		if !isCopied && (!IsPacked(item) || translated != item) {
+			result, isCopied = slices.Clone(array), true
+		}
+		if isCopied {
+			result[i] = translated
+		}
+	}
+	if !isCopied {
+		return v
+	}
+	return result
+}
+
+// onlyCopies reports whether the direction renames a field, or else takes fields away and restores remembered ones.
+func (d *Direction) onlyCopies() bool {
+	return !d.blank && (d.renames || !d.Computes() && d.start == nil)
+}
+
+// packed is [pass.object] for a packed item, in a direction that [Direction.onlyCopies].
+func (p *pass) packed(item *Packed, former any) any {
+	result := any(item)
+	for _, name := range p.from {
+		result = With(result, name, nil)
+	}
+	if p.renames {
+		return With(result, p.to[0], Field(item, p.from[0]))
+	}
+	for _, name := range p.to {
+		result = WithFieldOf(result, name, former)
+	}
+	return result
 }
 
 // object takes the old fields out of an item, and puts the new ones in.
@@ -228,7 +267,7 @@ func (p *pass) object(t, from schema.Type, item Item, former, shown any) any {
 		var v any
 		switch {
 		case keeps:
-			v = field(former, name)
+			v = Field(former, name)
 		case p.blank && p.Computes():
 		case p.Computes():
 			v, _ = p.evaluate(p.compute[i], inputs, t.Fields[name])
@@ -245,7 +284,7 @@ func (p *pass) object(t, from schema.Type, item Item, former, shown any) any {
 // inputs returns some fields of an item of type t, as an expression sees them.
 func (p *pass) inputs(t schema.Type, item any, names []string) []any {
 	return expr.MapItems(names, func(name string) any {
-		v := field(item, name)
+		v := Field(item, name)
 		if v == nil && name == chosenKey && p.source.Keyed && len(p.Route) == 0 {
 			return ID(item)
 		}

@@ -61,8 +61,8 @@ func Match(t schema.Type, shown, saved []any, known []int, key string) (pairs, u
 func AreAlike(t schema.Type, shown, saved any) bool {
 	isSame := true
 	for name, inner := range t.Fields {
-		v := field(saved, name)
-		isEqual := Equal(inner, Strip(inner, field(shown, name)), Strip(inner, v))
+		v := Field(saved, name)
+		isEqual := Equal(inner, Strip(inner, Field(shown, name)), Strip(inner, v))
 		if isSame = isSame && isEqual; isEqual && inner.Kind != schema.Enum && isText(v) {
 			return true
 		}
@@ -94,7 +94,7 @@ func describe(t schema.Type, names []string, array []any) side {
 	for _, item := range array {
 		values, texts, content := make([]any, len(names)), make([]string, len(names)), ""
 		for f, name := range names {
-			values[f] = Strip(t.Fields[name], field(item, name))
+			values[f] = Strip(t.Fields[name], Field(item, name))
 			texts[f] = expr.ToJSON(values[f])
 			content += texts[f] + ","
 			s.counts[f][texts[f]]++

@@ -5,25 +5,25 @@ import "math/bits"
 // Place puts each of the moving ids where it disagrees least with the order that its author wanted, and as late as it can.
 // They are placed in that order, and no other id moves. A moving id that is not wanted is left out.
 func Place(order, moving, wanted []string) []string {
-	ranks, moves := indexesOf(wanted), indexesOf(moving)
+	ranks, moves := PlacesIn(wanted), PlacesIn(moving)
 	staying := make([]string, 0, len(order))
 	for _, id := range order {
-		if _, ok := moves[id]; !ok {
+		if !moves.Has(id) {
 			staying = append(staying, id)
 		}
 	}
 	// An id that stays counts for the places after it if the moving one is wanted after it, and otherwise against them.
 	votes, at := newTally(len(staying)), make([]int, len(wanted))
 	for i, id := range staying {
-		if rank, ok := ranks[id]; ok {
+		if rank, ok := ranks.Of(id); ok {
 			at[rank] = i + 1
 			votes.set(i, -1)
 		}
 	}
-	result, done := make([]string, 0, len(order)+len(moving)), 0
-	for rank := 0; rank < len(wanted) && len(moves) > 0; rank++ {
-		if _, ok := moves[wanted[rank]]; ok {
-			delete(moves, wanted[rank])
+	result, done, isPlaced := make([]string, 0, len(order)+len(moving)), 0, make([]bool, len(moving))
+	for rank, left := 0, len(moving); rank < len(wanted) && left > 0; rank++ {
+		if i, ok := moves.Of(wanted[rank]); ok && !isPlaced[i] {
+			isPlaced[i], left = true, left-1
 			best := min(votes.best(), len(staying)) // it never goes back, since votes only rise
 			result, done = append(append(result, staying[done:best]...), wanted[rank]), best
 		} else if at[rank] > 0 {

@@ -251,7 +251,7 @@ func betterOf(pairs, others []int) (better, unsure []int) {
 // areAlike reports whether two items of an array have the same chosen id, if any, and share a value that says something.
 func areAlike(t schema.Type, a, b any) bool {
 	same, _ := compareTelling(t, a, b)
-	return len(same) > 0 && (!t.Keyed || field(a, "id") == field(b, "id"))
+	return len(same) > 0 && (!t.Keyed || Field(a, "id") == Field(b, "id"))
 }
 
 // mayHaveReplaced reports whether a present item that is like that of a base contradicts it, and has no chosen id or key in common with
@@ -278,7 +278,7 @@ func compareTelling(t schema.Type, a, b any) (same, different []string) {
 		return !isBool && v != nil && v != "" && v != 0.0
 	}
 	for name, inner := range t.Of.Fields {
-		if ours, theirs := Strip(inner, field(a, name)), Strip(inner, field(b, name)); !isTelling(ours) || !isTelling(theirs) {
+		if ours, theirs := Strip(inner, Field(a, name)), Strip(inner, Field(b, name)); !isTelling(ours) || !isTelling(theirs) {
 			continue
 		} else if Equal(inner, ours, theirs) {
 			same = append(same, name)

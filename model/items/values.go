@@ -19,6 +19,9 @@ func TypeAt(t schema.Type, name string) schema.Type {
 
 // Equal reports whether two values of type t are the same, with the same hidden ids. In an object, a null field counts as absent.
 func Equal(t schema.Type, a, b any) bool {
+	if IsPacked(a) || IsPacked(b) {
+		return equalPacked(&t, a, b)
+	}
 	switch a := a.(type) {
 	case []any:
 		if b, ok := b.([]any); ok && t.Of != nil {
@@ -32,6 +35,35 @@ func Equal(t schema.Type, a, b any) bool {
 		}
 	}
 	return expr.Equal(a, b)
+}
+
+// equalPacked is [Equal] for two values, of which at least one is a packed item.
+func equalPacked(t *schema.Type, a, b any) bool {
+	first, _ := a.(*Packed)
+	second, _ := b.(*Packed)
+	switch {
+	case first != nil && second != nil:
+		return first.raw == second.raw || first.id == second.id && len(first.differing(make([]string, 0, 8), t, second)) == 0
+	case first != nil:
+		return b != nil && Equal(*t, Open(a), b)
+	}
+	return a != nil && Equal(*t, a, Open(b))
+}
+
+// equalItems is [Equal] for two items of type t.
+func equalItems(t *schema.Type, a, b any) bool {
+	if IsPacked(a) || IsPacked(b) {
+		return equalPacked(t, a, b)
+	}
+	return equalObjects(*t, Open(a), Open(b))
+}
+
+// asItem returns an item, or nil for anything else.
+func asItem(v any) any {
+	if IsPacked(v) || Open(v) != nil {
+		return v
+	}
+	return nil
 }
 
 func equalObjects(t schema.Type, a, b Item) bool {
@@ -68,11 +100,6 @@ func equalObjects(t schema.Type, a, b Item) bool {
 func list(v any) []any {
 	array, _ := v.([]any)
 	return array
-}
-
-func field(object any, name string) any {
-	entries, _ := object.(map[string]any)
-	return entries[name]
 }
 
 func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -24,7 +25,7 @@ func (c *Conflict) SetDigest(ifWon func(*Conflict, schema.Slot) (any, bool)) {
 	for _, set := range c.Lost.Sets {
 		c.Digest += digestOfSlot(set.Slot)
 		if won, hasParts := ifWon(c, set.Slot); hasParts {
-			found.add(fmt.Sprint(set.Slot), set.Value.Decode(), won)
+			found.add(strconv.FormatUint(uint64(set.Slot), 10), set.Value.Decode(), won)
 		}
 	}
 	for _, line := range found {
@@ -96,7 +97,7 @@ func (d *differences) add(place string, lost, won any) {
 	for _, n := range surplus {
 		onlyLost, onlyWon = onlyLost+max(n, 0), onlyWon+max(-n, 0)
 	}
-	*d = append(*d, fmt.Sprintf("%s +%d -%d", place, onlyLost, onlyWon))
+	*d = append(*d, place+" +"+strconv.Itoa(onlyLost)+" -"+strconv.Itoa(onlyWon))
 }
 
 func dividesWords(r rune) bool {

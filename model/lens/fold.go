@@ -34,19 +34,22 @@ func resize[S ~[]E, E any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }
 // Fold returns what each slot of a stored table holds after some cells. It evaluates no formula, and keeps hidden ids.
 func (t *Translator) Fold(table schema.Slot, cells []Cell) Values {
 	if g := t.graphs[table]; g != nil {
-		return t.foldSlots(g, g.slots, cells, nil)
+		return t.foldSlots(nil, g, g.slots, cells, nil)
 	}
 	return nil
 }
 
 // FoldField is [Translator.Fold] for the slots of [Slot.Field] alone. It leaves the others null.
 func (t *Translator) FoldField(s *Slot, cells []Cell) Values {
-	return t.FoldFieldWith(s, cells, nil)
+	return t.foldSlots(nil, s.graph, s.field, cells, nil)
 }
 
-// FoldFieldWith is [Translator.FoldField] for a caller who decodes similar arrays too.
-func (t *Translator) FoldFieldWith(s *Slot, cells []Cell, shared *value.Shared) Values {
-	return t.foldSlots(s.graph, s.field, cells, shared)
+// A Decoder is [value.Raw.Decode] for the similar arrays of one field.
+type Decoder interface{ Decode(value.Raw) any }
+
+// FoldFieldInto is [Translator.FoldField] with a decoder, which may be nil. It uses the room of some values, which must all be null.
+func (t *Translator) FoldFieldInto(room Values, s *Slot, cells []Cell, decoder Decoder) Values {
+	return t.foldSlots(room, s.graph, s.field, cells, decoder)
 }
 
 // FoldEach returns what each of some slots of one table holds after some cells, in their order.
@@ -60,17 +63,17 @@ func (t *Translator) FoldEach(slots []*Slot, cells []Cell) []Value {
 	return values
 }
 
-func (t *Translator) foldFor(g *graph, slots []*Slot, cells []Cell, shared *value.Shared) *fold {
+func (t *Translator) foldFor(g *graph, slots []*Slot, cells []Cell, decoder Decoder) *fold {
 	var stack [stackWords]uint64
 	wanted := resize(slotSet(stack[:]), g.words())
 	wanted.add(slots...)
-	return t.foldWith(g, wanted, cells, shared)
+	return t.foldWith(g, wanted, cells, decoder)
 }
 
-func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell, shared *value.Shared) Values {
-	f := t.foldFor(g, slots, cells, shared)
+func (t *Translator) foldSlots(room Values, g *graph, slots []*Slot, cells []Cell, decoder Decoder) Values {
+	f := t.foldFor(g, slots, cells, decoder)
 	defer f.release()
-	values := make(Values, len(g.slots))
+	values := resize(room, len(g.slots))
 	for _, s := range slots {
 		values[s.Index] = f.values[s.Index]
 	}
@@ -83,9 +86,9 @@ func (t *Translator) fold(g *graph, wanted slotSet, cells []Cell) *fold {
 	return t.foldWith(g, wanted, cells, nil)
 }
 
-func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, shared *value.Shared) *fold {
+func (t *Translator) foldWith(g *graph, wanted slotSet, cells []Cell, decoder Decoder) *fold {
 	f := t.planFold(g, wanted, cells)
-	t.runFold(f, g, shared)
+	t.runFold(f, g, decoder)
 	return f
 }
 
@@ -104,7 +107,7 @@ func (t *Translator) planFold(g *graph, wanted slotSet, cells []Cell) *fold {
 	return f
 }
 
-func (t *Translator) runFold(f *fold, g *graph, shared *value.Shared) {
+func (t *Translator) runFold(f *fold, g *graph, decoder Decoder) {
 	for i := range f.wanted.indexes {
 		f.values[i] = Value{Value: g.slots[i].initial.Decode()}
 	}
@@ -112,8 +115,10 @@ func (t *Translator) runFold(f *fold, g *graph, shared *value.Shared) {
 		switch {
 		case step.hop != nil:
 			f.run(step.hop, f.values)
+		case step.slot != nil && decoder != nil:
+			f.values[step.slot.Index] = Value{Value: step.slot.identified(decoder.Decode(step.value))}
 		case step.slot != nil:
-			f.values[step.slot.Index] = Value{Value: step.slot.identified(shared.Decode(step.value))}
+			f.values[step.slot.Index] = Value{Value: step.slot.identified(step.value.Decode())}
 		default:
 			t.setWide(g, f.values, step.wide)
 		}

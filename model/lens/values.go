@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -42,17 +43,24 @@ type Values []Value
 // Put does what a cell of one slot does: it sets the slot, and runs its route.
 func (values Values) Put(s *Slot, v any) {
 	values[s.Index] = Value{Value: s.identified(v)}
-	var r runner
+	r := runners.Get().(*runner)
+	defer runners.Put(r)
 	for _, h := range s.route {
 		r.run(h, values)
 	}
 }
 
 // Run carries values across the lens, in place.
-func (h *Hop) Run(values Values) { new(runner).run(h, values) }
+func (h *Hop) Run(values Values) {
+	r := runners.Get().(*runner)
+	r.run(h, values)
+	runners.Put(r)
+}
 
 // A runner is the memory in which hops run.
 type runner struct{ in, out []any }
+
+var runners = sync.Pool{New: func() any { return new(runner) }}
 
 // run carries values across one lens. It holds all the rules for defaults and failures.
 func (r *runner) run(h *Hop, values Values) {

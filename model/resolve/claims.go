@@ -3,6 +3,7 @@ package resolve
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
@@ -40,7 +41,8 @@ type fieldClaims struct {
 	slot  schema.Slot // any of the field's
 	book  field.Book
 	items array.Book
-	// decoded has the items that the last writes have decoded, since the next has most of them too. It is nil between runs of writes.
+	// decoded has the items that the last writes have decoded, since the next has most of them too. It is nil between runs of writes,
+	// and if the items stay packed.
 	decoded *value.Shared
 }
 
@@ -95,7 +97,7 @@ func (r *Record) claimsOn(t *lens.Translator, cells []lens.Cell) *claims {
 	c := &claims{cells: cells}
 	for _, raw := range r.entries(0) {
 		if raw.kind() == birthEntry {
-			c.birth = raw.decode().actor()
+			c.birth = raw.actor()
 		}
 		break
 	}
@@ -122,12 +124,16 @@ func (r *Record) claimsOn(t *lens.Translator, cells []lens.Cell) *claims {
 func (res *Resolver) follow(table schema.Slot, c *claims, e *entry) {
 	count := len(c.cells)
 	if !res.followPlain(c, e) {
-		s := res.stepOf(lens.Key{Table: table}, c, e)
+		s := followingSteps.Get().(*step).takeAgain(res, lens.Key{Table: table}, c, e)
 		s.logged, s.unclaimed = &e.effect, slices.Clone(e.effect.Cells)
 		s.run()
+		*s = step{}
+		followingSteps.Put(s)
 	}
 	c.cells = res.t.Prune(table, e.appendCells(c.cells[:count]))
 }
+
+var followingSteps = sync.Pool{New: func() any { return new(step) }}
 
 // followPlain is a shortcut through a step whose writes are all to plain slots, and stand as written. It reports whether it could be taken.
 func (res *Resolver) followPlain(c *claims, e *entry) bool {

@@ -36,6 +36,8 @@ type compiledField struct {
 	sides []*schema.Table
 	// items is nil unless the field is resolved item by item.
 	items *array.Field
+	// packs says that its items stay encoded while a write is resolved.
+	packs bool
 	// goesByWriter says that its merge settings may be others for another version's write.
 	goesByWriter bool
 }
@@ -47,6 +49,28 @@ func (res *Resolver) field(key fieldKey) *compiledField {
 	if key.slot == lens.DeletedSlot {
 		return deletedField
 	}
+	if key.side != 0 || key.era != res.era(res.revision) {
+		return res.findField(key)
+	}
+	recent := &res.recent[(uint32(key.slot)<<8+key.version)*0x9e3779b1>>(32-recentBits)]
+	if last := recent.Load(); last != nil && last.key == key {
+		return last.field
+	}
+	f := res.findField(key)
+	recent.Store(&recentField{key, f})
+	return f
+}
+
+// recentBits gives the number of recent fields, as a power of two.
+const recentBits = 9
+
+// A recentField is an answer of [Resolver.field] about the present era, which every core can read without taking a lock.
+type recentField struct {
+	key   fieldKey
+	field *compiledField
+}
+
+func (res *Resolver) findField(key fieldKey) *compiledField {
 	writer := key.version
 	key.version = 0
 	f := res.compiled(key)
@@ -104,6 +128,7 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 	}
 	f.Graph = field.NewGraph(slots, lenses)
 	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head, key.era.latest)
+	f.packs = f.items != nil && f.items.CanPack() && !res.opensItems
 	return f
 }
 

@@ -3,10 +3,8 @@ package resolve
 import (
 	"slices"
 	"sync"
-	"unique"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -61,7 +59,7 @@ func (res *Resolver) HeadOf(table schema.Slot, r *Record, slot schema.Slot) Head
 	} else if c == nil {
 		c = r.claimsOn(res.t, r.startOf(h.has))
 	}
-	var own []rawEntry
+	own := make([]rawEntry, 0, 16)
 	peek := peeks.Get().(*wire.Edit)
 	defer peeks.Put(peek)
 	for _, raw := range r.entries(c.offset) {
@@ -96,75 +94,6 @@ func (res *Resolver) followOnly(table schema.Slot, c *claims, raw rawEntry, has 
 	if e := raw.decode(); e.restrict(has) {
 		res.follow(table, c, e)
 	}
-}
-
-// Follow returns a head after an ordinary step from the log. It keeps the step's strings.
-func (res *Resolver) Follow(h Head, s *lens.Step, revision uint64) Head {
-	e := &entry{revision: revision, stamp: s.Stamp, op: new(*s.Op), effect: *effectOf(s)}
-	if e.restrict(h.has) {
-		e.op.Seen.Mine = slices.Clone(e.op.Seen.Mine)
-		h.claims = h.claims.scratch()
-		res.follow(s.Key.Table, h.claims, e)
-	}
-	return h
-}
-
-// unknownEdit may follow a rejection. A step that asks which is left to [Resolver.Decide].
-var unknownEdit = &Edit{FollowsRejection: func(int, schema.Slot) bool { return true }}
-
-// DecideOnHeads gives the effect that [Resolver.Decide] would give an update of a record that is in sight and needs no repair. Each of
-// the op's writes is to another field, whose head has its index. It returns the heads after the op. It declines, and changes nothing,
-// if the result depends on more than the heads, or is more than an effect.
-func (res *Resolver) DecideOnHeads(heads []Head, op *lens.Op, stamp lens.Stamp) (_ lens.Effect, after []Head, ok bool) {
-	w := headWorks.Get().(*headWork)
-	defer w.release()
-	for i, h := range heads {
-		f := res.field(fieldKey{slot: op.Writes[i].Slot, era: res.era(res.revision), version: stamp.Version})
-		if f.sides != nil || len(f.formulas) > 0 {
-			return lens.Effect{}, nil, false
-		}
-		w.claims.cells, w.claims.fields = append(w.claims.cells, h.claims.cells...), append(w.claims.fields, h.claims.fields...)
-	}
-	w.op, stamp.Subject, stamp.Author = wire.CloneOp(op), unique.Make(stamp.Subject).Value(), unique.Make(stamp.Author).Value()
-	op, w.claims.birth, w.cells = &w.op, heads[0].claims.birth, append(w.cells, w.claims.cells...)
-	by := field.NewActor(op, stamp)
-	w.decision = decision{Resolver: res, edit: unknownEdit, op: op, by: by}
-	w.record = Record{Record: lens.Record{Born: 1, Cells: slices.Clip(w.cells)}}
-	w.step = step{Resolver: res, key: op.Key, op: op, by: by, revision: res.revision, claims: &w.claims, decision: &w.decision, record: &w.record}
-	s := &w.step
-	if s.run(); s.note.encode() != "" || s.decision.out.Stray || s.readsBeyondHeads {
-		return lens.Effect{}, nil, false
-	}
-	s.shorten()
-	w.cells = (&entry{stamp: stamp, op: op, effect: s.effect}).appendCells(w.cells)
-	result := claims{birth: w.claims.birth, cells: slices.Clone(res.t.Prune(op.Table, w.cells)), fields: slices.Clone(w.claims.fields)}
-	for _, h := range heads {
-		after = append(after, h.narrowed(&result))
-	}
-	return s.effect, after, true
-}
-
-// A headWork is the memory that deciding on heads needs only until it returns.
-type headWork struct {
-	step     step
-	decision decision
-	record   Record
-	op       lens.Op
-	claims   claims
-	cells    []lens.Cell // of the record
-}
-
-var headWorks = sync.Pool{New: func() any { return new(headWork) }}
-
-func (w *headWork) release() {
-	*w = headWork{claims: claims{cells: emptied(w.claims.cells), fields: emptied(w.claims.fields)}, cells: emptied(w.cells)}
-	headWorks.Put(w)
-}
-
-// emptied returns the room of a list, which then refers to nothing.
-func emptied[T any](list []T) []T {
-	clear(list[:cap(list)])
-	return list[:0]
 }
 
 // AddedBytes returns about how much memory the head, and the effect that led to it, do not share with the head before.

@@ -170,9 +170,25 @@ func (e *entry) actor() *field.Actor {
 		op = &lens.Op{}
 	}
 	by := field.NewActor(op, e.stamp)
-	if n := decodeNote(e.note); n.first.Position != 0 {
+	if e.note == "" {
+		return by
+	} else if n := decodeNote(e.note); n.first.Position != 0 {
 		by.First, by.Kept = n.first, cmp.Or(n.held, by.Kept)
 	}
+	return by
+}
+
+// actor is [entry.actor] for a birthEntry. That has no more of what its author had seen than a cursor.
+func (raw rawEntry) actor() *field.Actor {
+	peek := peeks.Get().(*wire.Edit)
+	defer peeks.Put(peek)
+	e, in := raw.head()
+	if e.note = in.Text(); in.Bool() {
+		mustBeSound(peek.Read(&in, false))
+		e.op = &peek.Ops[0]
+	}
+	by := e.actor()
+	by.Seen.Mine, by.Seen.Except, by.Former = nil, nil, slices.Clone(by.Former)
 	return by
 }
 
@@ -183,9 +199,7 @@ func (e *entry) cellsAfter(cells []lens.Cell) []lens.Cell {
 
 // appendCells appends the cells that the entry added.
 func (e *entry) appendCells(cells []lens.Cell) []lens.Cell {
-	r := lens.Record{Born: 1, Cells: cells}
-	lens.Install(&r, &lens.Step{Op: e.op, Effect: &lens.Effect{Omitted: e.effect.Omitted, Cells: e.effect.Cells}, Stamp: e.stamp})
-	return r.Cells
+	return (&lens.Step{Op: e.op, Effect: &e.effect, Stamp: e.stamp}).AppendCells(cells)
 }
 
 // start returns the cells that the record had before the first step of its history.

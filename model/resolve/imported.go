@@ -118,7 +118,7 @@ func layItems(t schema.Type, before, after, onto any) any {
 	for _, c := range items.Cut(t, before, after) {
 		isChanged := c.Old != nil && c.New != nil && !items.Equal(*t.Of, c.Old, c.New)
 		if isChanged && items.Index(onto, c.ID) < 0 {
-			onto = items.Insert(onto, c.Old, items.IDs(before))
+			onto = items.Insert(onto, items.Open(c.Old), items.IDs(before))
 		}
 	}
 	return items.Lay(t, before, after, onto)

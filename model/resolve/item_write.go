@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
@@ -17,23 +18,65 @@ import (
 // maxArrayCells is [maxCells] for a field with items, whose cells are each as large as the whole array.
 const maxArrayCells = 6
 
-// scene returns a field of the step's record as package array takes it. starts stand for the formulas that the step ends.
+// An itemScene is a field of a step's record as package array takes it.
+type itemScene struct {
+	array.Scene
+	step  *step
+	field *compiledField
+	own   *fieldClaims
+	// decoder reads the field's values. It is nil unless the scene is for a write.
+	decoder   lens.Decoder
+	packer    items.Packer
+	write     array.Write
+	rejection *field.Rejection // nil until it is needed
+}
+
+var itemScenes = sync.Pool{New: func() any { return new(itemScene) }}
+
+// LastWriter implements [array.Past].
+func (c *itemScene) LastWriter() *field.Actor {
+	s := c.step
+	return s.actorOf(c.own, cmp.Or(s.lastWriter(c.field.slots[0], s.by.Version, s.claims.cells), &s.by.Stamp))
+}
+
+// Rejection implements [array.Past].
+func (c *itemScene) Rejection() field.Rejection {
+	if c.rejection == nil {
+		c.rejection = new(c.step.rejectionOf(c.field.id(0)))
+	}
+	return *c.rejection
+}
+
+// scene returns a field of the step's record, with open items. starts stand for the formulas that the step ends.
 func (s *step) scene(f *compiledField, own *fieldClaims, starts []lens.Cell) *array.Scene {
+	return new(itemScene).set(s, f, own, starts)
+}
+
+// set starts the field's book if it has none, and reads its values.
+func (c *itemScene) set(s *step, f *compiledField, own *fieldClaims, starts []lens.Cell) *array.Scene {
 	for i := len(s.claims.cells) - 1; i >= 0 && !own.items.IsStarted(); i-- {
-		if c := &s.claims.cells[i]; f.has(c.Slot) {
-			own.items = own.items.Start(s.actorOf(own, &c.Stamp), c.Slot)
+		if cell := &s.claims.cells[i]; f.has(cell.Slot) {
+			own.items = own.items.Start(s.actorOf(own, &cell.Stamp), cell.Slot)
 		}
 	}
 	if !own.items.IsStarted() {
 		own.items = own.items.Start(nil, 0)
 	}
-	return &array.Scene{
-		Book: own.items, Now: s.t.FoldFieldWith(f.slots[0], s.cellsAfter(starts), s.shared), By: s.by, Lineage: s.lineage, Revision: s.revision,
-		Crowded: f.count(s.claims.cells) >= maxArrayCells, Rejection: sync.OnceValue(func() field.Rejection { return s.rejectionOf(f.id(0)) }),
-		LastWriter: func() *field.Actor {
-			return s.actorOf(own, cmp.Or(s.lastWriter(f.slots[0], s.by.Version, s.claims.cells), &s.by.Stamp))
-		},
+	c.step, c.field, c.own = s, f, own
+	c.Scene = array.Scene{
+		Book: own.items, Now: s.t.FoldFieldInto(c.Now, f.slots[0], s.cellsAfter(starts), c.decoder), By: s.by, Lineage: s.lineage, Revision: s.revision,
+		Crowded: f.count(s.claims.cells) >= maxArrayCells, Past: c,
 	}
+	return &c.Scene
+}
+
+// release frees the scene's memory for another.
+func (c *itemScene) release() {
+	for _, slot := range c.field.slots[0].Field() {
+		c.Now[slot.Index] = lens.Value{}
+	}
+	*c = itemScene{Scene: array.Scene{Now: c.Now}}
+	itemScenes.Put(c)
 }
 
 // actorOf returns the actor of an op that has a cell in a field.
@@ -48,28 +91,44 @@ func (s *step) actorOf(own *fieldClaims, stamp *lens.Stamp) *field.Actor {
 
 // writeItems resolves a write to a field that has items, and updates own.
 func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
-	if s.shared = own.decoded; s.shared == nil {
-		s.shared = new(value.Shared)
+	c := itemScenes.Get().(*itemScene)
+	if c.decoder = &c.packer; !f.packs {
+		own.decoded = cmp.Or(own.decoded, new(value.Shared))
+		c.decoder = own.decoded
 	}
-	defer func() { // what is kept must be in proportion to what the writer has sent
-		if own.decoded = s.shared; s.shared.Bytes() > 2*len(w.Value) {
-			own.decoded = nil
-		}
-		s.shared = nil
-	}()
 	starts, _ := s.starts(f, w)
-	scene := s.scene(f, own, starts)
-	write := s.itemWrite(w, scene.Now)
-	write.MeetsWhole = s.meetsWhole(own, w.Slot)
+	scene := c.set(s, f, own, starts)
+	write := c.writeOf(w)
 	if f.items.Has(write.Slot) {
-		scene.WantsOnlyBook = s.logged != nil && s.note.items == ""
+		scene.Wants = s.wantsOf(f)
 		s.adopt(f, own, w, s.underLaterWholes(f, scene, f.items.Write(scene, write)))
-		return
 	} else if result, ok := f.items.Merge(scene, write); ok && !s.isHiddenByRival(write, scene.Now, result.Next) {
 		s.adopt(f, own, w, result)
-		return
+	} else {
+		s.writeWhole(c, w, starts)
 	}
+	if own.decoded != nil && own.decoded.Bytes() > 2*len(w.Value) { // what is kept must be in proportion to what the writer has sent
+		own.decoded = nil
+	}
+	c.release()
+}
 
+// wantsOf returns how much the step reads of the result of a write to a field's items.
+func (s *step) wantsOf(f *compiledField) array.Want {
+	switch {
+	case s.note.items != "":
+		return array.All
+	case s.logged != nil:
+		return array.OnlyBook
+	case f.packs:
+		return array.NoOtherForms
+	}
+	return array.All
+}
+
+// writeWhole resolves a write as one value, and lets the items that a convert computes from it follow.
+func (s *step) writeWhole(c *itemScene, w *lens.Write, starts []lens.Cell) {
+	f, own, scene, write := c.field, c.own, &c.Scene, &c.write
 	// The ids that the author's device derived are in the cell of the merge, and not in the logged one. So a logged write is merged again.
 	before, cells, blank, noted, logged := s.effect, s.claims.cells, s.blank, s.note.blank, s.logged
 	s.logged = nil
@@ -113,15 +172,16 @@ func (s *step) meetsWhole(own *fieldClaims, slot schema.Slot) bool {
 	return false
 }
 
-// itemWrite returns a write as package array takes it.
-func (s *step) itemWrite(w *lens.Write, now lens.Values) *array.Write {
-	write := &array.Write{Slot: s.t.Slot(w.Slot), Value: s.shared.Decode(w.Value)}
+// writeOf returns a write as package array takes it.
+func (c *itemScene) writeOf(w *lens.Write) *array.Write {
+	s, now, write := c.step, c.Now, &c.write
+	*write = array.Write{Slot: s.t.Slot(w.Slot), Value: c.decoder.Decode(w.Value), MeetsWhole: s.meetsWhole(c.own, w.Slot)}
 	if w.Items != nil {
 		write.ItemNotes = *w.Items
 	}
 	switch {
 	case w.Base != "":
-		write.Base = s.shared.Decode(w.Base.Apply(w.Value))
+		write.Base = c.decoder.Decode(w.Base.Apply(w.Value))
 	case s.racesBirth():
 		write.Purpose = array.Recreate
 	default:

@@ -144,7 +144,7 @@ func (d Diff) Apply(from Raw) Raw {
 		return v
 	}
 	if s := from.Text(); v.Tag() == TagString {
-		return makeString(s[:start] + v.Text() + s[len(s)-int(end):])
+		return makeString(s[:start], v.Text(), s[len(s)-int(end):])
 	}
 	all := from.content()
 	replaced := skipValues(all, start)
@@ -172,8 +172,22 @@ func (r Raw) list() (items []Raw) {
 	return items
 }
 
-func makeString(s string) Raw {
-	return Raw(binary.AppendUvarint([]byte{byte(TagString)}, uint64(len(s)))) + Raw(s)
+// makeString returns the text that has these parts.
+func makeString(parts ...string) Raw {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	var number [binary.MaxVarintLen64]byte
+	var b strings.Builder
+	width := binary.PutUvarint(number[:], uint64(length))
+	b.Grow(1 + width + length)
+	b.WriteByte(byte(TagString))
+	b.Write(number[:width])
+	for _, part := range parts {
+		b.WriteString(part)
+	}
+	return Raw(b.String())
 }
 
 func makeArray(items []Raw) Raw {

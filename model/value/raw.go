@@ -205,38 +205,52 @@ func decodeFront(s string) (_ any, rest string) {
 	return object, rest
 }
 
-// IsCanonical reports whether r has just the bytes that [Encode] gives its value. A device may send the members of an object in any order.
-func (r Raw) IsCanonical() bool {
-	if tag := r.Tag(); tag <= TagTrue || tag == TagFloat {
-		return true
-	} else if !isShortest(string(r[1:])) {
-		return false
-	} else if tag != TagArray && tag != TagObject {
-		return true
+// Encodes reports whether r, which must be canonical, has the bytes that [Encode] gives a value. It encodes only arrays and objects.
+func (r Raw) Encodes(v any) bool {
+	switch v := v.(type) {
+	case nil:
+		return r == Null
+	case string:
+		return r.Tag() == TagString && r.Text() == v
+	case float64:
+		return r.Tag() >= TagUint && r.Tag() <= TagFloat && r.Number() == v
 	}
-	last, rest := "", r.content()
-	for i := range r.count() {
-		if r.Tag() == TagObject {
-			length, width := Uvarint(rest)
-			key := rest[width : width+int(length)]
-			if !isShortest(rest) || i > 0 && key <= last {
-				return false
-			}
-			last, rest = key, rest[width+len(key):]
-		}
-		n := Size(rest)
-		if !Raw(rest[:n]).IsCanonical() {
-			return false
-		}
-		rest = rest[n:]
-	}
-	return true
+	var room [128]byte
+	b, err := Append(room[:0], v)
+	return err == nil && string(b) == string(r)
 }
 
-// isShortest reports whether the number at the front of s has no needless byte.
-func isShortest(s string) bool {
-	_, width := Uvarint(s)
-	return width == 1 || s[width-1] != 0
+// IsCanonical reports whether r has just the bytes that [Encode] gives its value. A device may send the members of an object in any order.
+func (r Raw) IsCanonical() bool {
+	_, isCanonical := Scan(string(r))
+	return isCanonical
+}
+
+// Scan returns the length of the value at the front of s, and whether that [Raw.IsCanonical]. It must have passed [Raw.Check].
+func Scan(s string) (size int, isCanonical bool) {
+	tag := Tag(s[0])
+	if tag <= TagTrue {
+		return 1, true
+	} else if tag == TagFloat {
+		return 9, true
+	}
+	n, width := Uvarint(s[1:])
+	size, isCanonical = 1+width, width == 1 || s[width] != 0
+	if tag == TagString {
+		return size + int(n), isCanonical
+	}
+	last := ""
+	for i := uint64(0); tag >= TagArray && i < n; i++ {
+		if tag == TagObject {
+			length, width := Uvarint(s[size:])
+			key := s[size+width : size+width+int(length)]
+			isCanonical = isCanonical && (width == 1 || s[size+width-1] != 0) && (i == 0 || last < key)
+			size, last = size+width+len(key), key
+		}
+		inner, ok := Scan(s[size:])
+		size, isCanonical = size+inner, isCanonical && ok
+	}
+	return size, isCanonical
 }
 
 // count returns how many items an array or an object has.

@@ -55,8 +55,22 @@ var (
 	ErrTooDeep   = fmt.Errorf("value is nested more than %d deep", MaxDepth)
 )
 
+// An Encoded stands for a value, inside one that is to be encoded.
+type Encoded interface {
+	// Encoded returns the bytes that [Encode] would give it.
+	Encoded() Raw
+}
+
 // Encode returns the binary form of v. For convenience it takes int and int64 as numbers.
 func Encode(v any) (Raw, error) {
+	switch v := v.(type) {
+	case nil:
+		return Null, nil
+	case string:
+		if utf8.ValidString(v) {
+			return makeString(v), nil
+		}
+	}
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	b, err := Append((*buffer)[:0], v)
@@ -118,6 +132,8 @@ func appendValue(b []byte, v any, depth int) (_ []byte, err error) {
 			}
 		}
 		return b, nil
+	case Encoded:
+		return append(b, v.Encoded()...), nil
 	}
 	return nil, fmt.Errorf("a %T is not a JSON value", v)
 }

@@ -85,12 +85,12 @@ var bugs = []bug{
 	{name: "staged-space-read", faults: killLeader, breaks: history.Ordered, spans: true, changes: overlay.StagedSpaceRead},
 	{
 		name: "quiet-overwrite", faults: killLeader, breaks: history.NoQuietOverwrite,
-		changes: in("model/resolve/step.go", "range result.Losses {", "range result.Losses[:min(len(result.Losses), int(s.by.Position%50))] {"),
+		changes: in("model/resolve/value_write.go", "range result.Losses {", "range result.Losses[:min(len(result.Losses), int(s.by.Position%50))] {"),
 	},
 	{
 		// A write replaces what it should merge with.
 		name: "bases-dropped", faults: killLeader, breaks: history.Durable,
-		changes: in("model/resolve/step.go", "write.Base = w.Base.Apply(w.Value).Decode()", "write.Base, write.Replaces = now[write.Slot].Value, true"),
+		changes: in("model/resolve/value_write.go", "write.Base = w.Base.Apply(w.Value).Decode()", "write.Base, write.Replaces = now[write.Slot].Value, true"),
 	},
 	{
 		name: "quiet-delete", faults: killLeader, breaks: history.NoQuietOverwrite,

@@ -1,6 +1,7 @@
 package array
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,10 +36,10 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 	}
 	var fresh []any
 	for i, item := range list(value) {
-		p := path{{key: items.ID(item)}}
-		if i < len(list(base)) && items.ID(list(base)[i]) == p.top() {
+		id := items.ID(item)
+		if i < len(list(base)) && items.ID(list(base)[i]) == id {
 			continue
-		} else if r.at(base, p) == nil && !r.returned[p.top()] && r.at(r.before[r.form], p) == nil && !r.hasGhost(p) {
+		} else if r.child(base, id) == nil && !r.returned[id] && r.child(r.before[r.form], id) == nil && !r.hasGhost(path{{key: id}}) {
 			fresh = append(fresh, item)
 		}
 	}
@@ -48,6 +49,8 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 	found := map[string]string{}
 	if r.merges() && !r.isDecided {
 		r.findTwins(t, base, value, fresh, found)
+	}
+	if len(found) > 0 {
 		twins := setOf(slices.Collect(maps.Values(found)))
 		base, value = withoutAll(base, twins), withoutAll(value, twins)
 	}
@@ -111,7 +114,7 @@ func (r *resolution) holdersOfValues(t schema.Type, all []any) map[uint64][]any 
 func valuesOf(t schema.Type, item any) (hashes []uint64) {
 	for _, name := range slices.Sorted(maps.Keys(t.Fields)) {
 		if !items.IsCut(t.Fields[name]) {
-			hashes = append(hashes, hashOf(name, object(item)[name]))
+			hashes = append(hashes, hashOf(name, items.Field(item, name)))
 		}
 	}
 	return hashes
@@ -125,7 +128,7 @@ func (r *resolution) hasHeld(t schema.Type, item, other any) bool {
 // hasHeld reports the same of the item of a node, which may be nil.
 func (n *node) hasHeld(t schema.Type, item, other any) bool {
 	return !slices.ContainsFunc(items.Differing(t, item, other), func(name string) bool {
-		return name != items.IDKey && !items.IsCut(t.Fields[name]) && (n == nil || !slices.Contains(n.past, hashOf(name, object(other)[name])))
+		return name != items.IDKey && !items.IsCut(t.Fields[name]) && (n == nil || !slices.Contains(n.past, hashOf(name, items.Field(other, name))))
 	})
 }
 
@@ -182,7 +185,7 @@ func renamed(array any, ids map[string]string) any {
 	}
 	return expr.MapItems(list(array), func(item any) any {
 		if id, ok := ids[items.ID(item)]; ok {
-			return with(item, items.IDKey, id)
+			return items.With(item, items.IDKey, id)
 		}
 		return item
 	})
@@ -201,8 +204,8 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 		}
 		for field, inner := range t.Of.Fields {
 			if items.IsCut(inner) {
-				was, is := r.resolveAliases(inner, p, field, object(old)[field], object(new)[field])
-				old, new = with(old, field, was), with(new, field, is)
+				was, is := r.resolveAliases(inner, p, field, items.Field(old, field), items.Field(new, field))
+				old, new = items.With(old, field, was), items.With(new, field, is)
 			}
 		}
 		base, value = bases.setChild(base, keys[i], old), values.setChild(value, keys[i], new)
@@ -224,7 +227,7 @@ func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base
 		id := e.aliases[r.name(r.form, p)]
 		isLike := func(p path) bool {
 			other := r.at(r.before[r.form], p)
-			return other != nil && items.Content(*t.Of, object(other)) == items.Content(*t.Of, object(item))
+			return other != nil && items.Content(*t.Of, items.Open(other)) == items.Content(*t.Of, items.Open(item))
 		}
 		// An id from content may be both an alias and the id of another item, which once had that content.
 		isAlias := r.at(r.before[r.form], p) == nil || r.child(base, id) == nil && r.child(value, id) == nil && !isLike(p) && isLike(pathOf(id))
@@ -286,40 +289,55 @@ func (r *resolution) mayMeanGhost(p path, base any) bool {
 // did not have on show. In a set that has no key, that is the whole content.
 func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, found map[string]string) {
 	key := r.keys[r.form]().At(t, nil)
-	marks := func(item any) (all []string) {
-		if id, ok := object(item)["id"].(string); ok && r.isKeyed {
-			all = append(all, "id "+id)
-		} else if t.Keyed {
-			all = append(all, "id "+items.ID(item))
-		}
-		if v := object(item)[key]; v != nil && v != "" {
-			all = append(all, "key "+expr.ToJSON(items.Strip(t.Of.Fields[key], v)))
-		} else if r.rule == schema.MergeSet && !r.isKeyed {
-			all = append(all, "content "+items.Content(*t.Of, object(item)))
-		}
-		return all
-	}
-	unseen, isFresh := map[string]string{}, map[string]bool{}
+	var freshMarks [2][]string
 	for _, item := range fresh {
-		maps.Copy(isFresh, setOf(marks(item)))
+		for kind, mark := range r.marksOf(t, key, item) {
+			if mark != "" {
+				freshMarks[kind] = append(freshMarks[kind], mark)
+			}
+		}
 	}
+	if freshMarks[0] == nil && freshMarks[1] == nil {
+		return
+	}
+	isFresh := [...]items.Places{items.PlacesIn(freshMarks[0]), items.PlacesIn(freshMarks[1])}
+	var unseen [2]map[string]string
 	for _, item := range slices.Backward(list(r.before[r.form])) {
-		for _, mark := range marks(item) {
-			if id := items.ID(item); isFresh[mark] && r.wasUnseen(*t.Of, id, base, value) && !r.wasAddedKnowingly(id) {
-				unseen[mark] = id
+		for kind, mark := range r.marksOf(t, key, item) {
+			if id := items.ID(item); isFresh[kind].Has(mark) && r.wasUnseen(*t.Of, id, base, value) && !r.wasAddedKnowingly(id) {
+				unseen[kind] = orNew(unseen[kind])
+				unseen[kind][mark] = id
 			}
 		}
 	}
 	taken := map[string]bool{"": true}
-	for i := 0; len(unseen) > 0 && i < len(fresh); i++ {
-		for _, mark := range marks(fresh[i]) {
-			if id := unseen[mark]; !taken[id] {
+	for i := 0; len(unseen[0])+len(unseen[1]) > 0 && i < len(fresh); i++ {
+		for kind, mark := range r.marksOf(t, key, fresh[i]) {
+			if id := unseen[kind][mark]; !taken[id] {
 				found[items.ID(fresh[i])], taken[id] = id, true
 				break
 			}
 		}
 	}
 }
+
+// marksOf returns what an item shares with its twin: its id, and then its key or its content. A mark that it lacks is empty.
+func (r *resolution) marksOf(t schema.Type, key string, item any) (marks [2]string) {
+	if id, ok := items.Field(item, "id").(string); ok && r.isKeyed {
+		marks[0] = cmp.Or(id, emptyID)
+	} else if t.Keyed {
+		marks[0] = cmp.Or(items.ID(item), emptyID)
+	}
+	if v := items.Field(item, key); v != nil && v != "" {
+		marks[1] = "key " + expr.ToJSON(items.Strip(t.Of.Fields[key], v))
+	} else if r.rule == schema.MergeSet && !r.isKeyed {
+		marks[1] = "content " + items.Content(*t.Of, items.Open(item))
+	}
+	return marks
+}
+
+// emptyID is the mark of an id that is empty. No text has that byte.
+const emptyID = "\xff"
 
 // wasUnseen reports whether the author did not have a present item on show. The base of a program may be the present value, so its cursor speaks.
 func (r *resolution) wasUnseen(t schema.Type, id string, base, value any) bool {
@@ -364,7 +382,7 @@ func (r *resolution) findRemoved(t schema.Type, value any, fresh []any, found ma
 // ghosts returns some of the outermost items that are removed, in the author's form.
 func (r *resolution) ghosts(isWanted func(*node) bool) (all []any) {
 	for key, e := range r.book.entries() {
-		if n := e.nodes[""]; key.family == r.slots[0].ID && n != nil && n.ghost != nil && r.at(r.before[r.form], n.path) == nil && isWanted(n) {
+		if n := e.nodes.own; key.family == r.slots[0].ID && n != nil && n.ghost != nil && r.at(r.before[r.form], n.path) == nil && isWanted(n) {
 			all = append(all, list(r.load(n.ghost)[r.form])...)
 		}
 	}

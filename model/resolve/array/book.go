@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -69,11 +70,12 @@ func (b bucket) find(key entryKey) (int, bool) {
 
 // An entry is an outermost item, with the items inside it.
 type entry struct {
-	// born stands for the claims of the write that added the item, until something else touches it. nodes is nil until then.
+	// born stands for the claims of the write that added the item, until something else touches it and they are cut. It has no nodes until then.
 	born  birth
-	nodes map[string]*node // by [Family.name]
-	// places are by name too. An item that has been reordered before it arrives has one already.
-	places map[string]placement
+	isCut bool
+	nodes byName[*node]
+	// An item that has been reordered before it arrives has a place already.
+	places byName[placement]
 	// strays wait for the item, or for one inside it.
 	strays []stray
 	// aliases lead from ids that a device may still use to those that the items have, by the name that each would have.
@@ -271,13 +273,16 @@ func (b Book) Size() (size int) {
 	for _, own := range b.buckets {
 		for _, e := range own {
 			size += perEntry
-			for _, n := range e.nodes {
+			for _, n := range e.nodes.all {
 				size += perClaim*len(n.claims) + perHash*len(n.past) + perID*len(n.among)
 				for _, form := range n.ghost {
 					size += sizeOf(form.value)
 				}
 			}
-			size += perID * (len(e.aliases) + reach*len(e.places))
+			size += perID * len(e.aliases)
+			for range e.places.all {
+				size += perID * reach
+			}
 			for _, s := range e.strays {
 				size += sizeOf(s.base) + sizeOf(s.value)
 			}
@@ -288,12 +293,15 @@ func (b Book) Size() (size int) {
 
 // sizeOf returns about how many bytes a value takes when it is encoded.
 func sizeOf(v any) int {
+	if item, ok := v.(*items.Packed); ok {
+		return len(item.Encoded())
+	}
 	text, _ := v.(string)
 	size := 4 + len(text)
 	for _, item := range list(v) {
 		size += sizeOf(item)
 	}
-	for name, inner := range object(v) {
+	for name, inner := range items.Open(v) {
 		size += len(name) + sizeOf(inner)
 	}
 	return size
@@ -301,15 +309,11 @@ func sizeOf(v any) int {
 
 // below ranges, in order of name, over the node with a name and those inside it.
 func (e *entry) below(name string) iter.Seq2[string, *node] {
-	var names []string
-	for other := range e.nodes {
-		if strings.HasPrefix(other, name) {
-			names = append(names, other)
-		}
-	}
-	slices.Sort(names)
 	return func(yield func(string, *node) bool) {
-		for i := 0; i < len(names) && yield(names[i], e.nodes[names[i]]); i++ {
+		for _, name := range e.nodes.below(name) {
+			if !yield(name, e.nodes.get(name)) {
+				return
+			}
 		}
 	}
 }
@@ -411,7 +415,7 @@ func (e *editor) entry(key entryKey) *entry {
 	if old != nil {
 		*copied = *old
 		copied.strays = slices.Clip(old.strays)
-		copied.nodes, copied.aliases, copied.places = maps.Clone(old.nodes), maps.Clone(old.aliases), maps.Clone(old.places)
+		copied.nodes, copied.aliases, copied.places = old.nodes.clone(), maps.Clone(old.aliases), old.places.clone()
 	}
 	e.ownEntries.add(copied)
 	e.set(key, copied)
@@ -420,7 +424,7 @@ func (e *editor) entry(key entryKey) *entry {
 
 // node returns a node that may be changed, in an entry that may be.
 func (e *editor) node(in *entry, name string) *node {
-	old := in.nodes[name]
+	old := in.nodes.get(name)
 	if e.ownNodes.has(old) {
 		return old
 	}
@@ -429,7 +433,7 @@ func (e *editor) node(in *entry, name string) *node {
 		*copied = *old
 		copied.claims, copied.past = append(make([]claim, 0, len(old.claims)+1), old.claims...), slices.Clip(old.past)
 	}
-	in.nodes[name] = copied
+	in.nodes.set(name, copied)
 	e.ownNodes.add(copied)
 	return copied
 }
@@ -442,21 +446,22 @@ func (e *editor) setWhole(family schema.Slot, w whole) {
 
 // add adds a claim, in place of an earlier one that the same device has on the same thing.
 func (n *node) add(c claim) {
-	isLike := func(other claim) bool {
-		return other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field)
-	}
-	n.claims = slices.DeleteFunc(n.claims, func(other claim) bool {
-		return isLike(other) && !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First)
-	})
-	count := 0
-	for _, other := range n.claims {
-		if isLike(other) {
-			count++
+	kept, count, first := 0, 0, 0
+	for i := range n.claims {
+		other := &n.claims[i]
+		if other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field) {
+			if !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First) {
+				continue
+			} else if count++; count == 1 {
+				first = kept
+			}
+		}
+		if kept++; kept <= i {
+			n.claims[kept-1] = *other
 		}
 	}
-	if count >= maxClaimants {
-		i := slices.IndexFunc(n.claims, isLike)
-		n.claims = slices.Delete(n.claims, i, i+1)
+	if n.claims = slices.Delete(n.claims, kept, len(n.claims)); count >= maxClaimants {
+		n.claims = slices.Delete(n.claims, first, first+1)
 	}
 	n.claims = append(n.claims, c)
 }
@@ -467,12 +472,16 @@ func (n *node) drop(kind claimKind) {
 }
 
 // hashOf identifies a value of a field. A collision can only cause a needless conflict.
-func hashOf(name string, v any) uint64 {
-	return xxh3.HashString(name+string(encode(v))) & value.MaxSafeInt
+func hashOf(name string, v any) uint64 { return hashOfBytes(name, encode(v)) }
+
+func hashOfBytes(name string, v value.Raw) uint64 {
+	var room [128]byte
+	return xxh3.Hash(append(append(room[:0], name...), v...)) & value.MaxSafeInt
 }
 
-func (n *node) remember(name string, v any) {
-	if hash := hashOf(name, v); !slices.Contains(n.past, hash) {
+// remember notes that a field has held the value that it has in an item.
+func (n *node) remember(name string, item any) {
+	if hash := hashOfBytes(name, items.EncodedField(item, name)); !slices.Contains(n.past, hash) {
 		n.past = append(n.past[max(len(n.past)+1-maxPast, 0):], hash)
 	}
 }

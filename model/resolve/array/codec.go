@@ -1,6 +1,7 @@
 package array
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -38,6 +39,13 @@ func readEach[T any](d decoder, read func() T) (all []T) {
 	return all
 }
 
+func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K {
+	if len(m) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(m))
+}
+
 func (e encoder) bool(v bool) { e.Bytes = wire.AppendBool(e.Bytes, v) }
 
 func (e encoder) value(v any) { e.Bytes = append(e.Bytes, encode(v)...) }
@@ -58,7 +66,7 @@ func (b Book) Encode(to *field.Encoder) {
 		return
 	}
 	e.birth(b.origin)
-	writeEach(e, slices.Sorted(maps.Keys(b.wholes)), func(family schema.Slot) {
+	writeEach(e, sortedKeys(b.wholes), func(family schema.Slot) {
 		w := b.wholes[family]
 		e.Uint(uint64(family), uint64(w.slot))
 		e.Actor(w.by)
@@ -69,7 +77,7 @@ func (b Book) Encode(to *field.Encoder) {
 		e.Uint(uint64(each.key.family))
 		e.Text(each.key.id)
 		e.entry(each.entry)
-		e.places(each.places, wishes)
+		e.places(&each.places, wishes)
 	})
 }
 
@@ -100,7 +108,7 @@ func (p *Parcel) Encode(to *field.Encoder) {
 	e.Text(p.id)
 	e.Text(p.from)
 	e.forms(p.forms)
-	e.nodes(p.nodes)
+	e.nodes(&p.nodes)
 }
 
 // DecodeParcel reads a parcel.
@@ -133,11 +141,11 @@ func (d decoder) birth() birth {
 
 func (e encoder) entry(x *entry) {
 	e.birth(x.born)
-	if e.bool(x.nodes != nil); x.nodes != nil {
-		e.nodes(x.nodes)
+	if e.bool(x.isCut); x.isCut {
+		e.nodes(&x.nodes)
 	}
 	e.address(x.leftFor)
-	writeEach(e, slices.Sorted(maps.Keys(x.aliases)), func(name string) {
+	writeEach(e, sortedKeys(x.aliases), func(name string) {
 		e.Text(name)
 		e.Text(x.aliases[name])
 	})
@@ -155,7 +163,7 @@ func (e encoder) entry(x *entry) {
 
 func (d decoder) entry() *entry {
 	x := &entry{born: d.birth()}
-	if d.Bool() {
+	if x.isCut = d.Bool(); x.isCut {
 		x.nodes = d.nodes()
 	}
 	x.leftFor = d.address()
@@ -173,9 +181,9 @@ func (d decoder) entry() *entry {
 }
 
 // places writes each wish once, and its number thereafter.
-func (e encoder) places(places map[string]placement, wishes map[*wish]int) {
-	writeEach(e, slices.Sorted(maps.Keys(places)), func(name string) {
-		p := places[name]
+func (e encoder) places(places *byName[placement], wishes map[*wish]int) {
+	writeEach(e, places.below(""), func(name string) {
+		p := places.get(name)
 		e.Text(name)
 		e.bool(p.isBirth)
 		e.bool(p.isRepeat)
@@ -188,24 +196,21 @@ func (e encoder) places(places map[string]placement, wishes map[*wish]int) {
 	})
 }
 
-func (d decoder) places(wishes *[]*wish) (places map[string]placement) {
+func (d decoder) places(wishes *[]*wish) (places byName[placement]) {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		name, isBirth, isRepeat, number := d.Text(), d.Bool(), d.Bool(), d.Uint()
 		if number == 0 || number > uint64(len(*wishes)) {
 			*wishes = append(*wishes, &wish{d.Actor(), readEach(d, d.Text), readEach(d, d.Text)})
 			number = uint64(len(*wishes))
 		}
-		if places == nil {
-			places = map[string]placement{}
-		}
-		places[name] = placement{(*wishes)[number-1], isBirth, isRepeat}
+		places.set(name, placement{(*wishes)[number-1], isBirth, isRepeat})
 	}
 	return places
 }
 
-func (e encoder) nodes(nodes map[string]*node) {
-	writeEach(e, slices.Sorted(maps.Keys(nodes)), func(name string) {
-		n := nodes[name]
+func (e encoder) nodes(nodes *byName[*node]) {
+	writeEach(e, nodes.below(""), func(name string) {
+		n := nodes.get(name)
 		e.Text(name)
 		e.Uint(uint64(n.slot))
 		e.path(n.path)
@@ -216,11 +221,10 @@ func (e encoder) nodes(nodes map[string]*node) {
 	})
 }
 
-func (d decoder) nodes() map[string]*node {
-	nodes := map[string]*node{}
+func (d decoder) nodes() (nodes byName[*node]) {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		name := d.Text()
-		nodes[name] = &node{slot: d.slot(), path: d.path(), claims: readEach(d, d.claim), past: readEach(d, d.Uint), ghost: d.forms(), among: readEach(d, d.Text)}
+		nodes.set(name, &node{slot: d.slot(), path: d.path(), claims: readEach(d, d.claim), past: readEach(d, d.Uint), ghost: d.forms(), among: readEach(d, d.Text)})
 	}
 	return nodes
 }

@@ -42,8 +42,11 @@ func (f *Field) Follow(scene *Scene, w *Write, next lens.Values) Result {
 // follow resolves the items that a write has computed, in each family but its own.
 func (s *session) follow(f *Field, own *Family, written *lens.Slot, how sight) {
 	for _, family := range f.families {
+		if family == own {
+			continue
+		}
 		h, form := family.entrance(written)
-		if family == own || form < 0 {
+		if form < 0 {
 			continue
 		}
 		r := s.resolution(family, family.formsIn(s.Now), form)
@@ -130,7 +133,7 @@ func (r *resolution) keepDerived(t schema.Type, parent path, name string, shown,
 	}
 	var result any = slices.Clone(list(given))
 	if t.Kind == schema.Map {
-		result = with(given, "", object(given)[""])
+		result = items.With(given, "", items.Field(given, ""))
 	}
 	derivedKeys := keysOf(computed)
 	for i, key := range keysOf(given) {
@@ -148,13 +151,13 @@ func (r *resolution) keepDerived(t schema.Type, parent path, name string, shown,
 			} else {
 				for field, inner := range t.Of.Fields {
 					if items.IsCut(inner) {
-						item = with(item, field, r.keepDerived(inner, p, field, object(former)[field], object(original)[field], object(item)[field]))
+						item = items.With(item, field, r.keepDerived(inner, p, field, items.Field(former, field), items.Field(original, field), items.Field(item, field)))
 					}
 				}
 			}
 		}
 		if t.Kind == schema.Map {
-			object(result)[key] = item
+			items.Open(result)[key] = item
 		} else {
 			list(result)[i] = item
 		}
@@ -229,7 +232,7 @@ func (r *resolution) recall(t schema.Type, base any) any {
 		})
 		for _, ghost := range r.ghosts(func(n *node) bool { return slices.ContainsFunc(n.claims, misses(removed)) }) {
 			id := items.ID(ghost)
-			known = list(items.Insert(known, object(ghost), beside(items.IDs(known), id, append(slices.Clip(r.peek(r.form, path{{key: id}}).among), id))))
+			known = list(items.Insert(known, items.Open(ghost), beside(items.IDs(known), id, append(slices.Clip(r.peek(r.form, path{{key: id}}).among), id))))
 		}
 		shown = known
 	}
@@ -251,9 +254,9 @@ func isSameData(a, b any) bool {
 }
 
 func withoutNulls(v any) any {
-	for name, inner := range object(v) {
+	for name, inner := range items.Open(v) {
 		if withoutNulls(inner) == nil {
-			delete(object(v), name)
+			delete(items.Open(v), name)
 		}
 	}
 	for _, inner := range list(v) {

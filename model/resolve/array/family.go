@@ -13,6 +13,7 @@ import (
 type Field struct {
 	slots    []*lens.Slot
 	families []*Family
+	packs    bool
 }
 
 // A Family is the slots that alters and lenses over items connect. A convert ends a family, since it computes new items.
@@ -56,7 +57,16 @@ func Compile(catalog *schema.Catalog, slots []*lens.Slot, head, latest uint32) *
 	if len(f.families) == 0 {
 		return nil
 	}
+	f.packs = len(f.families) == 1 && !slices.ContainsFunc(slots[0].Field(), needsOpenItems)
 	return f
+}
+
+// CanPack reports whether the values that [Field.Write] is given may have [items.Packed] items. The field then has only lists with no
+// items inside theirs, and lenses that keep hidden ids, in every version of the catalog.
+func (f *Field) CanPack() bool { return f.packs }
+
+func needsOpenItems(s *lens.Slot) bool {
+	return !items.CanPack(s.Def.Type) || slices.ContainsFunc(s.Route(), func(h *lens.Hop) bool { return !keepsIDs(h) })
 }
 
 func (f *Field) familyOf(s *lens.Slot) *Family {
@@ -190,6 +200,14 @@ func (f *Family) put(before forms, form int, v any) forms {
 	return after
 }
 
+// itemType returns the type of the item at a path in a form.
+func (f *Family) itemType(form int, p path) *schema.Type {
+	if len(p) == 1 && p[0].field == "" {
+		return f.slots[form].Def.Type.Of
+	}
+	return holderType(f.typeOf(form), p).Of
+}
+
 // alone returns the forms that a value gives where nothing else has been written.
 func (f *Family) alone(form int, v any) forms { return f.put(make(forms, len(f.slots)), form, v) }
 
@@ -227,12 +245,12 @@ func (f *Family) save(all forms) []savedForm {
 	return saved
 }
 
-// load undoes save. A form that has been published since comes from the lens that introduces it.
+// load undoes save, and opens the items, since a later version may have given the field a convert. A form that has been published since comes from the lens that introduces it.
 func (f *Family) load(saved []savedForm) forms {
 	all, isKnown := make(forms, len(f.slots)), make([]bool, len(f.slots))
 	for _, s := range saved {
 		if i := f.form(s.slot); i >= 0 {
-			all[i], isKnown[i] = s.value, true
+			all[i], isKnown[i] = items.OpenAll(s.value), true
 		}
 	}
 	for _, h := range f.routes[0] {

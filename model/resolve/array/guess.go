@@ -56,7 +56,7 @@ func (r *resolution) lacksGuess(state forms, p path, shown any) bool {
 func (r *resolution) crossGuesses(st *site, p path) {
 	r.checkPresumed(st, p)
 	for _, c := range r.node(r.form, p).claims {
-		if c.kind == guessed && r.crosses(st, r.paths(r.form, p), &c) {
+		if c.kind == guessed && r.crosses(st, r.pathsTo(p), &c) {
 			r.doubt(c.by, p)
 		}
 	}
@@ -67,7 +67,7 @@ func (r *resolution) crossGuesses(st *site, p path) {
 func (l *listing) crossPlaces() {
 	cross := func(id, doubted string, kinds ...claimKind) {
 		for _, c := range l.node(l.form, l.path(id)).claims {
-			if slices.Contains(kinds, c.kind) && !c.vague && c.by.IsColleague(l.by) && l.crosses(l.site, l.paths(l.form, l.path(id)), &c) {
+			if slices.Contains(kinds, c.kind) && !c.vague && c.by.IsColleague(l.by) && l.crosses(l.site, l.pathsTo(l.path(id)), &c) {
 				l.doubt(c.by, l.path(doubted))
 			}
 		}
@@ -109,20 +109,20 @@ func (l *listing) doubtStranger(p path, old, new, item any) {
 	isUnheardOf := func(name string) bool {
 		// A text that a lens computes proves nothing, since an amendment changes it with no trace.
 		isWritten := slices.ContainsFunc(l.node(l.form, p).claims, func(c claim) bool { return c.kind == wrote && c.field == name })
-		return isWritten && isText(object(old)[name]) && isText(object(item)[name]) && !l.mayHaveHeld(p, name, object(old)[name])
+		return isWritten && isText(items.Field(old, name)) && isText(items.Field(item, name)) && !l.mayHaveHeld(p, name, items.Field(old, name))
 	}
 	if !slices.ContainsFunc(items.Differing(*l.t.Of, old, item), isUnheardOf) || !isWork(*l.t.Of, old, new) || l.wasShownByKeep(p) {
 		return
 	}
-	for name, v := range object(old) {
+	for name, v := range items.Open(old) {
 		if name == items.IDKey || !isText(v) {
 			continue
 		}
 		others := l.holdersOf(name, v)
-		if object(l.child(l.present, p.last().key))[name] == v {
+		if items.Field(l.child(l.present, p.last().key), name) == v {
 			others--
 		}
-		if others == 0 && (object(item)[name] == v || slices.Contains(l.node(l.form, p).past, hashOf(name, v))) {
+		if others == 0 && (items.Field(item, name) == v || slices.Contains(l.node(l.form, p).past, hashOf(name, v))) {
 			return
 		}
 	}
@@ -143,7 +143,7 @@ func (l *listing) holdersOf(name string, text any) int {
 	if l.texts == nil {
 		l.texts = map[[2]any]int{}
 		for _, item := range list(l.present) {
-			for name, v := range object(item) {
+			for name, v := range items.Open(item) {
 				if _, isText := v.(string); isText {
 					l.texts[[2]any{name, v}]++
 				}
@@ -155,7 +155,7 @@ func (l *listing) holdersOf(name string, text any) int {
 
 // mayHaveHeld reports whether an item's field has held a value, or has been changed in a way that leaves no trace under its name.
 func (l *listing) mayHaveHeld(p path, name string, v any) bool {
-	n, paths := l.node(l.form, p), l.paths(l.form, p)
+	n, paths := l.node(l.form, p), l.pathsTo(p)
 	return slices.Contains(n.past, hashOf(name, v)) || slices.ContainsFunc(n.claims, func(c claim) bool {
 		isTraceless := c.vague || len(n.past) == maxPast || l.t.Of.Fields[c.field].Kind == ""
 		return c.kind == wrote && isTraceless && !l.saw(l.site, paths, &c, false) && !l.shows(l.site, p.top(), paths, &c, false)

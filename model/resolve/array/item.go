@@ -14,17 +14,18 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 	if t.Of != nil { // the item is an entry of a map, and itself an array or a map
 		return r.holder(st, t, p, "", old, new, item)
 	}
-	if isWork(t, old, new) {
+	names := items.Differing(t, old, new)
+	if hasWork(t, names, old, new) {
 		r.crossGuesses(st, p)
 	}
-	for _, name := range items.Differing(t, old, new) {
-		was, is, present := object(old)[name], object(new)[name], object(item)[name]
+	for _, name := range names {
+		was, is, present := items.Field(old, name), items.Field(new, name), items.Field(item, name)
 		switch inner := t.Fields[name]; {
 		case items.IsCut(inner):
-			item = with(item, name, r.holder(st, inner, p, name, was, is, present))
+			item = items.With(item, name, r.holder(st, inner, p, name, was, is, present))
 		case r.writeParts(st, p, name, was, is, present):
 		case r.write(st, fieldWrite{r.form, p, name, is, true}):
-			item = with(item, name, is)
+			item = items.With(item, name, is)
 			r.doubtCarried(st, inner, fieldWrite{r.form, p, name, is, true}, was, present)
 		}
 	}
@@ -33,29 +34,34 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 
 // doubtCarried reports the write of a field whose value keeps something that only a rejected edit had put in its base.
 func (r *resolution) doubtCarried(st *site, t schema.Type, w fieldWrite, base, present any) {
-	if r.sight != byCursorOrBase || r.isDecided || r.by != r.By || st.ghost != nil || r.Rejection == nil ||
+	if r.sight != byCursorOrBase || r.isDecided || r.by != r.By || st.ghost != nil ||
 		items.Equal(t, present, base) || items.Equal(t, present, w.value) {
 		return
 	}
-	paths := r.paths(r.form, w.path)
+	paths := r.pathsTo(w.path)
 	explains := func(c claim) bool {
 		return c.kind == wrote && !r.saw(st, paths, &c, false) && (c.field == w.name || c.slot != r.slots[r.form].ID)
 	}
-	if !slices.ContainsFunc(r.node(r.form, w.path).claims, explains) && r.Rejection().IsCarried(&t, base, present, w.value) {
+	if !slices.ContainsFunc(r.node(r.form, w.path).claims, explains) && r.Past.Rejection().IsCarried(&t, base, present, w.value) {
 		r.lose(r.by, r.by, r.form, w.path, map[string]any{w.name: present}, map[string]any{w.name: w.value})
 	}
 }
 
 // isWork reports whether two forms of an item differ in more than an empty array for null, which a form may make of any item.
 func isWork(t schema.Type, old, new any) bool {
-	return slices.ContainsFunc(items.Differing(t, old, new), func(name string) bool {
-		return !items.IsCut(items.TypeAt(t, name)) || len(keysOf(object(old)[name]))+len(keysOf(object(new)[name])) > 0
+	return hasWork(t, items.Differing(t, old, new), old, new)
+}
+
+// hasWork is isWork for a caller who has the names of the fields that differ.
+func hasWork(t schema.Type, names []string, old, new any) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		return !items.IsCut(items.TypeAt(t, name)) || len(keysOf(items.Field(old, name)))+len(keysOf(items.Field(new, name))) > 0
 	}) || t.Kind == schema.Array && !items.Equal(t, old, new)
 }
 
 // write notes the write of one field, unless that would end a later claim.
 func (r *resolution) write(st *site, w fieldWrite) bool {
-	n, paths := r.node(w.form, w.path), r.paths(w.form, w.path)
+	n, paths := r.node(w.form, w.path), r.pathsFrom(w.form, w.path)
 	var trial forms
 	isAllowed := true
 	for _, c := range n.claims {
@@ -72,7 +78,7 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 		isAllowed = false
 		isStray := r.strayed != nil && c.by.IsColleague(r.by) // it was never on a colleague's screen
 		if !r.isMeant(&c) || isStray || r.hasMembersUnshownTo(&c, w, trial) {
-			present := object(r.at(st.before[w.form], w.path))[w.name]
+			present := items.Field(r.at(st.before[w.form], w.path), w.name)
 			r.lose(r.by, c.by, w.form, w.path, map[string]any{w.name: w.value}, map[string]any{w.name: present})
 		}
 	}
@@ -88,7 +94,7 @@ func (r *resolution) writeParts(st *site, p path, name string, was, is, present 
 	if !r.cutsParts || r.isDecided {
 		return false
 	}
-	t, paths := r.typeOf(r.form), r.paths(r.form, p)
+	t, paths := r.typeOf(r.form), r.pathsTo(p)
 	var states [3]forms
 	values := [...]any{was, is, present}
 	for i, v := range values {
@@ -100,11 +106,11 @@ func (r *resolution) writeParts(st *site, p path, name string, was, is, present 
 		if !cutsParts(h.Hop) || at == nil {
 			continue
 		}
-		itemType, parts := *holderType(r.typeOf(form), at).Of, object(r.at(states[1][form], at))
+		itemType, parts := *holderType(r.typeOf(form), at).Of, items.Open(r.at(states[1][form], at))
 		names := items.Differing(itemType, r.at(states[0][form], at), parts)
 		isExact := len(names) > 0 && !slices.Contains(names, name)
 		for i, v := range values {
-			rebuilt := object(r.at(r.alone(form, states[i][form])[r.form], p))[name]
+			rebuilt := items.Field(r.at(r.alone(form, states[i][form])[r.form], p), name)
 			isExact = isExact && items.Equal(holderType(t, p).Of.Fields[name], rebuilt, v)
 		}
 		for _, differing := range items.Differing(itemType, r.at(states[2][form], at), r.at(st.before[form], at)) {
@@ -150,7 +156,7 @@ func (r *resolution) hideWork(p path, isReturn bool) {
 // remove makes a ghost of an item, unless a later op has put it there. shown is the item in the base, and among has the ids around it.
 // To remove an item that is removed already adds a claim.
 func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
-	n, paths, isLive := r.node(r.form, p), r.paths(r.form, p), r.at(st.before[r.form], p) != nil
+	n, paths, isLive := r.node(r.form, p), r.pathsTo(p), r.at(st.before[r.form], p) != nil
 	if !isLive {
 		st = &site{before: r.load(n.ghost), ghost: p}
 	}
@@ -210,7 +216,7 @@ func (r *resolution) choosesToRemove(st *site, paths []path, work *claim, isName
 // restore puts a removed item back, unless a later op has removed it. It returns the item as the author's form has it, or nil.
 // isTold says that the removers are told in another way.
 func (r *resolution) restore(st *site, p path, isTold bool) any {
-	n, paths := r.node(r.form, p), r.paths(r.form, p)
+	n, paths := r.node(r.form, p), r.pathsTo(p)
 	ghost := r.load(n.ghost)
 	item := r.at(ghost[r.form], p)
 	if slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == removed && r.isLater(&c) }) {
@@ -232,7 +238,7 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 // endRemovals ends the claims on an item's absence, and tells each remover against whom the author has not chosen.
 // Such a remover still wants the item gone. If somebody else takes it out again, she is told of its next return too.
 func (r *resolution) endRemovals(st *site, p path, item any, isTold bool) {
-	n, paths := r.node(r.form, p), r.paths(r.form, p)
+	n, paths := r.node(r.form, p), r.pathsTo(p)
 	isMissed := func(c claim) bool { return c.kind == removed && (r.isStale(&c) || !r.saw(st, paths, &c, false)) }
 	claims, isUnawares := slices.Clone(n.claims), isTold || slices.ContainsFunc(n.claims, isMissed)
 	n.drop(removed)
@@ -254,19 +260,19 @@ func (r *resolution) endRemovals(st *site, p path, item any, isTold bool) {
 
 // add notes the birth of an item.
 func (r *resolution) add(st *site, p path, item any) {
-	paths := r.paths(r.form, p)
+	paths := r.pathsTo(p)
 	for i, form := range r.copies {
 		st.forgets = st.forgets || r.at(st.before[r.nForms+i], paths[form]) != nil
 	}
 	if r.arrived = append(r.arrived, p.top()); len(p) == 1 {
 		e := r.book.entry(r.keyOf(p.top()))
-		e.born, e.nodes, e.aliases, e.leftFor = birth{r.by, r.slots[r.form].ID}, nil, nil, lens.Address{}
+		*e = entry{born: birth{r.by, r.slots[r.form].ID}, places: e.places, strays: e.strays}
 		return
 	}
 	e, name := r.entry(p.top()), r.name(r.form, p)
-	if e.nodes[name] != nil {
-		for old := range r.nodesAt(e, name, len(p)) {
-			delete(e.nodes, old)
+	if e.nodes.get(name) != nil {
+		for _, old := range r.namesAt(e, name, len(p)) {
+			e.nodes.set(old, nil)
 		}
 	}
 	r.claimAll(e, r.form, p, item, claim{by: r.by, atBirth: true, vague: r.by.Create})
@@ -275,7 +281,7 @@ func (r *resolution) add(st *site, p path, item any) {
 // wait keeps a change until its item arrives.
 func (r *resolution) wait(p path, old, new any, to lens.Address) {
 	t, e := r.typeOf(r.form), r.book.entry(r.keyOf(p.top()))
-	e.strays = append(e.strays, stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], r.presumed[p.last().key], to})
+	e.strays = append(e.strays, stray{r.by, r.slots[r.form].ID, p, items.OpenAll(part(t, p, old)), items.OpenAll(part(t, p, new)), r.guessed[p.last().key], r.presumed[p.last().key], to})
 }
 
 // stray keeps and reports a change to an item that the record does not have.

@@ -12,7 +12,7 @@ func TestKnownHistoriesOfArraysHaveNoNeedlessConflict(t *testing.T) {
 	for _, seed := range []uint64{7200308} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			var symptom error
-			if broken := play(t, seed, map[string]int{}); broken != nil {
+			if broken := play(t, seed, withSteps, map[string]int{}); broken != nil {
 				symptom = fmt.Errorf("%v", broken)
 			}
 			if symptom != nil && !strings.Contains(symptom.Error(), "a conflict is needless") {

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -42,7 +43,25 @@ const (
 var jobIDs = []string{"p", "q", "n"}
 
 // TestLaws plays random histories, and judges each edit by what its author saw and meant.
-func TestLaws(t *testing.T) {
+func TestLaws(t *testing.T) { playAll(t, withSteps) }
+
+// TestLawsOnPackedItems plays histories whose items have no steps, and so stay encoded. The replica decodes every item, and must agree.
+func TestLawsOnPackedItems(t *testing.T) { playAll(t, flat) }
+
+// A shape says whether the items of a history have others inside them.
+type shape bool
+
+const withSteps, flat shape = false, true
+
+// of returns some steps of a migration as they are for the shape.
+func (s shape) of(steps string) string {
+	if s == flat {
+		return strings.NewReplacer(", steps: {type: array, of: {text: string, done: bool}}", "", ", {add: jobs.items.steps.photo, type: string}", "").Replace(steps)
+	}
+	return steps
+}
+
+func playAll(t *testing.T, items shape) {
 	counts := map[string]int{}
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -50,7 +69,7 @@ func TestLaws(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
 		group.Go(func() error {
 			own := map[string]int{}
-			if broken := play(t, seed, own); broken != nil {
+			if broken := play(t, seed, items, own); broken != nil {
 				t.Errorf("seed %d: %v", seed, broken)
 			}
 			mu.Lock()
@@ -73,7 +92,7 @@ func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
 		204637, 206283, 208439, 214862, 220976, 223914,
 		2810, 200859, 201076, 201684, 203213, 204697, 211222, 211756, 221262, 229359, 229703, 229857, 300282, 401646, 409827, 410160, 601744, 708092, 714311, 800575, 801095, 802726,
 		904489, 905827, 908601, 923044, 925504, 933922, 941538, 949830, 1300130, 7000178, 7000337, 7002860, 1142, 1145, 1301, 1807} {
-		if broken := play(t, seed, map[string]int{}); broken != nil {
+		if broken := play(t, seed, withSteps, map[string]int{}); broken != nil {
 			t.Errorf("seed %d: %v", seed, broken)
 		}
 	}
@@ -89,6 +108,9 @@ type run struct {
 	// replica has the records as a follower does that is restarted now and then. It derives its claims from the log.
 	replica   records
 	installed int
+	// plain is the replica's resolver, and plainOf the server's of the same catalog and lineage.
+	plain, plainOf *resolve.Resolver
+	shape          shape
 
 	refusal lens.Code // of the edits that are marked as risky
 	held    []heldEdit
@@ -139,18 +161,18 @@ type action struct {
 	do     func(*person)
 }
 
-func play(t *testing.T, seed uint64, counts map[string]int) (broken any) {
+func play(t *testing.T, seed uint64, items shape, counts map[string]int) (broken any) {
 	defer func() {
 		if broken = recover(); broken != nil && *seeds == 1 {
 			t.Log(string(debug.Stack()))
 		}
 	}()
-	r := &run{Rand: rand.New(rand.NewPCG(seed, 0)), log: func(...any) {}, tokens: 10_000}
+	r := &run{Rand: rand.New(rand.NewPCG(seed, 0)), log: func(...any) {}, tokens: 10_000, shape: items}
 	if *seeds == 1 {
 		r.log = t.Log
 	}
 	r.isWrong = r.chance(0.25)
-	r.Space = newSpace(jobsV1, fmt.Sprintf(jobsV2, map[bool]string{false: rightLens, true: wrongLens}[r.isWrong]))
+	r.Space = newSpace(items.of(jobsV1), fmt.Sprintf(items.of(jobsV2), map[bool]string{false: rightLens, true: wrongLens}[r.isWrong]))
 	if r.chance(0.7) {
 		r.extract(nil)
 	}
@@ -218,7 +240,7 @@ func (r *run) extract(*person) {
 func (r *run) amend(*person) {
 	if r.isWrong {
 		r.isWrong = false
-		amend(r.Space, 2, fmt.Sprintf(jobsV2, rightLens))
+		amend(r.Space, 2, fmt.Sprintf(r.shape.of(jobsV2), rightLens))
 		r.checkRepaired()
 	}
 }
@@ -268,6 +290,13 @@ func (r *run) expire(*person) {
 	r.forget()
 }
 
+func (r *run) replicaResolver() *resolve.Resolver {
+	if r.plainOf != r.Resolver() {
+		r.plain, r.plainOf = r.Resolver().WithOpenItems(), r.Resolver()
+	}
+	return r.plain
+}
+
 func (r *run) rebuildReplica() {
 	r.replica, r.installed = records{map[lens.Key]*resolve.Record{}, r.Public}, 0
 }
@@ -281,7 +310,7 @@ func (r *run) catchUp() {
 func (r *run) restartReplica(*person) {
 	r.catchUp()
 	for key, record := range r.replica.all {
-		ledger := r.Resolver().Pack(key.Table, record)
+		ledger := r.replicaResolver().Pack(key.Table, record)
 		r.replica.all[key] = must.Get(resolve.Open(*record.Clone(), ledger))
 	}
 }
@@ -307,7 +336,7 @@ func (r *run) decide(p *person, e *pending.Edit, held lens.Cursor, send func() w
 	r.catchUp()
 	at, before := r.Head(), r.openConflicts()
 	stamp := lens.Stamp{Epoch: at.Epoch, Position: at.Position + 1, Version: e.Version, Author: p.Name, Op: lens.OpKey{Writer: e.Writer, Seq: e.Seq}}
-	expected := r.Resolver().Decide(r.replica, &resolve.Edit{Stamp: stamp, Ops: e.Ops, First: held.Position, FirstEpoch: held.Epoch})
+	expected := r.replicaResolver().Decide(r.replica, &resolve.Edit{Stamp: stamp, Ops: e.Ops, First: held.Position, FirstEpoch: held.Epoch})
 	v := send()
 	r.log("  ", p.Name, e.Key(0), "at", v.At, v.Code, v.Reason)
 	if r.Head() == at { // it had its verdict already

@@ -45,7 +45,7 @@ func (r *resolution) report(after forms) {
 		pair
 		id string
 	}
-	if len(r.losses) == 0 || r.WantsOnlyBook {
+	if len(r.losses) == 0 || r.Wants == OnlyBook {
 		r.losses = nil
 		return
 	}
@@ -251,8 +251,8 @@ func withNulls(t schema.Type, v, other any) any {
 		find := newFinder()
 		return expr.MapItems(list(v), func(item any) any { return withNulls(*t.Of, item, find.child(other, items.ID(item))) })
 	case items.IsCut(t) || t.Kind == schema.Object:
-		spelled := maps.Clone(object(v))
-		for name, inner := range object(other) {
+		spelled := maps.Clone(items.Open(v))
+		for name, inner := range items.Open(other) {
 			if t.Kind == schema.Object || spelled[name] != nil {
 				spelled[name] = withNulls(items.TypeAt(t, name), spelled[name], inner)
 			}
@@ -263,8 +263,8 @@ func withNulls(t schema.Type, v, other any) any {
 }
 
 func without(holder any, key string) any {
-	if object(holder) != nil {
-		return with(holder, key, nil)
+	if items.Open(holder) != nil {
+		return items.With(holder, key, nil)
 	}
 	rest, _ := items.Take(holder, key)
 	return rest

@@ -1,7 +1,6 @@
 package array
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -16,7 +15,7 @@ type Parcel struct {
 	// from is the id of the record that the item has left, once it is rehomed.
 	from  string
 	forms []savedForm
-	nodes map[string]*node
+	nodes byName[*node]
 }
 
 // ID returns the item's hidden id.
@@ -172,11 +171,11 @@ func (p *Parcel) with(id string, change func(schema.Slot, items.Item) items.Item
 		}
 		return saved
 	}
-	moved := &Parcel{id: id, from: p.from, forms: changeAll(p.forms), nodes: maps.Clone(p.nodes)}
-	for name, n := range moved.nodes {
+	moved := &Parcel{id: id, from: p.from, forms: changeAll(p.forms), nodes: p.nodes.clone()}
+	for name, n := range p.nodes.all {
 		copied := *n
 		copied.path, copied.ghost = slices.Concat(path{{key: id}}, n.path[1:]), changeAll(n.ghost)
-		if moved.nodes[name] = &copied; name == "" {
+		if moved.nodes.set(name, &copied); name == "" {
 			copied.among = nil
 		}
 	}
@@ -192,7 +191,7 @@ func Rehome(catalog *schema.Catalog, c lens.Conflict, from, to string) lens.Conf
 
 // Rename returns a conflict whose item has another hidden id.
 func Rename(c lens.Conflict, id string) lens.Conflict {
-	return withConflictItem(c, id, func(_ schema.Slot, item items.Item) items.Item { return with(item, items.IDKey, id) })
+	return withConflictItem(c, id, func(_ schema.Slot, item items.Item) items.Item { return items.Open(items.With(item, items.IDKey, id)) })
 }
 
 func withConflictItem(c lens.Conflict, id string, change func(schema.Slot, items.Item) items.Item) lens.Conflict {
@@ -214,24 +213,24 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 	r := f.resolutionIn(scene, slot)
 	for r.hasItem(r.before, r.form, path{{key: parcel.id}}) { // a create has added it again, once its move was forgotten
 		id := parcel.id + "+"
-		parcel = parcel.with(id, func(_ schema.Slot, item items.Item) items.Item { return with(item, items.IDKey, id) })
+		parcel = parcel.with(id, func(_ schema.Slot, item items.Item) items.Item { return items.Open(items.With(item, items.IDKey, id)) })
 	}
 	if isAmended {
 		parcel = r.repair(parcel)
 	}
 	p, e, after := path{{key: parcel.id}}, r.book.entry(r.keyOf(parcel.id)), slices.Clone(r.before)
-	e.born, e.nodes, e.aliases, e.leftFor = birth{}, maps.Clone(parcel.nodes), nil, lens.Address{}
+	*e = entry{isCut: true, nodes: parcel.nodes.clone(), places: e.places, strays: e.strays}
 	if r.node(r.form, p).add(claim{by: r.by, kind: added, carried: true}); parcel.forms == nil {
 		r.hideWork(p, false)
 	} else {
 		item := r.load(parcel.forms)
 		r.crossGuesses(&site{before: item}, p)
 		r.report(r.before) // with no values, since to undo the arrival would remove the item
-		if id, ok := object(r.at(item[r.form], p))["id"].(string); ok && r.typeOf(r.form).Keyed && slices.Contains(items.ShownIDs(after[r.form]), id) {
+		if id, ok := items.Field(r.at(item[r.form], p), "id").(string); ok && r.typeOf(r.form).Keyed && slices.Contains(items.ShownIDs(after[r.form]), id) {
 			item = r.put(item, r.form, r.withField(item[r.form], p, "id", id+"@"+parcel.from)) // as its row was called, since two items had that id
 		}
-		ids := keysOf(items.Insert(after[r.form], object(r.at(item[r.form], p)), order))
-		ids, unmet := arrangement{r, func(id string) path { return path{{key: id}} }, keysOf(after[r.form])}.honour(ids, map[string]bool{parcel.id: false}, nil, order)
+		ids := keysOf(items.Insert(after[r.form], items.Open(r.at(item[r.form], p)), order))
+		ids, unmet := arrangement{resolution: r, stood: keysOf(after[r.form])}.honour(ids, map[string]bool{parcel.id: false}, nil, order)
 		r.losses = append(r.losses, unmet...)
 		for form := range r.nForms {
 			after[form] = r.pick(ids, after[form], item[form])
@@ -273,10 +272,11 @@ func (r *resolution) repair(parcel *Parcel) *Parcel {
 		}
 		return r.save(state)
 	}
-	repaired := &Parcel{id: parcel.id, from: parcel.from, forms: rewrite(parcel.forms, ""), nodes: maps.Clone(parcel.nodes)}
-	for name, n := range repaired.nodes {
+	repaired := &Parcel{id: parcel.id, from: parcel.from, forms: rewrite(parcel.forms, ""), nodes: parcel.nodes.clone()}
+	for name, n := range parcel.nodes.all {
 		copied := *n
-		copied.ghost, repaired.nodes[name] = rewrite(n.ghost, name), &copied
+		copied.ghost = rewrite(n.ghost, name)
+		repaired.nodes.set(name, &copied)
 	}
 	return repaired
 }

@@ -36,15 +36,22 @@ type placement struct {
 // An arrangement is the work on the order of one list.
 type arrangement struct {
 	*resolution
-	pathOf func(id string) path
+	// The list is in a field of the item at parent, or is outermost.
+	parent path
+	in     string
 	// stood is the order before the op.
 	stood []string
 }
 
+func (a arrangement) pathOf(id string) path { return a.parent.to(a.in, id) }
+
 func (a arrangement) placementOf(id string) placement {
-	p := a.pathOf(id)
-	if e := a.book.get(a.keyOf(p.top())); e != nil && e.places != nil {
-		return e.places[a.name(a.form, p)]
+	top, name := id, ""
+	if len(a.parent) > 0 {
+		top, name = a.parent.top(), a.name(a.form, a.pathOf(id))
+	}
+	if e := a.book.get(a.keyOf(top)); e != nil {
+		return e.places.get(name)
 	}
 	return placement{}
 }
@@ -52,7 +59,7 @@ func (a arrangement) placementOf(id string) placement {
 // moves reports whether a placement took its item from one place to another. An item that is added or comes back has not moved.
 func (a arrangement) moves(p placement, id string) (wasShown bool) {
 	if p.wish != nil && !p.isBirth {
-		_, wasShown = a.indexOf(p.wish).shown[id]
+		wasShown = a.indexOf(p.wish).shown.Has(id)
 	}
 	return wasShown
 }
@@ -63,30 +70,29 @@ func (a arrangement) carries(p placement, id string) bool {
 		return false
 	}
 	at := a.pathOf(id)
-	n := a.book.get(a.keyOf(at.top())).nodes[a.name(a.form, at)]
+	n := a.book.get(a.keyOf(at.top())).nodes.get(a.name(a.form, at))
 	return n != nil && slices.ContainsFunc(n.claims, func(c claim) bool { return c.carried && c.by.First == p.by.First })
 }
 
 // A wishIndex has the place of each id in the two lists of a wish.
-type wishIndex struct{ wanted, shown map[string]int }
+type wishIndex struct{ wanted, shown items.Places }
 
-func (a arrangement) indexOf(w *wish) wishIndex {
-	if a.wishes == nil {
-		a.wishes = map[*wish]wishIndex{}
+func (a arrangement) indexOf(w *wish) *wishIndex {
+	index := a.wishes[w]
+	if index == nil {
+		index, a.wishes = &wishIndex{items.PlacesIn(w.wanted), items.PlacesIn(w.shown)}, orNew(a.wishes)
+		a.wishes[w] = index
 	}
-	if _, ok := a.wishes[w]; !ok {
-		a.wishes[w] = wishIndex{indexesOf(w.wanted), indexesOf(w.shown)}
-	}
-	return a.wishes[w]
+	return index
 }
 
 // passedBy ranges over the items that a placement has moved its own past, each with whether that now precedes it.
 func (a arrangement) passedBy(p placement, id string) iter.Seq2[string, bool] {
 	return func(yield func(string, bool) bool) {
 		index, near := a.indexOf(p.wish), max(maxPassings/len(p.shown), reach)
-		from, to := index.shown[id], index.wanted[id]
+		from, to := index.shown.At(id), index.wanted.At(id)
 		for i := max(from-near, 0); i < min(from+near+1, len(p.shown)); i++ {
-			if precedes := to < index.wanted[p.shown[i]]; precedes != (from < i) && !yield(p.shown[i], precedes) {
+			if precedes := to < index.wanted.At(p.shown[i]); precedes != (from < i) && !yield(p.shown[i], precedes) {
 				return
 			}
 		}
@@ -138,10 +144,7 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 		if standing := a.placementOf(id); standing.wish == nil || !isBirth && !a.supersedes(standing) {
 			p := a.pathOf(id)
 			e := a.book.entry(a.keyOf(p.top()))
-			if e.places == nil {
-				e.places = map[string]placement{}
-			}
-			e.places[a.name(a.form, p)] = placement{own, isBirth, standing.wish != nil && !standing.isBirth}
+			e.places.set(a.name(a.form, p), placement{own, isBirth, standing.wish != nil && !standing.isBirth})
 		}
 	}
 	order = a.inTurn(order, own)
@@ -204,6 +207,9 @@ func (a arrangement) aroundOwn(order []string, own *wish, replayed []string) []s
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.
 func (a arrangement) mend(order []string, own *wish, involved map[string]bool) []string {
+	if !a.mayHaveDuePairs(order, own) {
+		return order
+	}
 	met, due := a.pairs(order)
 	if len(due) == 0 {
 		return order
@@ -224,6 +230,30 @@ func (a arrangement) mend(order []string, own *wish, involved map[string]bool) [
 		mended[at] = order[i]
 	}
 	return mended
+}
+
+// mayHaveDuePairs is false if the op is in its time, and an order has each of its items as it wishes them to stand to the others.
+func (a arrangement) mayHaveDuePairs(order []string, own *wish) bool {
+	if a.by.Repeats || a.by.IsLate() {
+		return true
+	}
+	places, last := items.PlacesIn(order), -1
+	for _, id := range own.wanted {
+		if at, isPresent := places.Of(id); isPresent && at <= last {
+			return true
+		} else if isPresent {
+			last = at
+		}
+	}
+	return a.hasOtherWish(order, own)
+}
+
+// hasOtherWish reports whether the op has placed an item of an order already, as it has if it writes the list twice.
+func (a arrangement) hasOtherWish(order []string, own *wish) bool {
+	return slices.ContainsFunc(order, func(id string) bool {
+		w := a.placementOf(id).wish
+		return w != nil && w != own && w.by == a.by
+	})
 }
 
 // passed returns the pairs of an order, near to some items, that the author has reversed. They are what her reordering was for,

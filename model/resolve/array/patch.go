@@ -36,7 +36,7 @@ func (p *patch) adopt(array []any) []any {
 func (p *patch) setChild(holder any, key string, child any) any {
 	array, ok := holder.([]any)
 	if !ok {
-		return with(holder, key, child)
+		return items.With(holder, key, child)
 	}
 	i, array := p.index(array, key), p.own(array)
 	array[i] = child
@@ -47,7 +47,7 @@ func (p *patch) setChild(holder any, key string, child any) any {
 func (p *patch) setField(at path, name string, to any) {
 	p.value = p.replaceWith(p.setChild, p.value, at, func(holder any) any {
 		if item := p.child(holder, at.last().key); item != nil {
-			return p.setChild(holder, at.last().key, with(item, name, to))
+			return p.setChild(holder, at.last().key, items.With(item, name, to))
 		}
 		return holder
 	})
@@ -57,7 +57,7 @@ func (p *patch) setField(at path, name string, to any) {
 func (p *patch) add(at path, item any, isList bool) {
 	p.value = p.replaceWith(p.setChild, p.value, at, func(holder any) any {
 		if !isList {
-			return with(holder, at.last().key, item)
+			return items.With(holder, at.last().key, item)
 		} else if p.index(list(holder), items.ID(item)) >= 0 {
 			return holder
 		}

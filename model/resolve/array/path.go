@@ -36,6 +36,22 @@ func (f *Family) paths(form int, p path) []path {
 	return all
 }
 
+// pathsTo is [Family.paths] for the author's form. The caller must not change them.
+func (r *resolution) pathsTo(p path) []path {
+	if r.lastPaths == nil || !slices.Equal(r.lastPaths[r.form], p) {
+		r.lastPaths = r.paths(r.form, p)
+	}
+	return r.lastPaths
+}
+
+// pathsFrom is pathsTo for a path in any form.
+func (r *resolution) pathsFrom(form int, p path) []path {
+	if form == r.form || len(p) == 1 && p[0].field == "" { // the second is the same in every form
+		return r.pathsTo(p)
+	}
+	return r.paths(form, p)
+}
+
 func across(h hop, p path) path {
 	var names []string
 	for _, s := range p {
@@ -78,23 +94,6 @@ func list(v any) []any {
 	return array
 }
 
-func object(v any) map[string]any {
-	entries, _ := v.(map[string]any)
-	return entries
-}
-
-// with returns a copy of an object or a map with one entry set. Null takes the entry away.
-func with(v any, name string, entry any) map[string]any {
-	entries := maps.Clone(object(v))
-	if entries == nil {
-		entries = map[string]any{}
-	}
-	if entries[name] = entry; entry == nil {
-		delete(entries, name)
-	}
-	return entries
-}
-
 // keysOf returns the hidden ids of an array in their order, or the sorted keys of a map.
 func keysOf(v any) []string {
 	if entries, ok := v.(map[string]any); ok {
@@ -118,14 +117,12 @@ func newFinder() finder { return finder{new(findings)} }
 const (
 	// searched is the length up to which an array is searched and not indexed.
 	searched = 16
-	// maxSearches is how often a finder searches longer ones.
-	maxSearches = 4
+	// maxSearches is how often a finder searches longer ones. The id of a packed item is quicker to read.
+	maxSearches, maxPackedSearches = 4, 16
 )
 
 func (f finder) index(array []any, id string) int {
-	if len(array) <= searched {
-		return items.Index(array, id)
-	} else if f.last < len(array) && items.ID(array[f.last]) == id {
+	if f.last < len(array) && items.ID(array[f.last]) == id {
 		return f.last
 	}
 	i := f.search(array, id)
@@ -134,7 +131,9 @@ func (f finder) index(array []any, id string) int {
 }
 
 func (f finder) search(array []any, id string) int {
-	if f.searches++; f.searches <= maxSearches {
+	if len(array) <= searched {
+		return items.Index(array, id)
+	} else if f.searches++; f.searches <= maxSearches || f.searches <= maxPackedSearches && items.IsPacked(array[0]) {
 		return items.Index(array, id)
 	} else if f.indexes == nil {
 		f.indexes = map[*any]map[string]int{}
@@ -154,7 +153,7 @@ func (f finder) search(array []any, id string) int {
 func (f finder) child(v any, key string) any {
 	array, ok := v.([]any)
 	if !ok {
-		return object(v)[key]
+		return items.Field(v, key)
 	} else if i := f.index(array, key); i >= 0 {
 		return array[i]
 	}
@@ -198,14 +197,14 @@ func inside(v any, field string) any {
 	if field == "" {
 		return v
 	}
-	return object(v)[field]
+	return items.Field(v, field)
 }
 
 func withInside(v any, field string, inner any) any {
 	if field == "" {
 		return inner
 	}
-	return with(v, field, inner)
+	return items.With(v, field, inner)
 }
 
 // spine returns v without the other items of each array and map that a path goes through.
@@ -217,7 +216,7 @@ func (f finder) spine(v any, p path) any {
 	child := f.child(holder, p[0].key)
 	if child == nil {
 		return withInside(v, p[0].field, nil)
-	} else if child = f.spine(child, p[1:]); object(holder) != nil {
+	} else if child = f.spine(child, p[1:]); items.Open(holder) != nil {
 		return withInside(v, p[0].field, map[string]any{p[0].key: child})
 	}
 	return withInside(v, p[0].field, []any{child})
@@ -273,11 +272,11 @@ func part(t schema.Type, p path, item any) any {
 		var holder any
 		switch isMap := holderType(t, p).Kind == schema.Map; {
 		case isMap:
-			holder = with(nil, p.last().key, item)
+			holder = items.With(nil, p.last().key, item)
 		case item == nil:
 			holder = []any{}
 		default:
-			holder = []any{with(item, items.IDKey, p.last().key)}
+			holder = []any{items.With(item, items.IDKey, p.last().key)}
 		}
 		item = withInside(nil, p.last().field, holder)
 	}
@@ -300,8 +299,8 @@ func union(t schema.Type, a, b any) any {
 		}
 		return result
 	}
-	result := maps.Clone(object(a))
-	for name, v := range object(b) {
+	result := maps.Clone(items.Open(a))
+	for name, v := range items.Open(b) {
 		result[name] = union(items.TypeAt(t, name), result[name], v)
 	}
 	return result

@@ -121,7 +121,7 @@ func (p *person) newItem(version uint32, isStep bool) any {
 			item[name] = p.fresh(name, nil)
 		}
 	}
-	if !isStep && p.run.chance(0.4) {
+	if !isStep && p.run.shape == withSteps && p.run.chance(0.4) {
 		item["steps"] = []any{p.newItem(version, true), p.newItem(version, true)}
 	}
 	return item
@@ -141,7 +141,7 @@ func (p *person) change(version uint32, list []any, isStep bool) []any {
 		item := list[i]
 		list = slices.Delete(list, i, i+1)
 		return slices.Insert(list, r.IntN(len(list)+1), item)
-	case roll < 7 && !isStep:
+	case roll < 7 && !isStep && r.shape == withSteps:
 		steps, _ := list[i].(object)["steps"].([]any)
 		list[i].(object)["steps"] = append([]any{}, p.change(version, steps, true)...)
 	default:

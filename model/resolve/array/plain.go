@@ -13,7 +13,7 @@ import (
 func (l *listing) unseen(id string, kind claimKind) (found []claim) {
 	p := l.path(id)
 	for _, c := range l.node(l.form, p).claims {
-		if c.kind == kind && c.by.IsColleague(l.by) && !l.saw(l.site, l.paths(l.form, p), &c, false) {
+		if c.kind == kind && c.by.IsColleague(l.by) && !l.saw(l.site, l.pathsTo(p), &c, false) {
 			found = append(found, c)
 		}
 	}
@@ -167,11 +167,11 @@ func (l *listing) displace(order []string) {
 			return !isLost
 		})
 		if p := a.placementOf(id); a.moves(p, id) && slices.Contains(losers, p.by) {
-			passed, wanted := []string{id}, a.indexOf(p.wish).wanted
+			passed, wanted := []string{id}, &a.indexOf(p.wish).wanted
 			for other := range a.passedBy(p, id) {
 				passed = append(passed, other)
 			}
-			slices.SortFunc(passed, func(x, y string) int { return cmp.Compare(wanted[x], wanted[y]) })
+			slices.SortFunc(passed, func(x, y string) int { return cmp.Compare(wanted.At(x), wanted.At(y)) })
 			if reverses(before, after, id, passed) {
 				n.add(claim{by: p.by, kind: displaced, passed: passed})
 			}

@@ -9,7 +9,7 @@ import (
 // Redact takes erased fields out of a parcel that has just been decoded.
 func (p *Parcel) Redact(x *lens.Redactor) {
 	forms, before := slices.Clip(p.forms), x.Count
-	for _, n := range p.nodes {
+	for _, n := range p.nodes.all {
 		var fields []string
 		for _, s := range n.path {
 			if s.field != "" {
@@ -24,7 +24,7 @@ func (p *Parcel) Redact(x *lens.Redactor) {
 	for _, form := range forms {
 		x.Part(form.slot, 0, nil, form.value)
 	}
-	for _, n := range p.nodes {
+	for _, n := range p.nodes.all {
 		if x.Count > before { // a short value could be guessed from its hash
 			n.past = nil
 		}

@@ -83,7 +83,7 @@ func TestAnItemThatWasMovedBackKeepsItsPlaceAfterARestore(t *testing.T) {
 }
 
 func TestAHistoryWithAnItemThatWasMovedBackHasNoNeedlessConflict(t *testing.T) {
-	if broken := play(t, 7300590, map[string]int{}); broken != nil {
+	if broken := play(t, 7300590, withSteps, map[string]int{}); broken != nil {
 		t.Error(broken)
 	}
 }

@@ -40,7 +40,13 @@ func (r *resolution) recordView(by *field.Actor) field.View {
 }
 
 func topOf(paths []path) string {
-	return slices.MaxFunc(paths, func(a, b path) int { return len(a) - len(b) }).top()
+	longest := paths[0]
+	for _, p := range paths[1:] {
+		if len(p) > len(longest) {
+			longest = p
+		}
+	}
+	return longest.top()
 }
 
 // crosses reports whether neither the author nor that of a claim had seen the other's op.
@@ -153,8 +159,8 @@ func (r *resolution) showsPlace(st *site, p path) bool {
 
 // among returns those of some ids that are also among others.
 func among(ids, others []string) []string {
-	has := setOf(others)
-	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !has[id] })
+	places := items.PlacesIn(others)
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !places.Has(id) })
 }
 
 func setOf(ids []string) map[string]bool {
@@ -166,8 +172,8 @@ func setOf(ids []string) map[string]bool {
 }
 
 // undoes reports whether a whole copy ends a colleague's claim by going back to a value that the field has held.
-func (r *resolution) undoes(n *node, c *claim, value any) bool {
-	return r.isStale(c) && slices.Contains(n.past, hashOf(c.field, value))
+func (r *resolution) undoes(n *node, c *claim, paths []path, after forms) bool {
+	return r.isStale(c) && slices.Contains(n.past, hashOf(c.field, r.leaf(after, paths, c)))
 }
 
 // isStale reports whether the author's copy may be older than a claim, whatever its cursor says.

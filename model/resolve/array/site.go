@@ -1,7 +1,6 @@
 package array
 
 import (
-	"iter"
 	"slices"
 	"strings"
 
@@ -49,21 +48,8 @@ func (st *site) touch(p path) {
 
 // commit gives the author's form its new value, carries that to the other forms, and settles the claims on fields.
 func (r *resolution) commit(st *site, value any) forms {
-	after := slices.Clone(st.before)
-	for form := 0; len(st.grafts) > 0 && form < r.nForms; form++ {
-		patch := r.patch(after[form])
-		for _, g := range st.grafts {
-			if p := g.paths[form]; form != r.form && r.at(g.ghost[form], p) != nil {
-				patch.add(p, r.at(g.ghost[form], p), items.IsList(holderType(r.typeOf(form), p)))
-			}
-		}
-		after[form] = patch.value
-	}
-	if len(st.grafts) > 0 || st.forgets {
-		r.memorize(after)
-	}
-	after = r.put(after, r.form, value)
-	for form := range r.nForms {
+	after := r.put(r.grafted(st), r.form, value)
+	for form := 0; form < r.nForms && !st.isPlain(); form++ {
 		patch, isChanged := r.patch(after[form]), false
 		for _, w := range st.writes {
 			if w.form == form && !w.isOwn {
@@ -82,9 +68,28 @@ func (r *resolution) commit(st *site, value any) forms {
 	for _, w := range st.writes {
 		n := r.node(w.form, w.path)
 		n.add(claim{by: r.by, kind: wrote, slot: r.slots[w.form].ID, field: w.name})
-		n.remember(w.name, object(r.at(st.before[w.form], w.path))[w.name])
+		n.remember(w.name, r.at(st.before[w.form], w.path))
 	}
 	return after
+}
+
+// grafted returns the forms of a site with the items that come back, in all but the author's, and with memories that match.
+func (r *resolution) grafted(st *site) forms {
+	if len(st.grafts) == 0 && !st.forgets {
+		return st.before
+	}
+	all := slices.Clone(st.before)
+	for form := range r.nForms {
+		patch := r.patch(all[form])
+		for _, g := range st.grafts {
+			if p := g.paths[form]; form != r.form && r.at(g.ghost[form], p) != nil {
+				patch.add(p, r.at(g.ghost[form], p), items.IsList(holderType(r.typeOf(form), p)))
+			}
+		}
+		all[form] = patch.value
+	}
+	r.memorize(all)
+	return all
 }
 
 // endClaims drops the claims on the fields that have changed inside one outermost item, and notes those that were unseen.
@@ -93,34 +98,34 @@ func (r *resolution) endClaims(st *site, id string, after forms) {
 	if st.ghost != nil {
 		prefix = r.name(r.form, st.ghost)
 	}
-	for name, n := range r.nodesAt(e, prefix, len(st.ghost)) {
-		paths := r.pathsOf(n)
-		if st.gone[n] || paths == nil || n.ghost != nil && (st.ghost == nil || name != prefix) {
+	for _, name := range r.namesAt(e, prefix, len(st.ghost)) {
+		n := e.nodes.get(name)
+		if st.gone[n] || n.ghost != nil && (st.ghost == nil || name != prefix) {
 			continue
 		}
-		stands := func(c claim) bool { return c.kind != wrote || !r.ends(&c, paths, st.before, after) }
-		if !slices.ContainsFunc(n.claims, func(c claim) bool { return !stands(c) }) {
+		paths := r.pathsOf(n)
+		isEnded := func(c claim) bool { return c.kind == wrote && paths != nil && r.ends(&c, paths, st.before, after) }
+		first := slices.IndexFunc(n.claims, isEnded)
+		if first < 0 {
 			continue
 		}
 		n = r.book.node(e, name)
-		n.claims = slices.DeleteFunc(n.claims, func(c claim) bool {
-			if stands(c) {
+		n.claims = n.claims[:first+len(slices.DeleteFunc(n.claims[first:], func(c claim) bool {
+			if !isEnded(c) {
 				return false
-			}
-			form := r.Family.form(c.slot)
-			was, is := r.leaf(st.before, paths, &c), r.leaf(after, paths, &c)
-			if r.undoes(n, &c, is) || !r.saw(st, paths, &c, false) {
+			} else if r.undoes(n, &c, paths, after) || !r.saw(st, paths, &c, false) {
+				form, was, is := r.Family.form(c.slot), r.leaf(st.before, paths, &c), r.leaf(after, paths, &c)
 				r.lose(c.by, r.by, form, paths[form], map[string]any{c.field: was}, map[string]any{c.field: is})
 			}
 			return true
-		})
+		}))]
 	}
 }
 
 // leaf returns the value of the field that a claim is on.
 func (r *resolution) leaf(state forms, paths []path, c *claim) any {
 	if form := r.Family.form(c.slot); form >= 0 {
-		return object(r.at(state[form], paths[form]))[c.field]
+		return items.Field(r.at(state[form], paths[form]), c.field)
 	}
 	return nil
 }
@@ -128,17 +133,17 @@ func (r *resolution) leaf(state forms, paths []path, c *claim) any {
 // ends reports whether the field that a claim is on differs between two states, the first of which has its item.
 func (r *resolution) ends(c *claim, paths []path, before, after forms) bool {
 	form := r.Family.form(c.slot)
-	if form < 0 || r.at(before[form], paths[form]) == nil {
+	if form < 0 {
 		return false
 	}
-	t := holderType(r.typeOf(form), paths[form]).Of.Fields[c.field]
-	return !items.Equal(t, r.leaf(before, paths, c), r.leaf(after, paths, c))
+	item := r.at(before[form], paths[form])
+	return item != nil && !items.SameField(r.itemType(form, paths[form]), item, r.at(after[form], paths[form]), c.field)
 }
 
 // spines returns each form with only the item at a path, inside the items that hold it.
 func (r *resolution) spines(state forms, p path) forms {
 	result := make(forms, len(r.slots))
-	for form, at := range r.paths(r.form, p) {
+	for form, at := range r.pathsTo(p) {
 		if at == nil { // the form has only what a lens makes of the item
 			at = p[:1]
 		}
@@ -150,27 +155,28 @@ func (r *resolution) spines(state forms, p path) forms {
 
 func (f *Family) keyOf(id string) entryKey { return entryKey{f.slots[0].ID, id} }
 
-func (f *Family) pathsOf(n *node) []path {
-	if form := f.form(n.slot); form >= 0 {
-		return f.paths(form, n.path)
+// pathsOf returns the paths of a node's item, or nil if the family lacks the node's form. The caller must not change them.
+func (r *resolution) pathsOf(n *node) []path {
+	if form := r.Family.form(n.slot); form >= 0 {
+		return r.pathsFrom(form, n.path)
 	}
 	return nil
 }
 
 // entry returns the entry of an outermost item, which may be changed. It first cuts the claims of the item's birth.
 func (r *resolution) entry(id string) *entry {
-	e, p := r.book.entry(r.keyOf(id)), path{{key: id}}
-	if e.nodes != nil {
+	e := r.book.entry(r.keyOf(id))
+	if e.isCut {
 		return e
 	}
-	e.nodes = map[string]*node{}
+	p := path{{key: id}}
 	born, isKnown := e.born, e.born.by != nil
 	if w := r.book.wholes[r.slots[0].ID]; !isKnown && w.by != nil {
 		born.by = w.by
 	} else if !isKnown {
 		born = r.book.origin
 	}
-	e.born = birth{}
+	e.born, e.isCut = birth{}, true
 	first := max(r.Family.form(born.slot), 0)
 	if born.by == nil || r.at(r.before[first], p) == nil {
 		return e
@@ -183,10 +189,13 @@ func (r *resolution) entry(id string) *entry {
 	return e
 }
 
+// usualFields is for how many fields of an item room is made in advance.
+const usualFields = 8
+
 // claimAll gives the author of an item a claim on it, on each of its fields, and on each item inside it.
 func (r *resolution) claimAll(e *entry, form int, p path, item any, like claim) {
-	n, t := r.nodeIn(e, form, p), *holderType(r.typeOf(form), p).Of
-	like.kind = added
+	n, t := r.nodeIn(e, form, p), r.itemType(form, p)
+	like.kind, n.claims = added, slices.Grow(n.claims, min(len(t.Fields), usualFields)+2)
 	n.add(like)
 	claimInside := func(name string, holder any) {
 		for _, key := range keysOf(holder) {
@@ -197,11 +206,10 @@ func (r *resolution) claimAll(e *entry, form int, p path, item any, like claim) 
 		claimInside("", item)
 		return
 	}
-	for _, name := range keysOf(object(item)) {
-		switch v := object(item)[name]; {
-		case v == nil || name == items.IDKey:
-		case items.IsCut(t.Fields[name]):
-			claimInside(name, v)
+	for _, name := range items.AppendNames(make([]string, 0, usualFields), item) {
+		switch {
+		case !items.IsPacked(item) && items.IsCut(t.Fields[name]):
+			claimInside(name, items.Field(item, name))
 		case !slices.ContainsFunc(n.claims, func(c claim) bool { return c.field == name && c.by == like.by }):
 			c := like
 			c.kind, c.slot, c.field = wrote, r.slots[form].ID, name
@@ -223,8 +231,8 @@ func (r *resolution) nodeIn(e *entry, form int, p path) *node {
 
 // peek returns the node of an item if it has one, without cutting any claims.
 func (r *resolution) peek(form int, p path) *node {
-	if e := r.book.get(r.keyOf(p.top())); e != nil && e.nodes != nil {
-		return e.nodes[r.name(form, p)]
+	if e := r.book.get(r.keyOf(p.top())); e != nil && e.isCut {
+		return e.nodes.get(r.name(form, p))
 	}
 	return nil
 }
@@ -248,10 +256,10 @@ func (r *resolution) within(p path) []*node {
 	return all
 }
 
-// nodesAt is [entry.below] for an item at some depth. It does not search for the nodes inside one that can have none.
-func (f *Family) nodesAt(e *entry, name string, depth int) iter.Seq2[string, *node] {
-	if n := e.nodes[name]; n != nil && depth == f.depth {
-		return func(yield func(string, *node) bool) { yield(name, n) }
+// namesAt is [byName.below] for the nodes of an item at some depth. It does not search inside one that can have none.
+func (f *Family) namesAt(e *entry, name string, depth int) []string {
+	if name != "" && depth == f.depth && e.nodes.get(name) != nil {
+		return []string{name}
 	}
-	return e.below(name)
+	return e.nodes.below(name)
 }

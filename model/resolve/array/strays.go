@@ -55,6 +55,7 @@ func (r *resolution) takeStrays(state forms, ids []string) (taken []stray) {
 func (r *resolution) land(state forms, strays []stray) forms {
 	by, form := *strays[0].by, r.Family.form(strays[0].slot)
 	by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
+	r.landing = orNew(r.landing)
 	r.landing[&by] = len(strays[0].path)
 	late := r.resolution(r.Family, state, form)
 	late.by, late.isPartial = &by, true

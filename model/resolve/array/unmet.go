@@ -15,10 +15,9 @@ import (
 type comparison struct {
 	arrangement
 	// before has the indexes in the list as it stood, and once the op's own items were placed.
-	before  [2]map[string]int
-	result  map[string]int
-	indexes map[*wish]map[string]int
-	unmet   []*unmet
+	before [2]map[string]int
+	result items.Places
+	unmet  []*unmet
 }
 
 // An unmet is the items that do not stand as a wish has them, because of an op.
@@ -30,7 +29,7 @@ type unmet struct {
 
 // compare returns the losses of those whose order the result does not keep. asked is the list as it stood, with the op's own items placed.
 func (a arrangement) compare(own *wish, placed map[string]bool, asked, result []string) (losses []loss) {
-	c := &comparison{arrangement: a, result: indexesOf(result), indexes: map[*wish]map[string]int{}}
+	c := &comparison{arrangement: a, result: items.PlacesIn(result)}
 	c.findVoid(own, placed)
 	if !slices.Equal(asked, result) {
 		c.before = [...]map[string]int{indexesOf(a.stood), indexesOf(asked)}
@@ -51,14 +50,14 @@ func (a arrangement) compare(own *wish, placed map[string]bool, asked, result []
 
 // findVoid finds the items that the op has reordered to no effect, since they have passed none of those that they were taken past.
 func (c *comparison) findVoid(own *wish, placed map[string]bool) {
-	shown := indexesOf(own.shown)
+	shown := items.PlacesIn(own.shown)
 	for _, id := range own.shown {
 		if _, ok := placed[id]; !ok {
 			continue
 		}
 		passed := slices.DeleteFunc(c.pairsOf(own, id), func(p [2]string) bool {
-			second, wasShown := shown[p[1]]
-			return !wasShown || shown[p[0]] <= second
+			second, wasShown := shown.Of(p[1])
+			return !wasShown || shown.At(p[0]) <= second
 		})
 		if !slices.ContainsFunc(passed, c.holds) {
 			for _, p := range passed {
@@ -87,9 +86,9 @@ func (c *comparison) miss(w *wish, p [2]string) {
 		if other.wish == nil || other.by == w.by {
 			continue
 		}
-		wanted, view := c.indexesIn(other.wish), c.recordView(other.by)
-		second, ok := wanted[p[1]]
-		if isChosen := ok && second < wanted[p[0]]; isChosen && (!hasPlaced || view.Saw(w.by)) || !other.isBirth && c.follows(other.by, w.by) {
+		wanted, view := &c.indexOf(other.wish).wanted, c.recordView(other.by)
+		second, ok := wanted.Of(p[1])
+		if isChosen := ok && second < wanted.At(p[0]); isChosen && (!hasPlaced || view.Saw(w.by)) || !other.isBirth && c.follows(other.by, w.by) {
 			return
 		} else if w.by == c.by {
 			won = other.by
@@ -102,25 +101,18 @@ func (c *comparison) miss(w *wish, p [2]string) {
 	c.unmet[i].ids = append(c.unmet[i].ids, p[:]...)
 }
 
-func (c *comparison) holds(p [2]string) bool { return c.result[p[0]] < c.result[p[1]] }
+func (c *comparison) holds(p [2]string) bool { return c.result.At(p[0]) < c.result.At(p[1]) }
 
 // pairsOf returns the pairs that an item forms with the present ones near it in a wish, each in the wish's order.
 func (c *comparison) pairsOf(w *wish, id string) (pairs [][2]string) {
-	at, isWanted := c.indexesIn(w)[id]
-	if _, isPresent := c.result[id]; !isWanted || !isPresent {
+	at, isWanted := c.indexOf(w).wanted.Of(id)
+	if !isWanted || !c.result.Has(id) {
 		return nil
 	}
 	for i := max(at-reach, 0); i < min(at+reach+1, len(w.wanted)); i++ {
-		if _, isPresent := c.result[w.wanted[i]]; isPresent && i != at {
+		if i != at && c.result.Has(w.wanted[i]) {
 			pairs = append(pairs, [2]string{w.wanted[min(i, at)], w.wanted[max(i, at)]})
 		}
 	}
 	return pairs
-}
-
-func (c *comparison) indexesIn(w *wish) map[string]int {
-	if c.indexes[w] == nil {
-		c.indexes[w] = indexesOf(w.wanted)
-	}
-	return c.indexes[w]
 }

@@ -35,10 +35,10 @@ func (r *resolution) reportUnshown(st *site, p path) {
 // remover could not see.
 func (r *resolution) wasUnshownTo(removal *claim, p path) bool {
 	form := r.Family.form(removal.slot)
-	if form < 0 || r.paths(r.form, p)[form] == nil || !mayCut(removal.by) {
+	if form < 0 || r.pathsTo(p)[form] == nil || !mayCut(removal.by) {
 		return false
 	}
-	ghost, at := r.load(r.node(r.form, p).ghost), r.paths(r.form, p)[form]
+	ghost, at := r.load(r.node(r.form, p).ghost), r.pathsTo(p)[form]
 	remover := r.resolution(r.Family, r.before, form)
 	remover.by, remover.base = removal.by, ghost[form]
 	return slices.Contains(remover.ownersOfUnshown(&site{before: ghost, ghost: at}, at), r.by)
@@ -55,7 +55,7 @@ func (r *resolution) ownersOfUnshown(st *site, p path) (owners []*field.Actor) {
 		return at != nil && r.isRead(form) && r.hidesIn(form, at, r.at(st.before[form], at), r.at(implied[form], at))
 	}
 	isHidden := false
-	for form, at := range r.paths(r.form, p) {
+	for form, at := range r.pathsTo(p) {
 		isHidden = isHidden || hides(form, at)
 	}
 	if !isHidden {
@@ -71,7 +71,7 @@ func (r *resolution) ownersOfUnshown(st *site, p path) (owners []*field.Actor) {
 		}
 	}
 	if owners == nil {
-		return []*field.Actor{r.LastWriter()}
+		return []*field.Actor{r.Past.LastWriter()}
 	}
 	return owners
 }
@@ -79,7 +79,7 @@ func (r *resolution) ownersOfUnshown(st *site, p path) (owners []*field.Actor) {
 // hidesIn is [items.Hides] for an item in a form. The id of a row is no value of its own.
 func (r *resolution) hidesIn(form int, p path, item, implied any) bool {
 	if len(p) == 1 && r.typeOf(form).Keyed && item != nil {
-		item = with(item, "id", nil)
+		item = items.With(item, "id", nil)
 	}
 	return items.Hides(item, implied)
 }
@@ -113,16 +113,16 @@ func (r *resolution) hasMembers(w fieldWrite) bool {
 // trial has the item after the write.
 func (r *resolution) hasMembersUnshownTo(later *claim, w fieldWrite, trial forms) bool {
 	form := r.Family.form(later.slot)
-	return r.hasMembers(w) && form >= 0 && items.Hides(w.value, object(r.at(r.alone(form, trial[form])[w.form], w.path))[w.name])
+	return r.hasMembers(w) && form >= 0 && items.Hides(w.value, items.Field(r.at(r.alone(form, trial[form])[w.form], w.path), w.name))
 }
 
 func (r *resolution) reportMembersOf(st *site, p path, after forms) {
 	implied := r.alone(r.form, r.spine(st.before[r.form], p))
-	for form, at := range r.paths(r.form, p) {
+	for form, at := range r.pathsTo(p) {
 		if at == nil || !r.isRead(form) {
 			continue
 		}
-		was, shown, is := object(r.at(st.before[form], at)), object(r.at(implied[form], at)), object(r.at(after[form], at))
+		was, shown, is := items.Open(r.at(st.before[form], at)), items.Open(r.at(implied[form], at)), items.Open(r.at(after[form], at))
 		for _, name := range keysOf(was) {
 			t := holderType(r.typeOf(form), at).Of.Fields[name]
 			if lost, hasLost := items.PutBack(t, was[name], shown[name], is[name]); hasLost && !items.IsCut(t) {
@@ -140,5 +140,5 @@ func (r *resolution) lastWriter(form int, p path, name string) *field.Actor {
 			return c.by
 		}
 	}
-	return r.LastWriter()
+	return r.Past.LastWriter()
 }

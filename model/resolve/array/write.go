@@ -17,15 +17,33 @@ type Scene struct {
 	Lineage field.Lineage
 	// Revision is that of the catalog by which the op is decided.
 	Revision uint64
-	// WantsOnlyBook says that the op's cell and conflicts are known, so a result need have nothing but its book.
-	WantsOnlyBook bool
+	// Wants says how much of a result [Field.Write] must give.
+	Wants Want
 	// Crowded asks for a cell that lets a reader drop the earlier ones.
 	Crowded bool
-	// LastWriter returns the last op with a cell in the field, of another version than the op's if there is one.
-	LastWriter func() *field.Actor
-	// Rejection is as in a [field.Write].
-	Rejection func() field.Rejection
+	Past    Past
 }
+
+// A Past answers the questions about a scene's record that few ops raise.
+type Past interface {
+	// LastWriter returns the last op with a cell in the field, of another version than the op's if there is one.
+	LastWriter() *field.Actor
+	// Rejection says whether the author had a rejected write to the field on show.
+	Rejection() field.Rejection
+}
+
+// A Want is the part of a [Result] that a caller will read.
+type Want uint8
+
+// The wants, from the greatest to the least.
+const (
+	All Want = iota
+	// NoOtherForms leaves out of [Result.Next] the slots that are not in the cell. The field must be one that [Field.CanPack],
+	// and [Scene.Now] is used up.
+	NoOtherForms
+	// OnlyBook is for an op whose cell and conflicts are known.
+	OnlyBook
+)
 
 // A Write is an author's change to one slot.
 type Write struct {
@@ -73,23 +91,10 @@ type Result struct {
 	Restored []string
 }
 
-// A session is the work on one scene.
-type session struct {
-	*Scene
-	finder
-	book   *editor
-	result Result
-	// landing has the actors of the strays that have landed, each with the depth of its item. Only what strays deeper may land again.
-	landing map[*field.Actor]int
-}
-
-func (s *Scene) start() *session {
-	return &session{Scene: s, finder: newFinder(), book: s.Book.edit(), landing: map[*field.Actor]int{}}
-}
-
 // Write resolves a write to a slot that the field [Field.Has].
 func (f *Field) Write(scene *Scene, w *Write) Result {
 	s, family := scene.start(), f.familyOf(w.Slot)
+	defer s.end()
 	r := s.resolution(family, family.formsIn(s.Now), family.form(w.Slot.ID))
 	base := w.Base
 	r.take(w)
@@ -97,7 +102,7 @@ func (f *Field) Write(scene *Scene, w *Write) Result {
 		base, r.sight, r.revives = r.before[r.form], byCursor, true
 	}
 	after, isPlain := r.resolve(base, w.Value)
-	if s.WantsOnlyBook && len(f.families) == 1 {
+	if s.Wants == OnlyBook && len(f.families) == 1 {
 		return Result{Book: s.book.Book}
 	}
 	return s.finish(family, after, r.form, isPlain, w)
@@ -131,11 +136,11 @@ type resolution struct {
 	arrived []string // the outermost items in which something has been added
 	shown   map[shownKey]forms
 	orders  map[listKey]*orders
-	wishes  map[*wish]wishIndex
-}
+	wishes  map[*wish]*wishIndex
 
-func (s *session) resolution(f *Family, before forms, form int) *resolution {
-	return &resolution{session: s, Family: f, by: s.By, before: before, form: form, guessed: map[string]bool{}, presumed: map[string]bool{}, returned: map[string]bool{}}
+	live site // the record's values
+	// lastPaths are those that [resolution.pathsTo] last gave.
+	lastPaths []path
 }
 
 // take sets the resolution up for a write.
@@ -161,7 +166,8 @@ func (r *resolution) note(notes lens.ItemNotes) {
 // resolve makes the changes from a base to a value, and then those that have waited for an item which it adds.
 // isPlain says that a cell of the author's form gives the result.
 func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
-	t, live := r.typeOf(r.form), &site{before: r.before}
+	t, live := r.typeOf(r.form), &r.live
+	live.before = r.before
 	r.base, value = r.identify(t, base, value)
 	after = r.commit(live, r.holder(live, t, nil, "", r.base, value, r.before[r.form]))
 	r.report(after)
@@ -178,8 +184,11 @@ func (s *session) finish(f *Family, after forms, form int, isPlain bool, w *Writ
 		after[form] = w.Value
 	}
 	switch fitting := f.fittingForm(before, after, form, isPlain); {
-	case !isAsWritten && f.agree(before, after):
+	case !isAsWritten && items.Equal(f.typeOf(form), before[form], after[form]) && f.agree(before, after):
 		result.Next = s.Now
+	case fitting >= 0 && (!s.Crowded || !f.remembers) && s.Wants == NoOtherForms:
+		result.Next, result.Cell, result.AsWritten = s.Now, f.slots[fitting:fitting+1], isAsWritten && fitting == form
+		result.Next[f.slots[fitting].Index] = lens.Value{Value: after[fitting]}
 	case fitting >= 0 && (!s.Crowded || !f.remembers):
 		result.Next, result.Cell = slices.Clone(s.Now), f.slots[fitting:fitting+1]
 		result.Next.Put(f.slots[fitting], after[fitting])

@@ -85,10 +85,9 @@ func (r removal) key() uint64 { return r.hash }
 // or in another epoch, or had read further.
 // Late ops have no one order, so an addition may have to give way to any of them.
 func (b Book) lastRemovals(hash uint64) (removals []removal) {
-	places, writers := b.removed.find(hash), make([]uint64, 0, maxClaimants)
-	removals = slices.Grow(removals, min(len(places), maxClaimants))
-	for i := len(places) - 1; i >= 0 && len(removals) < maxClaimants; i-- {
-		r := b.removed.list[places[i]]
+	writers := make([]uint64, 0, maxClaimants)
+	for place := b.removed.find(hash); place >= 0 && len(removals) < maxClaimants; place = b.removed.before(place) {
+		r := b.removed.list[place]
 		outdates := func(next removal) bool {
 			return next.by.Op.Writer == r.by.Op.Writer && !next.by.Made().Before(r.by.Made()) &&
 				next.by.Made().Epoch == r.by.Made().Epoch && compareCursors(next.by.Seen.Cursor, r.by.Seen.Cursor) >= 0
@@ -117,6 +116,13 @@ func (r replacement) key() uint64 { return r.hash }
 // hashOf identifies a value or a piece of a slot. A collision can only cause a needless conflict.
 func hashOf[T ~string](slot uint32, s T) uint64 {
 	return xxh3.HashStringSeed(string(s), uint64(slot)) & value.MaxSafeInt
+}
+
+// hashOfValue is hashOf for the bytes of a value.
+func hashOfValue(slot uint32, v any) uint64 {
+	var room [128]byte
+	b, _ := value.Append(room[:0], v)
+	return xxh3.HashSeed(b, uint64(slot)) & value.MaxSafeInt
 }
 
 // An oddCut is a text that the field has held, with parts that its lens might not give it.
@@ -178,76 +184,4 @@ func (b Book) Size() int {
 		size += 2 * len(cut.whole)
 	}
 	return size
-}
-
-// A journal is a list that only grows, and finds its entries by key. Copies of one share its entries, and each knows how many are its own.
-type journal[E interface{ key() uint64 }] struct {
-	*entries[E]
-	length int
-}
-
-type entries[E any] struct {
-	list []E
-	// index has the places of the first so many entries, by key. It is built only when it is needed.
-	index   map[uint64][]int32
-	indexed int
-}
-
-func (j journal[E]) all() []E {
-	if j.length == 0 {
-		return nil
-	}
-	return j.list[:j.length]
-}
-
-// detached returns the same journal with an index of its own. Neither writes to the entries that they share.
-func (j journal[E]) detached() journal[E] {
-	return journal[E]{&entries[E]{list: slices.Clip(j.all())}, j.length}
-}
-
-// add appends an entry, in place of any that a discarded copy has added.
-func (j *journal[E]) add(e E) {
-	if j.length == 0 {
-		j.entries = &entries[E]{}
-	}
-	for ; j.indexed > j.length; j.indexed-- {
-		key := j.list[j.indexed-1].key()
-		j.index[key] = j.index[key][:len(j.index[key])-1]
-	}
-	j.list, j.length = append(j.list[:j.length], e), j.length+1
-}
-
-// find returns the places of the entries with a key, in order.
-func (j journal[E]) find(key uint64) []int32 {
-	if j.length == 0 {
-		return nil
-	} else if j.index == nil {
-		j.index = map[uint64][]int32{}
-	}
-	for ; j.indexed < j.length; j.indexed++ {
-		key := j.list[j.indexed].key()
-		j.index[key] = append(j.index[key], int32(j.indexed))
-	}
-	places := j.index[key]
-	for len(places) > 0 && int(places[len(places)-1]) >= j.length {
-		places = places[:len(places)-1]
-	}
-	return places
-}
-
-func (j journal[E]) last(key uint64) (e E, ok bool) {
-	if places := j.find(key); len(places) > 0 {
-		return j.list[places[len(places)-1]], true
-	}
-	return e, false
-}
-
-// latest returns the last entry of each key, in order.
-func (j journal[E]) latest() (latest []E) {
-	for i, e := range j.all() {
-		if places := j.find(e.key()); int(places[len(places)-1]) == i {
-			latest = append(latest, e)
-		}
-	}
-	return latest
 }

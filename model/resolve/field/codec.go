@@ -2,6 +2,7 @@ package field
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -48,7 +49,10 @@ func (e *Encoder) Actor(a *Actor) {
 		e.Uint(uint64(n))
 		return
 	} else if e.actors == nil {
-		e.actors, e.written = map[*Actor]int{}, map[string]writtenActor{}
+		e.actors = map[*Actor]int{}
+	}
+	if e.Reunites && e.written == nil {
+		e.written = map[string]writtenActor{}
 	}
 	start := len(e.Bytes)
 	op := lens.Op{Create: a.Create, WholeCopy: a.WholeCopy, Program: a.Program, Seen: a.Seen}
@@ -185,7 +189,8 @@ func writeEach[T any](e *Encoder, items []T, write func(T)) {
 }
 
 func readEach[T any](d *Decoder, read func() T) (items []T) {
-	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+	n := d.Count()
+	for items = slices.Grow(items, n); n > 0 && d.Err() == nil; n-- {
 		items = append(items, read())
 	}
 	return items

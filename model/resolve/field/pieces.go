@@ -27,20 +27,37 @@ type slotForms struct {
 }
 
 func (s *snapshot) formsOf(slot int) *slotForms {
-	if s.forms == nil {
-		s.forms = make([]slotForms, len(s.state))
+	if len(s.forms) == 0 {
+		s.forms = slices.Grow(s.forms, len(s.state))[:len(s.state)]
 	}
 	return &s.forms[slot]
 }
 
+// value returns what a slot holds, as claims have it.
+func (s *snapshot) value(slot int) any {
+	if v := s.state[slot].Value; v != nil || !s.slots[slot].isRest {
+		return v
+	}
+	return noItems
+}
+
+var noItems any = []any{}
+
 func (s *snapshot) raw(slot int) value.Raw {
 	f := s.formsOf(slot)
-	if v := s.state[slot].Value; f.raw == "" && v == nil && s.slots[slot].isRest {
-		f.raw = encode([]any{})
-	} else if f.raw == "" {
-		f.raw = encode(v)
+	if f.raw == "" {
+		f.raw = encode(s.value(slot))
 	}
 	return f.raw
+}
+
+// holds reports whether a slot has the value of a claim.
+func (s *snapshot) holds(slot int, claimed value.Raw) bool {
+	switch v := s.value(slot); v.(type) {
+	case nil, string, float64:
+		return claimed != "" && claimed.Encodes(v)
+	}
+	return s.raw(slot) == claimed
 }
 
 func (s *snapshot) words(slot int) *lexicon {
@@ -77,7 +94,7 @@ func (s *snapshot) stands(c *claim) bool {
 	case c.kind == member:
 		return s.has(slot, string(c.value))
 	default: // a part is marked as untranslated if a lens has failed on its neighbour, and still shows what was written
-		return s.raw(slot) == c.value && (!s.state[slot].Untranslated || s.slots[slot].isPart && c.value != value.Null)
+		return s.holds(slot, c.value) && (!s.state[slot].Untranslated || s.slots[slot].isPart && c.value != value.Null)
 	}
 }
 
@@ -124,6 +141,11 @@ func difference(c change) (added, removed []string) {
 
 // surplus returns the pieces of one list that another lacks. If counted is set, it also returns further copies of those that it has.
 func surplus(of, over []string, counted bool) (extra []string) {
+	if len(of) == 0 {
+		return nil
+	} else if len(over) <= few && len(of)*len(over) <= 4*few {
+		return surplusOfFew(of, over, counted)
+	}
 	counts := make(map[string]int, len(over))
 	for _, piece := range over {
 		counts[piece]++
@@ -133,6 +155,23 @@ func surplus(of, over []string, counted bool) (extra []string) {
 			extra = append(extra, piece)
 		} else if counted {
 			counts[piece]--
+		}
+	}
+	return extra
+}
+
+// surplusOfFew is surplus over a list that has no more than [few] pieces.
+func surplusOfFew(of, over []string, counted bool) (extra []string) {
+	var isUsed [few]bool
+	for n, piece := range of {
+		i := 0
+		for i < len(over) && (isUsed[i] || over[i] != piece) {
+			i++
+		}
+		if i == len(over) {
+			extra = append(slices.Grow(extra, len(of)-n), piece)
+		} else {
+			isUsed[i] = counted
 		}
 	}
 	return extra

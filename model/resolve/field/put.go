@@ -29,7 +29,7 @@ func (g *Graph) put(state State, slot int, v any) State {
 	}
 	next := slices.Clone(state)
 	next[slot] = lens.Value{Value: v}
-	isTouched := make([]bool, len(state))
+	isTouched := append(make([]bool, 0, 16), make([]bool, len(state))...)
 	isTouched[slot] = true
 	for _, h := range g.slots[slot].route {
 		if !slices.ContainsFunc(h.from, func(s int) bool { return isTouched[s] }) {

@@ -222,7 +222,7 @@ func (r *resolution) remember() {
 	next := r.after.state
 	for s := range r.slots {
 		if slot := &r.slots[s]; (slot.rule == "" || slot.rule == schema.MergeSum) && !slot.Memory && !slot.Quiet && !r.same(s, r.now, next) {
-			r.book.replaced.add(replacement{hashOf(slot.ID, r.before.raw(s)), r.w.By.Position})
+			r.book.replaced.add(replacement{hashOfValue(slot.ID, r.before.value(s)), r.w.By.Position})
 		}
 	}
 	for _, h := range r.cutters {

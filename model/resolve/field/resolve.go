@@ -2,6 +2,7 @@ package field
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
@@ -93,33 +94,18 @@ type resolution struct {
 
 // Resolve applies one write to a field that has this book and this state. It changes neither.
 func (g *Graph) Resolve(book Book, now State, w *Write) Result {
-	r := &resolution{Graph: g, w: w, book: book, now: now, before: snapshot{Graph: g, state: now}}
-	for i := range book.claims {
-		if c := &book.claims[i]; (c.kind != words || len(g.slots) > 1) && !r.before.stands(c) { // as with a create's cell that another of its cells has partly replaced
-			r.book.claims = slices.DeleteFunc(slices.Clone(book.claims), func(c claim) bool { return !r.before.stands(&c) })
-			break
-		}
-	}
-	r.made = r.changes(w.Slot, w.Base, w.Value)
-	for i := range r.made {
-		if c := &r.made[i]; c.rule != "" {
-			r.refine(c)
-		} else if r.rebase(c) || !c.shifts && r.carriesRejected(*c) {
-			r.lose(w.By, c.slot, r.before.raw(c.slot))
-		}
-	}
+	r := resolutions.Get().(*resolution)
+	defer r.release()
+	r.Graph, r.w, r.book, r.now = g, w, book, now
+	r.before.Graph, r.before.state = g, now
+	r.dropFallenClaims()
+	r.cut()
 	wanted, later := r.made, r.laterClaims()
-	isWhole := r.giveWay() && r.keepsFigure()
-	result := Result{Next: w.Logged}
-	if w.InTurn != nil {
-		result = r.cellFor(w.InTurn)
-	} else if w.Logged == nil {
-		result = r.cellFor(r.makeAll(isWhole))
-	}
+	result := r.findCell(r.giveWay() && r.keepsFigure())
 	for _, c := range later {
 		result.OvertakenBy = append(result.OvertakenBy, c.by)
 	}
-	r.after = snapshot{Graph: g, state: result.Next}
+	r.after.Graph, r.after.state = g, result.Next
 	r.markRivals()
 	r.updateBook()
 	r.carryClaims(later)
@@ -128,6 +114,49 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 		result.OutOfTurn = r.lossesOutOfTurn(wanted, later)
 	}
 	return result
+}
+
+var resolutions = sync.Pool{New: func() any { return new(resolution) }}
+
+// release frees the resolution's memory for another. No result refers to it.
+func (r *resolution) release() {
+	clear(r.before.forms)
+	clear(r.after.forms)
+	*r = resolution{before: snapshot{forms: r.before.forms[:0]}, after: snapshot{forms: r.after.forms[:0]}}
+	resolutions.Put(r)
+}
+
+// dropFallenClaims drops those that the present state does not bear out, as with a create's cell that another of its cells has partly replaced.
+func (r *resolution) dropFallenClaims() {
+	for i := range r.book.claims {
+		if c := &r.book.claims[i]; (c.kind != words || len(r.slots) > 1) && !r.before.stands(c) {
+			r.book.claims = slices.DeleteFunc(slices.Clone(r.book.claims), func(c claim) bool { return !r.before.stands(&c) })
+			return
+		}
+	}
+}
+
+// cut finds the write's changes, and makes the claims as fine as those are.
+func (r *resolution) cut() {
+	r.made = r.changes(r.w.Slot, r.w.Base, r.w.Value)
+	for i := range r.made {
+		if c := &r.made[i]; c.rule != "" {
+			r.refine(c)
+		} else if r.rebase(c) || !c.shifts && r.carriesRejected(*c) {
+			r.lose(r.w.By, c.slot, r.before.raw(c.slot))
+		}
+	}
+}
+
+// findCell returns the next state, with its cell unless that was logged. isWhole says that none of the write's changes has been dropped.
+func (r *resolution) findCell(isWhole bool) Result {
+	switch {
+	case r.w.InTurn != nil:
+		return r.cellFor(r.w.InTurn)
+	case r.w.Logged != nil:
+		return Result{Next: r.w.Logged}
+	}
+	return r.cellFor(r.makeAll(isWhole))
 }
 
 // Overwrite returns the book that [Graph.Resolve] would, without decoding a value. The field must have one slot that does not merge,
@@ -325,7 +354,7 @@ func (r *resolution) cause(slot int) int {
 // through another lens could undo those.
 func (r *resolution) finishLosses() (losses []Loss) {
 	restored := map[[2]*Actor]State{}
-	for _, l := range r.losses {
+	for i, l := range r.losses {
 		l.Lost.Value = r.withOtherKeys(l)
 		pair := [2]*Actor{l.Lost.By, l.Won.By}
 		state := restored[pair]
@@ -334,8 +363,12 @@ func (r *resolution) finishLosses() (losses []Loss) {
 		} else if encode(state[l.Lost.Slot].Value) == l.Lost.Value {
 			continue
 		}
-		restored[pair] = r.Plain(state, l.Lost.Slot, l.Lost.Value.Decode())
-		l.Won.Value = encode(r.after.state[l.Won.Slot].Value)
+		if i+1 < len(r.losses) {
+			restored[pair] = r.Plain(state, l.Lost.Slot, l.Lost.Value.Decode())
+		}
+		if l.Won.Value = value.Null; r.after.state[l.Won.Slot].Value != nil {
+			l.Won.Value = r.after.raw(l.Won.Slot)
+		}
 		losses = append(losses, l)
 	}
 	return losses

@@ -196,7 +196,7 @@ func (r *resolution) isExplained(additions journal[addition], unshown int) bool 
 		}
 	}
 	if !schema.MergeSum.Suits(r.slots[w.Slot].Type) { // only a figure that no pending write has altered can be checked
-		return equal(shown[w.Slot].Value, w.Base) || len(additions.find(mine.Writer)) > 0
+		return equal(shown[w.Slot].Value, w.Base) || additions.find(mine.Writer) >= 0
 	}
 	return isNear(number(shown[w.Slot].Value)+own, w.Base)
 }
@@ -254,8 +254,14 @@ func (r *resolution) stateAt(additions []addition, position uint64) State {
 // addedSince returns what a writer's edits, up to some number, have added after a position, and the slot whose units that is in.
 // It leaves out the first few that repeat an earlier edit, and counts them off unshown.
 func addedSince(additions journal[addition], position uint64, upTo lens.Numbered, unshown *int) (slot uint32, added float64) {
-	all, own := additions.all(), additions.find(upTo.Writer)
-	from := sort.Search(len(own), func(i int) bool { return all[own[i]].position > position })
+	// own has the places of the writer's additions after the position, behind that of its last before them.
+	all, own, from := additions.all(), make([]int, 0, 16), 0
+	for place := additions.find(upTo.Writer); place >= 0 && from == 0; place = additions.before(place) {
+		if own = append(own, place); all[place].position <= position {
+			from = 1
+		}
+	}
+	slices.Reverse(own)
 	to := len(own)
 	if to <= from {
 		return 0, 0

@@ -153,7 +153,7 @@ func (w *forecasting) resolve(f *forecast, t *tail) {
 		_ = t.edit.Decode(write.body) // it has been decoded before
 		op := t.edit.Ops[0]
 		op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
-		if write.effect, heads, ok = w.resolver.DecideOnHeads(heads, &op, write.stamp.Of(&op, 0)); !ok {
+		if write.effect, heads, ok = w.resolver.DecideOnHeads(nil, heads, &op, write.stamp.Of(&op, 0)); !ok {
 			return
 		}
 		write.after = heads[0]

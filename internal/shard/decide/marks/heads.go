@@ -117,11 +117,17 @@ func (h *head) catchUp(resolver *resolve.Resolver, t *tail, l *lag) {
 		h.Head = resolver.DecodeHead(l.field, h.encoded)
 	}
 	h.encoded = ""
-	step := lens.Step{Key: l.key}
-	for _, place := range l.places {
-		revision, _ := t.read(place, &step)
-		h.Head = resolver.Follow(h.Head, &step, revision)
+	if len(l.places) == 0 {
+		return
 	}
+	h.Head = resolver.Follow(h.Head, func(yield func(*lens.Step, uint64) bool) {
+		step := lens.Step{Key: l.key}
+		for _, place := range l.places {
+			if revision, _ := t.read(place, &step); !yield(&step, revision) {
+				return
+			}
+		}
+	})
 }
 
 // To follow one step on a field takes about as long as to read so much of a ledger, or to pass over so many steps on other fields.
@@ -208,14 +214,14 @@ func (v *view) decideOnHeads(n uint32, index int, writes []lens.Write) (_ lens.E
 			return effect, true
 		}
 	}
-	op, before, first := *v.op, make([]resolve.Head, len(writes)), len(v.staged)
+	op, before, first := *v.op, make([]resolve.Head, 0, 4), len(v.staged)
 	for i := range writes {
 		name := fieldOf{n, v.layout.slot(writes[i].Slot).Field}
 		h := v.head(name)
-		before[i], v.staged = h.Head, append(v.staged, stagedHead{head: h, name: name})
+		before, v.staged = append(before, h.Head), append(v.staged, stagedHead{head: h, name: name})
 	}
 	op.Writes, op.Needs, op.Parents, op.Ties = writes, lens.OpKey{}, nil, nil
-	effect, after, ok := v.layout.resolver.DecideOnHeads(before, &op, v.stamp.Of(&op, index))
+	effect, after, ok := v.layout.resolver.DecideOnHeads(make([]resolve.Head, 0, 4), before, &op, v.stamp.Of(&op, index))
 	for i := range after {
 		v.staged[first+i].next = after[i]
 	}

@@ -1,0 +1,96 @@
+package resolve
+
+import (
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+)
+
+// This file connects the steps of a record with package field, which resolves a write to a field that is not cut into items.
+
+// A valueWrite is a write as package field takes it. Its functions are bound once, so that a write allocates none.
+type valueWrite struct {
+	field.Write
+	step  *step
+	field *compiledField
+	write *lens.Write
+}
+
+var valueWrites = sync.Pool{New: func() any {
+	v := new(valueWrite)
+	v.Rejection = func() field.Rejection { return v.step.rejectionOf(v.write.Slot) }
+	v.Misled = func() bool { return v.step.wasMisled(v.field, v.write) }
+	v.SeenBy = func(later *field.Actor) bool {
+		view := later.View(v.step.lineage, v.step.aboutField(lens.Key{}, v.write.Slot))
+		return view.Saw(v.step.by)
+	}
+	return v
+}}
+
+// fieldWrite returns a write to a field that has a state. The caller should release it.
+func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) *valueWrite {
+	write := valueWrites.Get().(*valueWrite)
+	write.step, write.field, write.write = s, f, w
+	write.Slot, write.Value, write.Increment, write.Keeps = f.index(w.Slot), w.Value.Decode(), w.Increment, s.writesFromNote()
+	write.By, write.View = s.by, s.by.View(s.lineage, aboutSlot(w.Slot))
+	write.View.HasBase, write.Provisional = w.Base != "", s.op != nil && s.op.Provisional
+	write.BeforeBirth = s.claims.birth != nil && !s.by.Program && !write.View.Saw(s.claims.birth)
+	if w.Base != "" {
+		write.Base = w.Base.Apply(w.Value).Decode()
+	} else if !s.racesBirth() {
+		write.Base, write.Replaces = now[write.Slot].Value, true
+	}
+	return write
+}
+
+func (v *valueWrite) release() {
+	*v = valueWrite{Write: field.Write{Rejection: v.Rejection, Misled: v.Misled, SeenBy: v.SeenBy}}
+	valueWrites.Put(v)
+}
+
+// writeValue resolves a write to a field that is not cut into items.
+func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
+	starts, isNarrow := s.starts(f, w)
+	now := f.fold(s.cellsAfter(starts))
+	write := s.fieldWrite(f, w, now)
+	defer write.release()
+	write.Crowded, write.Narrow = len(s.claims.cells) >= maxCells && f.count(s.claims.cells) >= maxCells, isNarrow
+	if s.logged != nil {
+		s.followCell(f, w)
+		write.Logged = f.fold(s.cellsAfter(starts))
+	}
+	result, rivalries := f.Resolve(own.book, now, &write.Write), []lens.Conflict(nil)
+	if len(result.OvertakenBy) > 0 && s.record != nil && f != deletedField {
+		result, rivalries = s.takeTurn(f, w, result, func(inTurn field.State) field.Result {
+			write.InTurn = inTurn
+			return f.Resolve(own.book, now, &write.Write)
+		})
+	}
+	if own.book = result.Book; s.logged != nil {
+		return
+	}
+	s.reportUnshownMembers(f, w, now, result.Next)
+	if result.AsWritten {
+		s.addCell(f, w, &lens.Cell{Set: w.Set})
+	} else if len(result.Cell) > 0 {
+		s.addCell(f, w, new(f.cell(result.Next, result.Cell)))
+	} else {
+		s.addCell(f, w, nil)
+	}
+	for _, loss := range result.Losses {
+		side := func(of field.Side) lens.Side {
+			return lens.Side{Stamp: of.By.Stamp, Sets: []lens.Set{{Slot: f.id(of.Slot), Value: of.Value}}}
+		}
+		c := lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)}
+		if f != deletedField || loss.Lost.Value == lens.True && !s.revives() { // an undelete that loses is hidden work
+			s.report(c)
+		}
+		if loss.IsRivalry {
+			s.overRivalWords = append(s.overRivalWords, c)
+		}
+	}
+	for _, c := range rivalries {
+		s.report(c)
+	}
+}
