@@ -31,7 +31,11 @@ func (values Values) Cell(slots ...*Slot) Cell {
 	var wide Wide
 	for _, s := range slices.SortedFunc(slices.Values(slots), func(a, b *Slot) int { return cmp.Compare(a.ID, b.ID) }) {
 		v := values[s.Index]
-		if wide.Sets = append(wide.Sets, Set{s.ID, encoded(v.Value)}); v.Untranslated {
+		raw := encoded(v.Value)
+		if raw == "" { // a lens checks each item by itself, so their array can be nested too deeply
+			raw, v = value.Null, Value{Untranslated: true}
+		}
+		if wide.Sets = append(wide.Sets, Set{s.ID, raw}); v.Untranslated {
 			wide.Untranslated = append(wide.Untranslated, Failure{s.ID, v.crossing.offer()})
 		}
 	}

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -126,7 +127,9 @@ func layItems(t schema.Type, before, after, onto any) any {
 
 // keepImports adds the entry for some writes of imports, unless the cells from which the history now starts show them.
 func (r *Record) keepImports(imported, start []lens.Cell) {
-	isSame := func(a, b lens.Cell) bool { return a.Stamp == b.Stamp && a.Set == b.Set }
+	isSame := func(a, b lens.Cell) bool { // a merged cell has the import's stamp, and may have others' values beside its own
+		return a.Stamp == b.Stamp && a.Set == b.Set && reflect.DeepEqual(a.Wide, b.Wide)
+	}
 	if !slices.EqualFunc(imported, slices.DeleteFunc(slices.Clone(start), isNoImport), isSame) {
 		through := uint64(1)
 		for _, c := range start {

@@ -13,46 +13,57 @@ import (
 )
 
 func TestWhatImportsWroteOutlastsTheHistoryButNoErasure(t *testing.T) {
-	holdTo(t, 24, func(t *trial) {
-		var player story.Player
-		importer := ""
-		for _, step := range hostileHistory(t) {
-			if importer == "" {
-				importer = step.Author
-			}
-			if step.Author != "" && step.Author == importer {
-				step.Author = lens.ImportPrefix + strings.Repeat("A", lens.ImportDigits)
-			}
-			must.Get(player.Do(step))
+	holdTo(t, 24, playImports)
+}
+
+// In the first, an import's cell is merged with other values. In the second, a repair makes an array that is nested too deeply.
+func TestRareHistoriesOfImportsHoldToTheLaws(t *testing.T) {
+	for _, seed := range []int{5000021, 5000249} {
+		if broken := try(&trial{seed: seed}, playImports); broken != nil {
+			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
-		s, res := player.Space, player.Space.Resolver()
-		for _, key := range s.Keys() {
-			r := reopen(res, key.Table, s.Record(key.Table, key.ID))
-			imported := func() *lens.Record {
-				record, _ := resolve.Imported(res.Translator(), key.Table, r)
-				return record.Clone()
-			}
-			before := imported()
-			law(!slices.ContainsFunc(before.Cells, func(c lens.Cell) bool { return !c.IsImport() }), "only imports write a base", key)
+	}
+}
 
-			head := int(s.Head().Position)
-			for i, position := range []int{t.IntN(head), t.IntN(head), head} {
-				[]func(schema.Slot, *resolve.Record, uint64) bool{res.Trim, res.Expire, res.Expire}[i](key.Table, r, uint64(position))
-				r = reopen(res, key.Table, r)
-				law(sameViews(res, key, imported(), before), "expiry changes no base", key, story.Show(imported()), story.Show(before))
-			}
+func playImports(t *trial) {
+	var player story.Player
+	importer := ""
+	for _, step := range hostileHistory(t) {
+		if importer == "" {
+			importer = step.Author
+		}
+		if step.Author != "" && step.Author == importer {
+			step.Author = lens.ImportPrefix + strings.Repeat("A", lens.ImportDigits)
+		}
+		must.Get(player.Do(step))
+	}
+	s, res := player.Space, player.Space.Resolver()
+	for _, key := range s.Keys() {
+		r := reopen(res, key.Table, s.Record(key.Table, key.ID))
+		imported := func() *lens.Record {
+			record, _ := resolve.Imported(res.Translator(), key.Table, r)
+			return record.Clone()
+		}
+		before := imported()
+		law(!slices.ContainsFunc(before.Cells, func(c lens.Cell) bool { return !c.IsImport() }), "only imports write a base", key)
 
-			var erased []schema.Slot
-			for _, slot := range pick(t.dice, res.Translator().Slots(key.Table)...).Field() {
-				erased = append(erased, slot.ID)
-			}
-			res.EraseSlots(key.Table, r, schema.Erasing{Slots: erased})
+		head := int(s.Head().Position)
+		for i, position := range []int{t.IntN(head), t.IntN(head), head} {
+			[]func(schema.Slot, *resolve.Record, uint64) bool{res.Trim, res.Expire, res.Expire}[i](key.Table, r, uint64(position))
 			r = reopen(res, key.Table, r)
-			before.Cells = slices.DeleteFunc(before.Cells, func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })
-			law(sameViews(res, key, imported(), before), "erasure takes just its field out of a base", key)
-			for set := range r.Sets {
-				law(!slices.Contains(erased, set.Slot), "an erased field leaves the ledger", key, set)
-			}
+			law(sameViews(res, key, imported(), before), "expiry changes no base", key, story.Show(imported()), story.Show(before))
 		}
-	})
+
+		var erased []schema.Slot
+		for _, slot := range pick(t.dice, res.Translator().Slots(key.Table)...).Field() {
+			erased = append(erased, slot.ID)
+		}
+		res.EraseSlots(key.Table, r, schema.Erasing{Slots: erased})
+		r = reopen(res, key.Table, r)
+		before.Cells = slices.DeleteFunc(before.Cells, func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })
+		law(sameViews(res, key, imported(), before), "erasure takes just its field out of a base", key)
+		for set := range r.Sets {
+			law(!slices.Contains(erased, set.Slot), "an erased field leaves the ledger", key, set)
+		}
+	}
 }

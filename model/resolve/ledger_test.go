@@ -134,7 +134,8 @@ func TestAHistoryCanBeReplayedExpiredAndErased(t *testing.T) {
 
 			res.Expire(key.Table, r, s.Head().Position)
 			for set := range r.Sets {
-				law(false, "an expired history holds no value", key, set)
+				// An op whose key stays still says whether it was a delete, which is nobody's value.
+				law(set.Slot == lens.DeletedSlot, "an expired history holds no value", key, set)
 			}
 		}
 	})
