@@ -2,6 +2,7 @@ package session
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -37,6 +38,20 @@ func TestADeviceIsMovedOnAndOnlyIfItWouldOffer(t *testing.T) {
 	} {
 		if r.ended(step.welcomed, false, step.closed); r.url() != step.url || r.home() != step.home {
 			t.Errorf("after step %d it goes to %s with the home %q", i, r.url(), r.home())
+		}
+	}
+}
+
+func TestADeviceWhoseLinkKeepsDroppingDoesNotOfferToMove(t *testing.T) {
+	r := route{Network: Network{URLs: []string{"http://own"}, Home: space}}
+	for i, step := range []struct {
+		lasted time.Duration
+		home   string
+	}{{0, space}, {0, ""}, {0, ""}, {steadyTime, space}, {0, space}} {
+		r.opened("http://own", 0)
+		r.openedAt = r.openedAt.Add(-step.lasted)
+		if r.ended(true, true, new(wire.Close)); r.home() != step.home {
+			t.Errorf("after step %d its home is %q", i, r.home())
 		}
 	}
 }

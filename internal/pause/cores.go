@@ -23,6 +23,7 @@ type Lease struct {
 	cores *Cores
 	// These are guarded by Cores.mu. The timer is nil unless the lease holds a core.
 	expiry *time.Timer
+	ends   time.Time
 	terms  int // how many have begun
 }
 
@@ -68,11 +69,26 @@ func (l *Lease) End() {
 	l.end()
 }
 
+// suspend keeps the term from running until resume is called. The lease may be nil.
+func (l *Lease) suspend() (resume func()) {
+	if l == nil {
+		return func() {}
+	}
+	l.cores.mu.Lock()
+	defer l.cores.mu.Unlock()
+	if l.expiry == nil || !l.expiry.Stop() {
+		return func() {}
+	}
+	left := time.Until(l.ends)
+	return func() { l.Hold(left) }
+}
+
 // The caller of each function below holds Cores.mu.
 
 func (l *Lease) begin(term time.Duration) {
 	l.terms++
 	this := l.terms
+	l.ends = time.Now().Add(term)
 	l.expiry = time.AfterFunc(term, func() {
 		l.cores.mu.Lock()
 		defer l.cores.mu.Unlock()

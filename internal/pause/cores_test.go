@@ -56,3 +56,16 @@ func TestACoreIsHeldForItsLastTermAndNoLonger(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaseDoesNotRunOutWhileItsHolderStandsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c Cores
+		began := time.Now()
+		for _, holder := range takeAll(&c, time.Second) {
+			time.AfterFunc(time.Minute, holder.suspend())
+		}
+		if err := c.NewLease().Await(t.Context(), 0, time.Hour); err != nil || time.Since(began) != time.Minute+time.Second {
+			t.Errorf("it waited for %v, and got %v", time.Since(began), err)
+		}
+	})
+}

@@ -58,6 +58,12 @@ func (t *Turnstile) Pass(ctx context.Context, rank int64) error {
 	return nil
 }
 
+func (t *Turnstile) waiting() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.line)
+}
+
 var origin = time.Now()
 
 // Arrival returns the rank by which waiters go in the order of their arrival.

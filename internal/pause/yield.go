@@ -16,6 +16,10 @@ const (
 	briskRound             = 10 * time.Millisecond
 	// stretchesPerRound is more than pass for each core in one round, or their own work would make the rounds ever longer.
 	stretchesPerRound = 6
+	// While more than crowdPerCore wait to go on, a computation does not yield until it has worked for briefComputation. Most are done by
+	// then. If each stood back, they would be begun faster than they were finished, and thousands would wait with their spaces held.
+	crowdPerCore     = 4
+	briefComputation = 20 * time.Millisecond
 )
 
 // A Yielder gives a long computation a lower priority than all other goroutines.
@@ -28,7 +32,9 @@ type Yielder struct {
 	// Waited is how long it has spent in Yield.
 	Waited time.Duration
 	// Line, if set, is shared by computations of which the oldest should be finished first. Otherwise all take turns.
-	Line    *Turnstile
+	Line *Turnstile
+	// Lease, if set, does not run out while the computation waits here.
+	Lease   *Lease
 	woke    time.Time
 	rank    int64
 	stretch time.Duration
@@ -41,8 +47,9 @@ var yielders = Turnstile{Slice: 4 * time.Millisecond, PerCore: 2}
 func (y *Yielder) Yield() {
 	if y.woke.IsZero() {
 		y.woke, y.rank, y.stretch = time.Now(), Arrival(), minStretch
-	} else if time.Since(y.woke) > y.stretch {
+	} else if worked := time.Since(y.woke); worked > y.stretch && !y.isBetterFinished(worked) {
 		began := time.Now()
+		defer y.Lease.suspend()()
 		Round()
 		y.stretch = min(max((time.Since(began)-briskRound)/stretchesPerRound, minStretch), maxStretch)
 		if y.Line != nil {
@@ -53,6 +60,11 @@ func (y *Yielder) Yield() {
 		y.woke = time.Now()
 		y.Waited += y.woke.Sub(began)
 	}
+}
+
+// isBetterFinished reports whether a computation that has worked for so long since it last yielded should carry on.
+func (y *Yielder) isBetterFinished(worked time.Duration) bool {
+	return y.Waited == 0 && y.Line == nil && worked < briefComputation && yielders.waiting() > crowdPerCore*runtime.GOMAXPROCS(0)
 }
 
 // Round returns once the scheduler has looked at the network, and has run the goroutines that were waiting for a core.

@@ -100,3 +100,20 @@ func TestAComputationGetsOnWhileRoundsAreLong(t *testing.T) {
 		t.Errorf("it has stood back %d times in %d steps", waits, steps)
 	}
 }
+
+func TestABriefComputationDoesNotJoinALongLine(t *testing.T) {
+	setLine := func(length int) {
+		yielders.mu.Lock()
+		defer yielders.mu.Unlock()
+		yielders.line, yielders.isCalling = make(line, length), length > 0 // so that nobody is called
+	}
+	fresh, old := Yielder{}, Yielder{Waited: 1}
+	if fresh.isBetterFinished(time.Millisecond) {
+		t.Error("it does not yield, though nobody else waits")
+	}
+	setLine(crowdPerCore*runtime.GOMAXPROCS(0) + 1)
+	defer setLine(0)
+	if !fresh.isBetterFinished(time.Millisecond) || fresh.isBetterFinished(briefComputation) || old.isBetterFinished(time.Millisecond) {
+		t.Error("only a computation that has just begun should carry on")
+	}
+}

@@ -110,11 +110,18 @@ func (w *Window) Pings() int { return len(w.pings) }
 
 // Seal counts a message that is about to be sent, and appends a Ping if a part's worth has gone without one.
 func (w *Window) Seal(message []byte, now time.Duration) []byte {
+	return w.sealBefore(message, w.Size(), now)
+}
+
+// sealBefore is Seal for a message behind which so many bytes wait. A device that is at work is not asked for a Pong while all that
+// it is sent in trickleTime fits in one window. Nothing waits for that answer, and it would cost the server a third of a write.
+func (w *Window) sealBefore(message []byte, waiting int, now time.Duration) []byte {
 	if now-w.looseSince > trickleTime {
 		w.loose, w.looseSince = 0, now
 	}
-	w.sent += len(message)
-	if w.loose += len(message); w.loose < w.Part() {
+	w.sent, w.loose = w.sent+len(message), w.loose+len(message)
+	isTrickle := w.live && !w.Brief && len(w.pings) == 0 && w.loose+waiting < w.Size()
+	if w.loose < w.Part() || isTrickle {
 		return message
 	}
 	return w.Ping(message, now)

@@ -36,3 +36,17 @@ func TestABatchedWindowRecoversWhenRequestsBecomeSlowerAndStaySo(t *testing.T) {
 		t.Errorf("the window has %d bytes", w.Size())
 	}
 }
+
+func TestLiveChangesAreFollowedByAPingOnlyOnceTheyFillAWindow(t *testing.T) {
+	change := wire.Freeze(wire.AppendFrame(nil, &wire.Denied{Reason: string(make([]byte, MinPart/2))}))
+	for gap, wantsPing := range map[time.Duration]bool{trickleTime / 6: false, trickleTime / 10: true} {
+		var o Outbox
+		for now := time.Duration(0); now < 10*trickleTime && o.window.Pings() == 0; now += gap {
+			o.Live(change, 0)
+			o.Next(nil, now)
+		}
+		if pinged := o.window.Pings() > 0; pinged != wantsPing {
+			t.Errorf("with a change every %v, pinged is %v", gap, pinged)
+		}
+	}
+}

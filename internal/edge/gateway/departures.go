@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -166,8 +167,11 @@ func changesAfter(changes string, cursor uint64) string {
 
 // mayOvertakeArrival reports whether a live frame is a departure for a followed space. Even if that feed seems level, this node may
 // have yet to hear of the arrival, and only a pull can tell. The caller holds c.mu.
-func (c *conn) mayOvertakeArrival(frame string) bool {
-	_, _, _, ok := c.nextDeparture(frame)
+func (c *conn) mayOvertakeArrival(u feed.Update) bool {
+	if !u.IsOwn {
+		return false
+	}
+	_, _, _, ok := c.nextDeparture(u.Frame)
 	return ok
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
 
 // A feed has caught up as soon as its last page is queued, however long the link takes to carry that.
@@ -17,11 +19,23 @@ func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
 		c.steering = steering{hasHome: true, offered: true}
 		c.follows, c.writing = map[string]*follow{"north:a": {caughtUp: true}}, true
 		elsewhere := func(uint32) string { return "http://leader" }
-		c.steer(time.Now(), elsewhere)
-		if c.steer(time.Now().Add(steerSpread), elsewhere); c.closing {
+		c.steer(time.Now(), elsewhere, new(1))
+		if c.steer(time.Now().Add(steerSpread), elsewhere, new(1)); c.closing {
 			t.Error("it was sent away, and has only closeTimeout to take the page")
 		}
 	})
+}
+
+func TestOnlyANodeWithTimeToSpareSendsAllItsDevicesAwayAtOnce(t *testing.T) {
+	for load, isAll := range map[upkeep.Load]bool{{Pressure: 0.1}: true, {Pressure: 1}: false, {Storm: true}: false} {
+		if moves := movesAfforded(load); moves == 0 || moves >= DefaultMaxConnections != isAll {
+			t.Errorf("with %+v it moves %d", load, moves)
+		}
+	}
+	c := &conn{steering: steering{hasHome: true, leaveAt: time.Now()}}
+	if c.steer(time.Now(), func(uint32) string { return "http://leader" }, new(0)); c.closing {
+		t.Error("a device was sent away when no move was left")
+	}
 }
 
 func TestAStoppingNodeKeepsADeviceUntilItsPushIsDecided(t *testing.T) {

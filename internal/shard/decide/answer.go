@@ -68,9 +68,9 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planned *plan, do doer, mayBegin func([]*lead.Tx) bool) (Reply, error) {
 	now := d.config.Now()
 	var p pass
-	do = d.backlogs.inOrder(ctx, q, planned, do)
+	do, lease := d.backlogs.inOrder(ctx, q, planned, do)
 	err := d.inTurn(ctx, workplace{shard, planned.spaces, do, planned.holdsStages}, q, planned.bytes, func(txs []*lead.Tx) (time.Duration, error) {
-		p = pass{plan: planned, totals: totals{today: d.meter.Add(now, shard, q.Subject, 0)}}
+		p = pass{plan: planned, totals: totals{core: pause.Yielder{Lease: lease}, today: d.meter.Add(now, shard, q.Subject, 0)}}
 		if mayBegin != nil && !mayBegin(txs) {
 			return 0, nil
 		}

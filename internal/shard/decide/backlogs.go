@@ -16,7 +16,7 @@ const (
 	// A push lets those of shorter backlogs pass for patiencePerEdit for each edit of its own backlog, up to maxPatience. So none starves.
 	patiencePerEdit = 2 * time.Millisecond
 	maxPatience     = 3 * time.Second
-	// A push keeps its core for readyTerm while it waits for its spaces, and then for workTerm while it is decided.
+	// A push keeps its core for readyTerm while it waits for its spaces, and then for workTerm of deciding.
 	readyTerm = 20 * time.Millisecond
 	workTerm  = 250 * time.Millisecond
 )
@@ -32,13 +32,12 @@ type backlogs struct {
 
 // inOrder returns a doer that waits for its turn first, if the plan is a large part of a backlog. It waits before its transaction, where it
 // holds up nobody else. A push that will have to wait for its space anyway joins no line, so a busy space keeps no core idle.
-func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) doer {
+func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) (doer, *pause.Lease) {
 	if q.Backlog == 0 || p.bytes < quota.LargeValueBytes || p.holdsStages {
-		return do
+		return do, nil
 	}
-	rank := pause.Arrival() + int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
+	lease, rank := b.cores.NewLease(), pause.Arrival() + int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
 	return func(work func([]*lead.Tx) error) error {
-		lease := b.cores.NewLease()
 		defer lease.End()
 		if b.count(p.spaces[0], 0) == 0 {
 			if err := lease.Await(ctx, rank, readyTerm); err != nil {
@@ -52,7 +51,7 @@ func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) do
 			defer lease.End()
 			return work(txs)
 		})
-	}
+	}, lease
 }
 
 // count adds to the pushes that have begun on a space, and returns how many there are.

@@ -29,7 +29,7 @@ func withCrowd(t *testing.T, test func(*crowd)) {
 
 func (c *crowd) send(space string, backlog uint32, wait time.Duration) {
 	c.all.Go(func() {
-		do := c.inOrder(c.Context(), &Request{Backlog: backlog}, &plan{spaces: []string{space}, bytes: quota.LargeValueBytes}, func(work func([]*lead.Tx) error) error {
+		do, _ := c.inOrder(c.Context(), &Request{Backlog: backlog}, &plan{spaces: []string{space}, bytes: quota.LargeValueBytes}, func(work func([]*lead.Tx) error) error {
 			time.Sleep(wait)
 			return work(nil)
 		})

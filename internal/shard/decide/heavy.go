@@ -134,7 +134,8 @@ func (t *turn) settle(fate int32) bool {
 func (t *turn) giveWayWhen(ctx context.Context, isInTheWay func() bool) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
-		for pause.For(ctx, slowWorkPoll) && t.fate.Load() == 0 {
+		// In an overload hundreds wait, so each looks less often the longer it has.
+		for began := time.Now(); pause.For(ctx, max(slowWorkPoll, time.Since(began)/4)) && t.fate.Load() == 0; {
 			if isInTheWay() && t.settle(givenUp) {
 				t.end()
 			}
