@@ -97,6 +97,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Live edits](live-edits.md) | How was the CPU for a live edit halved, and why does a shard hold its writes in memory? *Partly replaced by [the leader's transactions](leader-transactions.md).* |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? *Partly replaced.* |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
+| [The shortest backlog first](shortest-first.md) | Which return goes first when a leader is short of CPU? |
+| [Cores that idle while work waits](idle-cores.md) | Why did overloaded nodes leave a quarter of their cores unused? |
 | [A node's fixed costs](fixed-costs.md) | How do fan-out, syncs, the collector and the rules cost less as a node gets busy, and what does that do to latency? |
 | [Sockets](sockets.md) | What does it cost to hold a device's connection, and to write to it? |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |

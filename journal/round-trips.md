@@ -1,6 +1,6 @@
 # The round trips of a return
 
-**Decision.** Hello, the Follows and the first push stay in the first flight after the WebSocket opens. Nothing goes into the request that opens it.
+**Decision.** Hello, the Follows and the first push stay in the first flight after the WebSocket opens. Nothing goes into the request that opens it. The Go client does not wait for the answer to that request, if it has reached a node directly.
 
 ## The count
 
@@ -20,12 +20,17 @@ The Go client's `Sync` did wait for the verdicts before it sent its barrier, and
 A second barrier still follows any edit that was rejected, or that has no place in a feed. The questions share one frame.
 Without TLS, a return with 20 edits fell from 4.2 round trips to 3.4, and one with 600 from 4.6 to 3.7 (`BenchmarkReturn` in `client`).
 
+**The upgrade's round trip.** Frames may not follow the request at once, since a proxy may drop them. But TLS can show that there is none: the Go client offers the ALPN protocol `shapeshift`, which only a node chooses.
+It then sends the request, Hello and the push together, so the third round trip above is gone. Browsers and Node's WebSocket cannot do that, so the SDK still takes all five.
+
+**A round of Raft before the first push.** The gateway asks whether a connection's first push has been decided before, and that was a linearizable read. It now looks at its own replica first, and confirms only what it finds there.
+
 ## What was not built
 
 | Option | Why not |
 |---|---|
 | Hello and the push in a header of the upgrade | Proxies allow about 8 kB of headers, which is 4 kB of push beside a token. The median backlog would still need two more flights, so only the smallest would gain. A browser can set only the subprotocol, and fails the handshake if the node is too old to name one |
-| Frames directly behind the upgrade's request | RFC 6455 forbids it, a browser cannot do it, and a proxy may drop those bytes |
+| Frames directly behind the upgrade's request | RFC 6455 forbids it, a browser cannot do it, and a proxy may drop those bytes. It is now done where TLS has agreed on it |
 | A larger first window | TCP's own is 14 kB, so it would save at most 25 ms here, and lengthen the queue on a slow link |
 | TLS early data | Go's TLS does not have it |
 
