@@ -36,7 +36,7 @@ func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) (d
 	if q.Backlog == 0 || p.bytes < quota.LargeValueBytes || p.holdsStages {
 		return do, nil
 	}
-	lease, rank := b.cores.NewLease(), pause.Arrival() + int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
+	lease, rank := b.cores.NewLease(), pause.Arrival()+int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
 	return func(work func([]*lead.Tx) error) error {
 		defer lease.End()
 		if b.count(p.spaces[0], 0) == 0 {
