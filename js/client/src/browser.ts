@@ -1,10 +1,12 @@
-// The package for browsers and React Native: the core, with files, sums and joins. Nothing that it imports needs Node.
+// The package for browsers and React Native: the core, with files, sums, joins and a quick launch. Nothing that it imports needs Node.
 
 import { keepFiles } from "./files/index.js";
 import { openWith, type open as openCore } from "./api/open.js";
+import { quickLaunch } from "./launch/index.js";
 import { withQueries } from "./queries/index.js";
 
 export * from "./core.js";
 
 /** Opens a device's data. It needs no network, and connects in the background. */
-export const open: typeof openCore = (options) => openWith(options, keepFiles).then(withQueries);
+export const open: typeof openCore = (options) =>
+  openWith(options, keepFiles, quickLaunch).then(withQueries);

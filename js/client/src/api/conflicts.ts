@@ -142,7 +142,7 @@ export class Conflicts {
     // To bring back a record closes all the conflicts with its delete.
     const closes = ({ conflict, lost }: Settlement) =>
       nameOfConflict(conflict) === nameOfConflict(id) || (lost && [conflict, id].every(isOfDelete));
-    for (const { op, address } of this.views.replica.pending.in(row.table).get(row.id) ?? [])
+    for (const { op, address } of this.views.replica.pending.on(row.table, row.id) ?? [])
       if (op.settle && address.home === row.home && closes(op.settle))
         return (this.hasSettlements = true);
     return false;

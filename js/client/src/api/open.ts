@@ -19,12 +19,26 @@ import {
 import { repair } from "../store/repair.js";
 import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
-import { Store } from "../store/store.js";
+import { Store, type Launch } from "../store/store.js";
 import { Credentials } from "../sync/credentials.js";
+import type { Views } from "../view/views.js";
 import type { Options, SchemaTypes, Untyped } from "./types.js";
 
 /** How long `open` waits for a token callback to say who the user is. */
 const IDENTIFY_TIMEOUT_MS = 1000;
+
+/** What launch/ adds to the core. */
+export interface QuickLaunch {
+  load: Launch;
+  attach(store: Store, views: Views): LaunchNotes;
+}
+
+export interface LaunchNotes {
+  /** Follows a commit, or the end of `open`. */
+  update(): void;
+  /** Makes them for the last time. */
+  stop(): Promise<void>;
+}
 
 /** Opens a device's data. It needs no network, and connects in the background. */
 export const open = <C extends SchemaTypes<C> = Untyped>(options: Options<C>) => openWith(options);
@@ -32,6 +46,7 @@ export const open = <C extends SchemaTypes<C> = Untyped>(options: Options<C>) =>
 export async function openWith<C extends SchemaTypes<C>>(
   options: Options<C>,
   keepFiles?: KeepFiles,
+  quickLaunch?: QuickLaunch,
 ): Promise<Database<C>> {
   const { version, versions } = (options.schema ?? {}) as Bundle;
   const own = versions?.find((v) => v.number === version);
@@ -43,13 +58,14 @@ export async function openWith<C extends SchemaTypes<C>>(
   const badUrl = urls.find((url) => !/^(http|ws)s?:\/\/./i.test(url));
   if (badUrl !== undefined) throw invalid(`"${badUrl}" is not an http or https URL`);
 
-  const store = await Store.open(options.storage);
+  const store = await Store.open(options.storage, quickLaunch?.load);
   try {
     if (isOfRelease01(store.rows)) await convert(store, { version, versions });
     checkFormat(store.rows);
     if (keepFiles) store.emptyCache = () => keepFiles.emptyCache(store);
     const write = <T>(step: (tx: Transaction) => T) => withRoom(store, () => store.transact(step));
-    if (await write((tx) => repair(tx, randomName()))) store.repaired = true;
+    if (store.mayNeedRepair && (await write((tx) => repair(tx, randomName()))))
+      store.repaired = true;
     const credentials = new Credentials(store, token, user);
     const identified = typeof token === "function" ? identify(credentials) : undefined;
     if (user === undefined) await identified?.soon;
@@ -68,7 +84,7 @@ export async function openWith<C extends SchemaTypes<C>>(
     // A token that comes late may be newer than that of the tab which has the connection.
     const signIn = () => credentials.signIn();
     identified?.ever.then(signIn, signIn).catch(() => {});
-    const db = new Database(store, credentials, options, keepFiles);
+    const db = new Database(store, credentials, options, keepFiles, quickLaunch);
     if (urls.length > 0 && options.connect !== false) db.connect();
     await Database.prepare(db);
     return db;

@@ -36,7 +36,7 @@ export function repeatOf(view: SpaceView, shape: Shape, id: string, values: Plai
     op.writes.length === 0 ||
     op.writes.some((write) => slots.some((slot) => view.lenses.reader.marks(write.slot, slot)));
   const layers = descendants(view, root, stored.lists.filter(isAsked).flatMap(listsIn))
-    .flatMap((key) => [...(view.replica.pending.in(key.table).get(key.id) ?? [])])
+    .flatMap((key) => [...(view.replica.pending.on(key.table, key.id) ?? [])])
     .flatMap((part) =>
       names.length > 0 && !part.layer.applied && matters(part) ? part.layer : [],
     );

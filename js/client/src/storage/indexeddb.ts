@@ -3,7 +3,7 @@ import { ShapeshiftError } from "../base/errors.js";
 import { scopeOf, startCommitter, type Request, type Run } from "./committer.js";
 import { compacting } from "./compaction.js";
 import { cut, join, type Key, type Stored } from "./pieces.js";
-import { CHUNKS_PREFIX } from "./storage.js";
+import { CHUNKS_PREFIX, QUEUE_BUCKET } from "./storage.js";
 import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
 
 const STORES = ["rows", "revision"];
@@ -19,7 +19,6 @@ const BLOCK_REVISIONS = 256;
 const ROWS_PER_READ = 32;
 /** So many edits count as one row, since most are far smaller than a chunk. */
 const EDITS_PER_ROW = 8;
-const QUEUE_BUCKET = "queue";
 const READS_IN_FLIGHT = 4;
 
 /**

@@ -10,6 +10,7 @@ import { keep, markDamaged } from "./copies.js";
 import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, dropIndexes, initialize } from "./layout.js";
 import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
 import { BUNDLES, checkFormat, FILES, UPLOADS, VERDICTS } from "./layout.js";
+import { FRONTS, OUTLINES, QUEUE_INDEX } from "./layout.js";
 import { Rows, Transaction } from "./rows.js";
 
 /** What the server cannot send again. */
@@ -26,7 +27,7 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   const damaged = rows.filter(isDamaged);
   if (damaged.length === 0 && (rows.length === 0 || tx.get(DEVICE, ""))) return false;
   for (const [bucket, key] of damaged) tx.delete(bucket, key);
-  tx.clear(VERDICTS);
+  for (const bucket of [VERDICTS, QUEUE_INDEX, OUTLINES, FRONTS]) tx.clear(bucket);
 
   // Under the device's old id, the server knows any edit that it has had already.
   const [firstQueued] = tx.all(QUEUE);
@@ -57,7 +58,7 @@ export function repairFrom(mirror: Rows, stored: readonly Row[]): RowWrite[] {
   const rows = new Rows();
   rows.readDisk = mirror.readDisk;
   rows.apply([...stored, ["lost", "", UNREADABLE]]);
-  const lacking = [...mirror].filter(
+  const lacking = [...mirror.inMemory()].filter(
     ([bucket, key]) =>
       PRECIOUS.includes(bucket) && isUnreadable(rows.get(bucket, key) ?? UNREADABLE),
   );

@@ -201,6 +201,7 @@ export class Link {
 
   private async run(signal: AbortSignal, givesWay: boolean): Promise<void> {
     const { store } = this.options;
+    if (store.rows.unread) await store.rows.deferred.idle; // a connection needs the whole queue
     if (givesWay) await this.sleep(HEAD_START_MS, signal, signal);
     while (!signal.aborted && this.report.state !== "upgrade-required") {
       const { user, takeovers } = this;

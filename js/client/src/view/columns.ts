@@ -13,10 +13,10 @@ import { entry, valueAt } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { DELETED, NO_RECORDS, Reading, text, typeAt } from "../lens/index.js";
 import type { Fields, Shape, Slot } from "../lens/index.js";
-import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
-import { Chunk, encodeChunk, type NamedBytes } from "../store/chunk.js";
+import { Chunk, encodeChunk, jsonMember as json, type NamedBytes } from "../store/chunk.js";
 import { indexes, QUERIED, ranges } from "../store/layout.js";
 import type { Lenses } from "../replica/lenses.js";
+import { ON_DISK } from "../storage/storage.js";
 import type { Rows } from "../store/rows.js";
 import { decimalKeys } from "./decimals.js";
 import { instantKeys } from "./instants.js";
@@ -79,17 +79,6 @@ export function compareValues(a: unknown, b: unknown): number {
   return a! < b! ? -1 : 1;
 }
 
-const json = (name: string, values: unknown[]): NamedBytes => [
-  name,
-  encodeUtf8(JSON.stringify(values)),
-];
-
-/** Undoes `json`, for one entry of a chunk. It returns nothing if that is missing or damaged. */
-function member(chunk?: Chunk, name = ""): unknown[] | undefined {
-  const found = chunk?.record(chunk.hashes.indexOf(hashText(name)));
-  return found?.[0] === name ? JSON.parse(decodeUtf8(found[1])) : undefined;
-}
-
 /** The rows in which a chunk's index is saved. */
 type Index = [columns: Uint8Array, ranges: Uint8Array];
 
@@ -118,6 +107,8 @@ export class Columns {
   private readonly names = new Map<string, string>();
   /** An upgrade has changed a field that the app queries, so the indexes of earlier versions will not do. */
   private readonly needsOwnIndexes: boolean;
+  private readonly isLinked: boolean;
+  private readonly ranges: string;
 
   constructor(
     private readonly space: string,
@@ -127,6 +118,7 @@ export class Columns {
   ) {
     const { shape, names } = this;
     const { slot, link, position, conditions, reading, tests } = shape;
+    [this.isLinked, this.ranges] = [!!link, ranges(space)];
     if (isIndexed(shape)) {
       names.set(SHOWN, SHOWN).set("id", "id");
       for (const field of shape.fields) names.set(field.path, lenses.signatureOf(field.slot));
@@ -156,6 +148,10 @@ export class Columns {
     return [...this.names].flatMap(([path, name]) => (names.includes(name) ? path : []));
   }
 
+  nameOf(path: string): string {
+    return this.names.get(path) ?? path;
+  }
+
   /** The new lenses must have the same signature. */
   setLenses(lenses: Lenses): void {
     this.lenses = lenses;
@@ -163,8 +159,9 @@ export class Columns {
 
   /** Reports whether the app's usual queries can do without the chunk's records. */
   isReady(chunk: Chunk): boolean {
-    if (this.shape.link && !this.state(chunk).read.has(LINK)) return false;
-    return this.needsOwnIndexes ? this.isCurrent(chunk) : !!this.summary(chunk);
+    if (this.isLinked && !this.state(chunk).read.has(LINK)) return false;
+    if (this.needsOwnIndexes) return this.isCurrent(chunk);
+    return this.rows.get(this.ranges, chunk.key + this.suffix) === ON_DISK || !!this.summary(chunk);
   }
 
   /** Makes a chunk ready. With `fully`, it gets every column, even if it has an index with the usual ones or from another version. */
@@ -177,7 +174,7 @@ export class Columns {
 
   /** Returns the least and the greatest value of the records that a chunk shows, if those are known. */
   range(chunk: Chunk, path: string): unknown[] | undefined {
-    const decode = () => member(this.summary(chunk), this.names.get(path));
+    const decode = () => this.summary(chunk)?.json(this.names.get(path));
     return entry(this.state(chunk).ranges, path, decode);
   }
 
@@ -193,7 +190,7 @@ export class Columns {
           index = (bytes && Chunk.read("", bytes)) ?? Chunk.read("", this.build(chunk)[0])!;
         }
         return (
-          member(index, this.names.get(path) ?? path) ??
+          index.json(this.nameOf(path)) ??
           (path === LINK ? this.links(chunk) : this.values(chunk, [path])[0])
         );
       }),
@@ -205,14 +202,18 @@ export class Columns {
   }
 
   private isCurrent(chunk: Chunk): boolean {
-    return !!member(this.summary(chunk), this.lenses.signature);
+    return !!this.summary(chunk)?.member(this.lenses.signature);
   }
 
   private summary(chunk: Chunk): State["summary"] {
     const state = this.state(chunk);
     if (state.summary) return state.summary;
-    const bytes = state.built?.[1] ?? this.rows.get(ranges(this.space), chunk.key + this.suffix);
-    return (state.summary = bytes && Chunk.read("", bytes));
+    try {
+      const bytes = state.built?.[1] ?? this.rows.read(this.ranges, chunk.key + this.suffix);
+      return (state.summary = bytes && Chunk.read("", bytes));
+    } catch {
+      return undefined; // another process has deleted it, and a query can do without
+    }
   }
 
   /** If it is given any paths, it leaves out the other columns, and the index is not current. */

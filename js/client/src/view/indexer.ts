@@ -15,6 +15,8 @@ import type { Views } from "./views.js";
 
 /** So few records are left to the next query, and the index of so small a chunk is not saved. */
 const NEGLIGIBLE_BYTES = SMALL_CHUNK_BYTES;
+/** A launch does not wait for so many. They are those of small chunks, which the front of a first query has seen already. */
+const LAUNCH_BYTES = 4 * CHUNK_BYTES;
 /** How many indexes one commit saves. */
 const INDEXES_PER_COMMIT = 32;
 /** The app draws its first screen before every record is read to look for damage. */
@@ -35,6 +37,7 @@ export class Indexer {
   private bytesLeft?: number;
   private readonly pace = new Pace();
   private inspection?: ReturnType<typeof setTimeout>;
+  private later?: ReturnType<typeof setTimeout>;
   private stopped = false;
 
   constructor(
@@ -54,8 +57,10 @@ export class Indexer {
 
   /** Resolves once the first query of a launch will be quick. */
   async start(): Promise<void> {
-    this.update();
+    const isLittle = size(this.tasks()) <= LAUNCH_BYTES;
+    if (!isLittle) this.update();
     await this.working;
+    if (isLittle) this.later = setTimeout(() => this.update());
     await this.readEdited();
     this.inspectLater();
   }
@@ -85,6 +90,7 @@ export class Indexer {
   stop(): void {
     this.stopped = true;
     clearTimeout(this.inspection);
+    clearTimeout(this.later);
     this.save();
   }
 

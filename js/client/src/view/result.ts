@@ -37,7 +37,7 @@ export class Result {
   constructor(
     private readonly view: SpaceView,
     private readonly name: string,
-    private readonly query: Query<any>,
+    readonly query: Query<any>,
   ) {
     this.plan = new Plan(this.shape, query);
     view.recall.queried.add(name);
@@ -175,6 +175,13 @@ export class Result {
       this.matches.sort(compare).length = needed;
       this.horizon = this.matches.at(-1);
     };
+    const first = this.view.shortcuts.findFirst?.(this.view, this.shape, this);
+    if (first) {
+      this.horizon = first.horizon;
+      for (const row of first.rows) visit(row);
+      if (!this.horizon || this.matches.length >= end) return;
+      [this.matches, this.horizon] = [[], undefined];
+    }
     this.scan(visit, () => this.horizon);
   }
 

@@ -13,15 +13,17 @@ import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
  *
  * If the plan has a limit, it begins with the chunks that may have the first records in its order, and
  * stops at those whose records all come after the `horizon`. `select` marks the only rows of a chunk to visit, if there are any.
+ * It looks only at the chunks that are newer than the key `after`.
  */
 export function* scan(
   view: SpaceView,
   shape: Shape,
   { paths, descending, lead, compare, end }: Plan,
   unsure: Set<string>,
-  visit: (row: Row) => unknown,
+  visit: (row: Row, chunk: Chunk, at: number) => unknown,
   horizon?: () => Row | undefined,
   select?: (chunk: Chunk) => Uint8Array | undefined,
+  after = "",
 ): Iterable<void> {
   const { stored } = view.table(shape.slot);
   const skipped = new Map<Chunk, Uint8Array>();
@@ -34,7 +36,7 @@ export function* scan(
   const row = [] as Row;
   const sign = descending[lead] ? -1 : 1;
   const [unbounded, bounded]: { chunk: Chunk; first?: Row }[][] = [[], []];
-  for (const chunk of stored.chunks.keys()) {
+  for (const chunk of stored.after(after)) {
     const first = descending.map((isDown, i) => index.range(chunk, paths[i])?.[+isDown]);
     if (end < Infinity && !first.includes(undefined)) bounded.push({ chunk, first });
     else unbounded.push({ chunk });
@@ -54,7 +56,7 @@ export function* scan(
       if (skip[i] || !shown[i]) continue;
       if (last && sign * compareValues(columns[lead][i], last[lead]) > 0) continue;
       for (let j = 0; j < columns.length; j++) row[j] = columns[j][i];
-      if ((row[0] ??= stored.id(chunk, i))) visit(row);
+      if ((row[0] ??= stored.id(chunk, i))) visit(row, chunk, i);
     }
   }
 }
@@ -69,8 +71,9 @@ export function hiddenIds(view: SpaceView, shape: Shape): Set<string> {
 /** Reports whether to make a document of each of a collection's records would hold up the screen. */
 export function isLarge(view: SpaceView, { slot }: Shape): boolean {
   let count = 0;
-  for (const current of view.replica.stored(view.name, slot).chunks.values()) count += current;
-  return count > MAX_TRACKED_CHANGES;
+  for (const current of view.replica.stored(view.name, slot).chunks.values())
+    if ((count += current) > MAX_TRACKED_CHANGES) return true;
+  return false;
 }
 
 /** Reports whether none of a collection's records is damaged, so that each which the index lists has a document. */

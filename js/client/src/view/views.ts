@@ -7,10 +7,11 @@ import type { PendingOp } from "../replica/pending.js";
 import { Replica, type Watcher } from "../replica/replica.js";
 import type { RowWrite } from "../storage/storage.js";
 import type { Rows } from "../store/rows.js";
-import { SpaceView } from "./space-view.js";
+import { SpaceView, type Shortcuts } from "./space-view.js";
 
 export class Views implements Watcher {
   readonly replica: Replica;
+  readonly shortcuts: Shortcuts = {};
 
   private readonly spaces = new Map<string, SpaceView>();
 
@@ -20,7 +21,7 @@ export class Views implements Watcher {
     private user: string,
   ) {
     this.replica = new Replica(rows, bundle, user, this);
-    this.replica.restack();
+    this.replica.start();
   }
 
   get lenses(): Lenses {
@@ -28,7 +29,11 @@ export class Views implements Watcher {
   }
 
   space(name: string): SpaceView {
-    return entry(this.spaces, name, () => new SpaceView(name, this.replica, this.spaces));
+    return entry(
+      this.spaces,
+      name,
+      () => new SpaceView(name, this.replica, this.spaces, this.shortcuts),
+    );
   }
 
   /** Takes in writes that have reached the rows, and who the user now is. */

@@ -1,0 +1,52 @@
+// A launch's first load, which leaves on the disk whatever its notes can stand for.
+
+import { closedError, messageOf, ShapeshiftError } from "../base/errors.js";
+import type { OpenStorage, Row } from "../storage/storage.js";
+import { DEVICE, OUTLINES, QUEUE_INDEX } from "../store/layout.js";
+import { isDamaged } from "../store/repair.js";
+import type { FirstLoad, Store } from "../store/store.js";
+import { Outline } from "./outline.js";
+import { entriesIn, UnreadQueue, type Range } from "./unread.js";
+
+export async function load(store: Store, storage: OpenStorage): Promise<FirstLoad> {
+  store.rows.outline = (space) => Outline.of(store.rows.get(OUTLINES, space));
+  const loadAll = () => storage.load(!!storage.read);
+  if (!storage.launch) return loadAll();
+  const loaded = await storage.launch();
+  const { rows, listed = [], queueIndex } = loaded;
+  const index = rows.find(([bucket, key]) => bucket === QUEUE_INDEX && key === queueIndex);
+  const entries = index && entriesIn(index[2]);
+  const needsRepair = rows.some(isDamaged) || !rows.some(([bucket]) => bucket === DEVICE);
+  if (needsRepair || (queueIndex && !entries)) return loadAll();
+  for (const [bucket, keys] of listed) store.rows.list(bucket, keys);
+  if (!entries) return loaded;
+  const read = (range: Range) => readEdits(store, storage, queueIndex!, range);
+  return { ...loaded, unread: new UnreadQueue(queueIndex!, entries, read) };
+}
+
+/**
+ * Returns edits, and the last key that it has looked at. It throws rather than give only part of the queue. But it leaves out an edit
+ * that is damaged, as the repair that it asks for will.
+ */
+function readEdits(
+  store: Store,
+  storage: OpenStorage,
+  index: string,
+  range: Range,
+): [Row[], string] {
+  if (store.closed) throw closedError();
+  try {
+    const found = storage.readEdits!(index, range);
+    if (typeof found === "number")
+      throw found > store.revision ? store.overtakenAt(found) : new Error("a row is missing");
+    const sound = found.filter((row) => !isDamaged(row));
+    if (sound.length < found.length) store.repairSoon();
+    const [, last, limit] = range;
+    return [sound, found.length < limit ? last : found.at(-1)![1]];
+  } catch (cause) {
+    store.rows.failedReads++;
+    if (cause instanceof ShapeshiftError) throw cause;
+    store.repairSoon();
+    throw new ShapeshiftError("storage", `the storage failed: ${messageOf(cause)}`, { cause });
+  }
+}

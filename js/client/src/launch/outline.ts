@@ -1,0 +1,86 @@
+// A space's outline says what a launch would otherwise find out by reading the head of every chunk: which table each belongs to, how
+// they are sorted, and which of their records have been replaced.
+//
+// It is a cache, and it never has to be kept in step. A chunk never changes, and a record that has been replaced stays so. An old
+// outline is therefore still right about the chunks that are left, and a table takes in the newer ones as it always does.
+
+import { entry } from "../base/data.js";
+import type { Slot } from "../lens/index.js";
+import { Chunk, encodeChunk, jsonMember, type FetchHead, type ReadWhole } from "../store/chunk.js";
+import type { Outline as Described } from "../store/buckets.js";
+import type { Copy, Table } from "../store/table.js";
+import { Writer } from "../wire/codec.js";
+
+/**
+ * What is known of one chunk. `current` counts its records that no later chunk has replaced. A chunk of the sorted ones has its
+ * `highest` id. Its bytes in the outline start `at` an offset: one bit for each record unless all are current, and then, unless it is
+ * sorted, the hashes of its ids.
+ */
+type Line = [key: string, table: Slot, count: number, current: number, highest: string, at: number];
+
+const bytesForBits = (count: number) => ((count + 31) >> 5) << 2;
+
+export function encodeOutline(copy: Copy): Uint8Array {
+  const tables = new Set(copy.installed.map(({ table }) => copy.table(table)));
+  const chunks = [...tables].flatMap((table) => {
+    const highest = new Map(table.sorted.map((each) => [each.chunk, each.highest]));
+    return Array.from(table.chunks, ([chunk, current]) => {
+      return { chunk, current, highest: highest.get(chunk) ?? "" };
+    });
+  });
+  const details = new Writer();
+  const lines = chunks.map(({ chunk, current, highest }): Line => {
+    const { key, table, count } = chunk;
+    const at = details.size;
+    if (current < count) {
+      const bits = new Uint8Array(bytesForBits(count));
+      for (let row = 0, { replaced } = chunk; row < count; row++)
+        bits[row >> 3] |= replaced[row] << (row & 7);
+      details.raw(bits);
+    }
+    if (!highest) details.raw(new Uint8Array(chunk.hashes.slice().buffer));
+    return [key, table, count, current, highest, at];
+  });
+  return encodeChunk(0, [jsonMember("lines", lines), ["details", details.finish()]]);
+}
+
+const outlines = new WeakMap<Uint8Array, Outline>();
+
+export class Outline implements Described {
+  private readonly lines = new Map<string, Line>();
+  private readonly details: Uint8Array;
+
+  /** A damaged one describes no chunk. */
+  private constructor(bytes: Uint8Array) {
+    const stored = Chunk.read("", bytes);
+    const details = stored?.member("details");
+    this.details = new Uint8Array(details ?? []);
+    for (const line of (details && stored!.json<Line[]>("lines")) ?? [])
+      this.lines.set(line[0], line);
+  }
+
+  static of(bytes?: Uint8Array): Outline | undefined {
+    return bytes && entry(outlines, bytes, () => new Outline(bytes));
+  }
+
+  has(key: string): boolean {
+    return this.lines.has(key);
+  }
+
+  unread(key: string, readWhole: ReadWhole, fetch: FetchHead): Chunk | undefined {
+    const line = this.lines.get(key);
+    return line && new Chunk(key, line[1], line[2], readWhole, undefined, fetch);
+  }
+
+  recall(table: Table, chunks: Iterable<Chunk>): void {
+    const { details } = this;
+    for (const chunk of chunks) {
+      const line = this.lines.get(chunk.key);
+      if (!line) return;
+      const { 2: count, 3: current, 4: highest, 5: at } = line;
+      const size = current < count ? bytesForBits(count) : 0;
+      chunk.resetMarks(size > 0 ? details.subarray(at, at + size) : undefined);
+      table.adopt(chunk, current, highest || new Int32Array(details.buffer, at + size, count));
+    }
+  }
+}
