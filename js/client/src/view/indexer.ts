@@ -5,7 +5,7 @@
 
 import { Pace } from "../base/pace.js";
 import { CHUNK_BYTES, SMALL_CHUNK_BYTES, type Chunk } from "../store/chunk.js";
-import { bodies, chunks, indexes, QUERIED, ranges, SPACES, STAGED } from "../store/layout.js";
+import { bodies, chunks, FRONTS, indexes, QUERIED, ranges, SPACES, STAGED } from "../store/layout.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Columns } from "./columns.js";
@@ -57,7 +57,7 @@ export class Indexer {
 
   /** Resolves once the first query of a launch will be quick. */
   async start(): Promise<void> {
-    const isLittle = size(this.tasks()) <= LAUNCH_BYTES;
+    const isLittle = !this.store.rows.isEmpty(FRONTS) && size(this.tasks()) <= LAUNCH_BYTES;
     if (!isLittle) this.update();
     await this.working;
     if (isLittle) this.later = setTimeout(() => this.update());
