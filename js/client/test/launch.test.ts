@@ -10,7 +10,7 @@ import { encrypted } from "../src/storage/encrypted.js";
 import { expoSqlite } from "../src/storage/expo-sqlite.js";
 import { sqlite } from "../src/storage/sqlite.js";
 import { noteErasure, numbered, QUEUE } from "../src/store/layout.js";
-import { addReader } from "../src/store/readers.js";
+import { admitReader } from "../src/store/readers.js";
 import type { Transaction } from "../src/store/rows.js";
 import { Store } from "../src/store/store.js";
 import { encodeRecord } from "../src/wire/record.js";
@@ -42,7 +42,7 @@ async function write(file: string, step: (tx: Transaction) => void, storage = sq
 }
 
 function download(tx: Transaction, count = RECORDS) {
-  addReader(tx, SPACE, "");
+  admitReader(tx, SPACE, "");
   tx.records.clear(SPACE);
   for (let i = 0; i < count; i++) put(tx, i, (i * 7919) % count);
 }

@@ -8,7 +8,7 @@ import type { Fields, Op, Shape, Source, StoredRecord } from "../src/lens/index.
 import { Aggregate } from "../src/queries/aggregate.js";
 import { Lenses } from "../src/replica/lenses.js";
 import { bodies, chunks, initialize } from "../src/store/layout.js";
-import { addReader } from "../src/store/readers.js";
+import { admitReader } from "../src/store/readers.js";
 import { Rows, Transaction } from "../src/store/rows.js";
 import { readEdited } from "../src/view/scan.js";
 import { Result } from "../src/view/result.js";
@@ -36,7 +36,7 @@ class World {
     if (where === "on disk")
       this.rows.readDisk = (bucket, key) => this.disk.get(bucket, key)?.slice();
     this.commit((tx) => initialize(tx, "tablet"));
-    this.commit((tx) => addReader(tx, SPACE, ""));
+    this.commit((tx) => admitReader(tx, SPACE, ""));
     this.views = new Views(this.rows, schema, "");
     [this.lenses, this.view] = [this.views.lenses, this.views.space(SPACE)];
     this.shapes = this.lenses.reader.shapes(this.lenses.version);

@@ -5,7 +5,16 @@
 
 import { Pace } from "../base/pace.js";
 import { CHUNK_BYTES, SMALL_CHUNK_BYTES, type Chunk } from "../store/chunk.js";
-import { bodies, chunks, FRONTS, indexes, QUERIED, ranges, SPACES, STAGED } from "../store/layout.js";
+import {
+  bodies,
+  chunks,
+  FRONTS,
+  indexes,
+  QUERIED,
+  ranges,
+  SPACES,
+  STAGED,
+} from "../store/layout.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Columns } from "./columns.js";

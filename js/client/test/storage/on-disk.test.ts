@@ -12,7 +12,7 @@ import { expoSqlite } from "../../src/storage/expo-sqlite.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
-import { addReader } from "../../src/store/readers.js";
+import { admitReader } from "../../src/store/readers.js";
 import { Store } from "../../src/store/store.js";
 import { encodeRecord } from "../../src/wire/record.js";
 import { intercept, launch, scratchDir, SPACE, until } from "../support/device.js";
@@ -35,7 +35,7 @@ async function download(storage: Storage, lowestRank = 0) {
   const store = await Store.open(storage);
   const { slot: table, fields } = schema.versions[0].tables[0];
   await store.transact((tx) => {
-    addReader(tx, SPACE, "");
+    admitReader(tx, SPACE, "");
     tx.records.clear(SPACE);
     for (let i = 0; i < RECORDS; i++) {
       const job = { rank: lowestRank + rankOf(i), crew: `crew ${i % 5}`, notes: NOTES };

@@ -1,6 +1,6 @@
 import type { Storage } from "../../src/index.js";
 import type { Bundle, Fields } from "../../src/lens/index.js";
-import { addReader } from "../../src/store/readers.js";
+import { admitReader } from "../../src/store/readers.js";
 import { Store } from "../../src/store/store.js";
 import { encodeRecord } from "../../src/wire/record.js";
 import { CREATE, opOn, recordOf } from "./script.js";
@@ -10,7 +10,7 @@ export async function download(storage: Storage, space: string, schema: Bundle, 
   const store = await Store.open(storage);
   const { slot: table, fields } = schema.versions[0].tables[0];
   await store.transact((tx) => {
-    addReader(tx, space, "");
+    admitReader(tx, space, "");
     for (const record of records) {
       const sets = fields.map(({ slot, path }) => ({ slot, value: record[path] ?? null }));
       const body = encodeRecord(recordOf(opOn(CREATE, table, "", sets)));

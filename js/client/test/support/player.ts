@@ -4,7 +4,7 @@
 import { compareText } from "../../src/expr/index.js";
 import { Catalog, DELETED } from "../../src/lens/index.js";
 import { CONFLICTS, CATALOG, initialize, numbered } from "../../src/store/layout.js";
-import { addReader } from "../../src/store/readers.js";
+import { admitReader } from "../../src/store/readers.js";
 import { Rows, Transaction } from "../../src/store/rows.js";
 import { Intake } from "../../src/sync/intake.js";
 import { describeConflict } from "../../src/view/describe.js";
@@ -116,7 +116,7 @@ export class Player {
   private startAfresh() {
     this.rows = new Rows();
     this.commit((tx) => initialize(tx, AUTHOR));
-    this.commit((tx) => addReader(tx, SPACE, ""));
+    this.commit((tx) => admitReader(tx, SPACE, ""));
     for (const entry of this.entries.splice(0)) this.migrate(entry);
   }
 
