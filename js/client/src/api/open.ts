@@ -19,26 +19,13 @@ import {
 import { repair } from "../store/repair.js";
 import { withRoom } from "../store/room.js";
 import type { Transaction } from "../store/rows.js";
-import { Store, type Launch } from "../store/store.js";
+import { Store } from "../store/store.js";
 import { Credentials } from "../sync/credentials.js";
-import type { Views } from "../view/views.js";
+import type { QuickLaunch } from "./quick-launch.js";
 import type { Options, SchemaTypes, Untyped } from "./types.js";
 
 /** How long `open` waits for a token callback to say who the user is. */
 const IDENTIFY_TIMEOUT_MS = 1000;
-
-/** What launch/ adds to the core. */
-export interface QuickLaunch {
-  load: Launch;
-  attach(store: Store, views: Views): LaunchNotes;
-}
-
-export interface LaunchNotes {
-  /** Follows a commit, or the end of `open`. */
-  update(): void;
-  /** Makes them for the last time. */
-  stop(): Promise<void>;
-}
 
 /** Opens a device's data. It needs no network, and connects in the background. */
 export const open = <C extends SchemaTypes<C> = Untyped>(options: Options<C>) => openWith(options);

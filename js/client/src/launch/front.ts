@@ -12,9 +12,9 @@ import { FRONTS } from "../store/layout.js";
 import type { Table } from "../store/table.js";
 import type { Columns } from "../view/columns.js";
 import type { Plan, Row } from "../view/query.js";
-import { SPARE_MATCHES, type Result } from "../view/result.js";
+import { SPARE_MATCHES } from "../view/result.js";
 import { doubtful, isLarge, scan } from "../view/scan.js";
-import type { FirstMatches, SpaceView } from "../view/space-view.js";
+import type { FirstMatches, Matching, SpaceView } from "../view/space-view.js";
 
 /** A query that reaches further has no front. */
 const MAX_END = 1024;
@@ -35,7 +35,7 @@ export const frontsOf = (columns: Columns) => entry(fronts, columns, () => new M
 export function findInFront(
   view: SpaceView,
   shape: Shape,
-  result: Result,
+  result: Matching,
 ): FirstMatches | undefined {
   const front = frontFor(view, shape, result);
   if (!front) return undefined;
@@ -49,7 +49,7 @@ export function findInFront(
   return { rows, horizon: front.horizon };
 }
 
-function frontFor(view: SpaceView, shape: Shape, result: Result): Front | undefined {
+function frontFor(view: SpaceView, shape: Shape, result: Matching): Front | undefined {
   const { plan, query } = result;
   const { orderBy, where = {}, after } = query;
   const isFirstPage = plan.end <= MAX_END && after === undefined;

@@ -7,8 +7,8 @@
 import { entry } from "../base/data.js";
 import type { Slot } from "../lens/index.js";
 import { Chunk, encodeChunk, jsonMember, type FetchHead, type ReadWhole } from "../store/chunk.js";
-import type { Outline as Described } from "../store/buckets.js";
-import type { Copy, Table } from "../store/table.js";
+import type { Adopter, Outline as Described } from "../store/buckets.js";
+import type { Copy } from "../store/table.js";
 import { Writer } from "../wire/codec.js";
 
 /**
@@ -72,7 +72,7 @@ export class Outline implements Described {
     return line && new Chunk(key, line[1], line[2], readWhole, undefined, fetch);
   }
 
-  recall(table: Table, chunks: Iterable<Chunk>): void {
+  recall(table: Adopter, chunks: Iterable<Chunk>): void {
     const { details } = this;
     for (const chunk of chunks) {
       const line = this.lines.get(chunk.key);

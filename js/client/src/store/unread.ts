@@ -1,7 +1,6 @@
 // The front of the queue, which a launch may leave on the disk for as long as it has an index: see launch/unread.ts.
 
-import { QUEUE, QUEUE_INDEX, type QueuedEdit } from "./layout.js";
-import type { Transaction } from "./rows.js";
+import type { QueuedEdit } from "./layout.js";
 
 /** The keys of the edits that an index covers differ by less than this. */
 export const MAX_SPAN = 2 ** 21;
@@ -18,11 +17,4 @@ export interface Unread {
   /** Returns the keys of the edits that concern a topic, and perhaps of others. */
   about(topic: string): string[];
   get(key: string): QueuedEdit | undefined;
-}
-
-/** Ends a transaction. It deletes the index if it is no longer right. */
-export function expireQueueIndex(tx: Transaction): void {
-  for (const [index] of tx.before.all(QUEUE_INDEX))
-    if (tx.changed(QUEUE).some((key) => key < index)) tx.delete(QUEUE_INDEX, index);
-  if (tx.changed(QUEUE_INDEX).length > 0) tx.before.all(QUEUE); // which needs the index
 }
