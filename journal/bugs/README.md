@@ -1553,4 +1553,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The check of the upgrade expected a move that is now refused](upgrade-check-expects-a-refused-move.md)
 - [The PostgreSQL source took a lost addition out of a sum twice](source-takes-a-lost-addition-out-twice.md)
 - [A job that moved between the ends of two downloads showed in neither space](job-moves-between-two-downloads.md)
-- [Two bugs that the resolver's laws found on new seeds](laws-on-new-seeds.md)
+- [Three bugs that the resolver's laws found on new seeds](laws-on-new-seeds.md)

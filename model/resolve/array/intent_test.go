@@ -125,7 +125,7 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 		return false
 	case isSame(old, new):
 		return false
-	case x == nil && old == nil && e.undoes && e.truths[id] != nil: // it has moved away
+	case x == nil && old == nil && (e.undoes || e.op.Create && !e.adopts) && e.truths[id] != nil: // it has moved away
 		return false
 	case x == nil && new != nil && (old == nil && (!isReturn || e.undoes) || e.adopts):
 		e.bear(id, new)

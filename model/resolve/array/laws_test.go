@@ -48,6 +48,13 @@ func TestLaws(t *testing.T) { playAll(t, withSteps) }
 // TestLawsOnPackedItems plays histories whose items have no steps, and so stay encoded. The replica decodes every item, and must agree.
 func TestLawsOnPackedItems(t *testing.T) { playAll(t, flat) }
 
+// In this history a device creates a job again, after one of its first create's items has moved to another.
+func TestACreateOverItsOwnDoublesNoItemThatHasMoved(t *testing.T) {
+	if broken := play(t, 5000065, flat, map[string]int{}); broken != nil {
+		t.Fatal(broken)
+	}
+}
+
 // A shape says whether the items of a history have others inside them.
 type shape bool
 
