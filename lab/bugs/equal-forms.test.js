@@ -1,7 +1,7 @@
 // Promised (docs/sdk.md): if two forms show equal values and make the same change to a sum, the second is never dropped in silence.
 import assert from "node:assert/strict";
 import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
-import { story, World } from "./world.js";
+import { knownBug, story, World } from "./world.js";
 
 const SUM = "{type: int, merge: sum}";
 const FIELDS = {
@@ -68,4 +68,18 @@ for (const [how, read, codes] of [
       [ana.s.jobs.get("j").stock, ana.db.rejected.map(({ code }) => code)],
       [9, codes],
     );
+  });
+
+for (const [client, start] of Object.entries(CLIENTS))
+  knownBug(`two forms add an equal item, in ${client}`, /is added once, untold/, async () => {
+    const w = await worldOf(client);
+    const ana = await start(w);
+    const [first, second] = [copyOf(await ana.read("j")), copyOf(await ana.read("j"))];
+    const adds = ({ bins }) => ({ bins: [...bins, { name: "Spare", stock: 1 }] });
+    await ana.save(first, adds(first));
+    const refusal = await ana.save(second, adds(second));
+    await settle(ana);
+    const isTold = refusal || (await ana.rejected()).length > 0;
+    const { bins } = await w.get(1, "jobs", "j");
+    assert.ok(bins.length === 4 || isTold, "the item is added once, untold");
   });
