@@ -1,7 +1,7 @@
 // Command node measures real nodes from outside, with auth on and default settings. It runs on Linux,
 // from the repository's root. lab/bench/README.md describes each benchmark.
 //
-//	go run ./lab/bench/node [-binary FILE] live|storm|overload|sweep|catchup|disk|idle|reads|contain|outage|costs|scale
+//	go run ./lab/bench/node [-binary FILE] live|storm|overload|sweep|catchup|disk|idle|reads|contain|outage|costs|scale|depot
 package main
 
 import (
@@ -45,7 +45,7 @@ var ctx = context.Background()
 var benchmarks = map[string]func(){
 	"live": measureLive, "storm": measureStorm, "overload": measureOverload, "catchup": measureCatchUp, "disk": measureDisk,
 	"idle": measureIdle, "reads": measureReads, "contain": measureContainment, "outage": measureOutages, "costs": searchCosts,
-	"sweep": sweepOverload, "scale": measureScale,
+	"sweep": sweepOverload, "scale": measureScale, "depot": measureDepot,
 }
 
 func main() {
