@@ -43,6 +43,8 @@ func (g *Guard) Edit(ops []lens.Op, effects []lens.Effect, edit lens.Stamp) Verd
 			return g.refusal(ScopeGuard, step.Key, "it changes who reads a record that this user cannot read")
 		case op.Create && g.adoptsOthers(step.Key):
 			return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")
+		case op.Move != nil && g.copiesFormula(step.Key):
+			return g.refusal(ScopeGuard, step.Key, "it moves an item of an array that is still computed from other records")
 		case g.takesItem(op, step.Key) && !g.mayRelabel(op.Key):
 			return g.refusal(ScopeGuard, op.Key, "it takes an item out of a record that this user cannot read")
 		}
@@ -129,4 +131,17 @@ func (g *Guard) hasOthersBelow(key lens.Key) bool {
 // takesItem reports whether an op carries values from its own record into another, as a move of an item does, and may a settlement.
 func (g *Guard) takesItem(op *lens.Op, into lens.Key) bool {
 	return (op.Move != nil || op.Settle != nil) && into != op.Key && len(g.cells) > 0
+}
+
+// copiesFormula reports whether a new cell may hold what the leader has computed from other records. To move an item, it writes out
+// an array that still follows its formula, and that reads the whole space.
+func (g *Guard) copiesFormula(key lens.Key) bool {
+	t := g.scopes.t
+	return slices.ContainsFunc(g.cells, func(c lens.Cell) bool {
+		if c.Slot == lens.DeletedSlot || !t.Catalog().ReadsOtherRecords(c.Slot) {
+			return false
+		}
+		record := g.Record(key)
+		return !record.Exists() || !t.IsWritten(t.Slot(c.Slot), record.Cells)
+	})
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A grant of a part leaves [Grant.CanRead] and [Grant.CanWrite] false, so whatever has not been written with scopes in mind refuses it.
@@ -36,6 +39,9 @@ func (p *payload) notePart(claims map[string]any) {
 	}
 	claims[partClaim] = []any{list(all.Read, all.Write), list(all.ReadPart, all.WritePart)}
 }
+
+// MayHoldParts is false of the claims of nearly every token that holds no part. It decodes nothing.
+func MayHoldParts(claims value.Raw) bool { return strings.Contains(string(claims), partClaim) }
 
 // IsGuarded reports whether the guards of scopes bind an edit that was sent to one space and is decided in another, which may be the same.
 // claims are those of its grant, decoded.

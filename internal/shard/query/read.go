@@ -26,6 +26,7 @@ const (
 	queryRead
 	queryPart
 	queryNews
+	queryPrepare
 )
 
 // A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
@@ -167,6 +168,9 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 			return nil, in.End()
 		}
 		return s.news(replica, name, after)
+	case queryPrepare:
+		s.Scopes.Prepare(replica, in.Text())
+		return nil, nil
 	case queryRead:
 		name := in.Text()
 		if read := s.reads[name]; read != nil {

@@ -3,7 +3,9 @@ package query
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
@@ -50,9 +52,11 @@ func (s *Server) pullPart(replica *space.Replica, p *Pull) (encoded []byte, _ er
 		if p.Lone {
 			q.Opening = s.opening
 		}
+		watch := pause.StartStopwatch()
 		plan := x.Plan(q)
+		planning := watch.Work(0)
 		return func() error {
-			return s.charging(v.Reader, p.Payer, func() int {
+			return s.charging(v.Reader, p.Payer, planning, func() int {
 				encoded = s.sendPart(v, p, plan, forked)
 				return len(encoded)
 			})
@@ -94,8 +98,8 @@ func (s *Server) pinnedPart(v *space.View, p *Pull, plan *scope.Plan) scope.Answ
 	return sent
 }
 
-// charging has a subject pay for some work of a read, and for the bytes of its answer.
-func (s *Server) charging(r *space.Reader, payer string, work func() (bytes int)) error {
+// charging has a subject pay for the work of a read that is done, for the rest, and for the bytes of its answer.
+func (s *Server) charging(r *space.Reader, payer string, done time.Duration, work func() (bytes int)) error {
 	if payer == "" {
 		work()
 		return nil
@@ -104,6 +108,7 @@ func (s *Server) charging(r *space.Reader, payer string, work func() (bytes int)
 	defer cancel()
 	account := s.budget.Open(payer)
 	defer account.Close()
+	account.Spend(done)
 	meter, err := account.Meter(ctx)
 	if err != nil {
 		return err
@@ -125,6 +130,9 @@ type News struct {
 func NewsQuery(name string, after uint64) []byte {
 	return wire.AppendUint(wire.AppendString([]byte{queryNews}, name), after)
 }
+
+// PrepareQuery asks a replica to be ready to serve the parts of a space: see [scope.Pool.Prepare]. The answer is empty.
+func PrepareQuery(name string) []byte { return wire.AppendString([]byte{queryPrepare}, name) }
 
 // DecodeNews decodes the answer, which it keeps.
 func DecodeNews(encoded []byte) (News, error) {

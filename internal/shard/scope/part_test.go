@@ -201,3 +201,26 @@ func TestAPoolGivesUpBodiesAndThenIndexesToKeepItsBound(t *testing.T) {
 	indexes, bytes := r.pool().Size()
 	expect(t, "within the bound", bytes <= bound && indexes < 40, true)
 }
+
+func TestAnEditUnderAPartIsHeldWhileThereAreNoScopes(t *testing.T) {
+	r, _, bo := twoJobs(t)
+	r.publish("{version: 1, rules: []}")
+	expect(t, "held", strings.HasPrefix(bo.edit(1, `update jobs j-ana {"assignee": "bo"}`), "rule scope cannot judge"), true)
+}
+
+func TestAnHeirBuildsItsIndexBeforehandAndKeepsItsHistory(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.pool().Forget(depot)
+	r.pool().SetMayLead(func(uint32) bool { return true })
+	builds := r.pool().Builds.Load()
+	must.Get(r.Leading().Machine.Query(query.PrepareQuery(depot)))
+	for _, bytes := r.pool().Size(); bytes == 0; _, bytes = r.pool().Size() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	r.dispatch(`update jobs j-bo {"assignee": "ana"}`)
+	r.Fold(depot)
+	ana.sync()
+	expect(t, "her jobs", ana.ids("jobs"), "j-ana j-bo")
+	expect(t, "her downloads", ana.newCopies, 1)
+	expect(t, "builds", r.pool().Builds.Load(), builds+1)
+}

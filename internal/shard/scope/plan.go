@@ -108,8 +108,10 @@ func (r *row) item() item { return item{r.key, r.body, r.conflicts, r.size, true
 // A planner makes a plan under the index's lock.
 type planner struct {
 	*Plan
-	x      *Index
-	labels []*label // those of the audience that the index has
+	x *Index
+	// labels are those of the audience that the index has, and ranks has 1 plus the index of each.
+	labels []*label
+	ranks  map[*label]int
 }
 
 // A touch is what a stretch of the log has done to one record of an audience.
@@ -121,13 +123,13 @@ type touch struct {
 // Plan works out the answer to a request.
 func (x *Index) Plan(q *Request) *Plan {
 	claims, _ := q.Claims.Decode().(map[string]any)
-	p := planner{x: x, Plan: &Plan{
+	p := planner{x: x, ranks: map[*label]int{}, Plan: &Plan{
 		Request: q, Audience: x.scopes.Audience(claims), tuning: x.tuning, position: x.through, erased: x.erased, noticed: x.noticed,
 	}}
 	p.interests = []uint32{authorHash(q.Author)}
 	for _, name := range p.Labels {
 		if p.interests = append(p.interests, labelHash(name)); x.labels[name] != nil {
-			p.labels = append(p.labels, x.labels[name])
+			p.labels, p.ranks[x.labels[name]] = append(p.labels, x.labels[name]), len(p.labels)+1
 		}
 	}
 	p.markThere = wire.MakeMark(p.digestAt(x.through), x.written, q.Opening != 0)
@@ -191,7 +193,7 @@ func (p *planner) touchedAfter(position uint64) (touched map[lens.Key]touch) {
 
 // itemOf returns a record as the audience is to have it.
 func (p *planner) itemOf(key lens.Key) item {
-	if r := p.x.rows[key]; r != nil && slices.ContainsFunc(r.labels, func(l *label) bool { return slices.Contains(p.labels, l) }) {
+	if r := p.x.rows[key]; r != nil && slices.ContainsFunc(r.labels, func(l *label) bool { return p.ranks[l] != 0 }) {
 		return r.item()
 	}
 	return item{Key: key}
@@ -212,7 +214,7 @@ func (p *planner) choosePages(touched map[lens.Key]touch) {
 	}
 	for i, l := range p.labels {
 		for r := range l.roots {
-			if !slices.ContainsFunc(r.labels, func(other *label) bool { return slices.Contains(p.labels[:i], other) }) {
+			if !slices.ContainsFunc(r.labels, func(other *label) bool { return p.ranks[other] != 0 && p.ranks[other] <= i }) {
 				visit(r)
 			}
 		}

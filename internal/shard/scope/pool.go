@@ -22,8 +22,6 @@ const DefaultBytes = 1 << 30
 const (
 	// buildPatience is how long a read waits for an index. It holds one of its gateway's few places for the shard meanwhile.
 	buildPatience = time.Second
-	// idleLife is how long an index is kept that nobody reads, as at a former leader.
-	idleLife = 30 * time.Minute
 	// At most largeBuilds of more than largeSpaceBytes run at a time, since each takes several cores and its memory is not yet counted.
 	largeBuilds, largeSpaceBytes = 2, 4 << 20
 )
@@ -43,28 +41,31 @@ type Tuning struct {
 	ForgetEvery int64
 }
 
-// Stress takes the rare paths all the time. A node uses it if its environment has SHAPESHIFT_SCOPE_STRESS, which is for the lab's checks.
+// Stress takes the rare paths all the time. A node uses it if its environment has LAB_SCOPE_STRESS, which is for the lab's checks.
 var Stress = Tuning{StepBytes: 200, AnswerBytes: 400, Items: 5, ChangeBytes: 600, Events: 8, ForgetEvery: 23}
 
 var usual = Tuning{StepBytes: 128 << 10, AnswerBytes: 512 << 10, Items: 4096, ChangeBytes: 1 << 20, Events: 512}
 
-// A Pool holds the indexes of one node. Over its bound it first takes the bodies from those that were read longest ago, and then drops
-// them whole. Only the index that was read last may stay beyond the bound, without bodies, since its space could not be served otherwise.
+// A Pool holds the indexes of one node. Over its bound it drops standby indexes, then takes the bodies from those that were read longest
+// ago, and then drops those whole. Only the index that was read last may stay beyond the bound, without bodies, since its space
+// could not be served otherwise.
 type Pool struct {
 	Tuning Tuning
 	// Builds counts the indexes that have been built.
 	Builds atomic.Int64
 
-	most     int64
-	ctx      context.Context // of the builds
-	stop     context.CancelFunc
-	building sync.WaitGroup
-	large    chan struct{}
-	reads    atomic.Int64
+	most    int64
+	ctx     context.Context // of the work in the background
+	stop    context.CancelFunc
+	working sync.WaitGroup
+	large   chan struct{}
+	reads   atomic.Int64
+	mayLead atomic.Pointer[func(shard uint32) bool]
 
-	mu      sync.Mutex
-	entries map[entryKey]*entry
-	bytes   int64
+	mu        sync.Mutex
+	entries   map[entryKey]*entry
+	bytes     int64
+	isKeeping bool // see keep.go
 }
 
 type entryKey struct {
@@ -82,9 +83,10 @@ type entry struct {
 	built, bodies int64
 
 	// These are guarded by the pool's lock.
-	bytes int64
-	read  time.Time
-	idle  *time.Timer
+	replica *space.Replica
+	bytes   int64
+	// asked is when it was last read or prepared, and read when it was last read. That is zero for a standby index.
+	asked, read time.Time
 }
 
 // An attempt is one build. Its error is set before done is closed.
@@ -96,7 +98,7 @@ type attempt struct {
 // NewPool returns a pool of at most so many bytes, or of the default if that is 0.
 func NewPool(bytes int64) *Pool {
 	p := &Pool{Tuning: usual, most: cmp.Or(bytes, DefaultBytes), large: make(chan struct{}, largeBuilds), entries: map[entryKey]*entry{}}
-	if os.Getenv("SHAPESHIFT_SCOPE_STRESS") != "" {
+	if os.Getenv("LAB_SCOPE_STRESS") != "" {
 		p.Tuning = Stress
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -111,7 +113,7 @@ func (p *Pool) Close() {
 		p.drop(e)
 	}
 	p.mu.Unlock()
-	p.building.Wait()
+	p.working.Wait()
 }
 
 // Size returns how many indexes there are, and about how much memory they take.
@@ -167,13 +169,22 @@ func (p *Pool) entry(replica *space.Replica, name string) (*entry, error) {
 	if replica == nil || p.ctx.Err() != nil {
 		return nil, store.ErrClosed
 	}
+	e := p.entryLocked(replica, name)
+	e.read = e.asked
+	return e, nil
+}
+
+func (p *Pool) entryLocked(replica *space.Replica, name string) *entry {
 	e := p.entries[entryKey{replica.ID, name}]
 	if e == nil {
 		e = &entry{entryKey: entryKey{replica.ID, strings.Clone(name)}}
-		p.entries[e.entryKey], e.idle = e, time.AfterFunc(idleLife, func() { p.dropIfIdle(e) })
+		p.entries[e.entryKey] = e
 	}
-	e.read = time.Now()
-	return e, nil
+	if e.replica, e.asked = replica, time.Now(); !p.isKeeping {
+		p.isKeeping = true
+		p.working.Go(p.keep)
+	}
+	return e
 }
 
 // read returns the build that must end first, if one must. It takes its view under the lock, so that no index is ahead of a view.
@@ -201,7 +212,7 @@ func (p *Pool) read(e *entry, replica *space.Replica, use func(*space.View, *Ind
 		e.index = x // a failure or a panic before this leaves none
 		then, isOver := use(v, x), p.count(e)
 		if unlock(); isOver {
-			p.trim(e)
+			p.trim()
 		}
 		return then()
 	})
@@ -228,7 +239,7 @@ func (p *Pool) startBuild(e *entry, replica *space.Replica) *attempt {
 		return a
 	}
 	e.build = a
-	p.building.Go(func() {
+	p.working.Go(func() {
 		defer close(a.done)
 		x, err := p.buildIndex(e.space, replica)
 		e.mu.Lock()
@@ -236,7 +247,11 @@ func (p *Pool) startBuild(e *entry, replica *space.Replica) *attempt {
 			e.index, e.built, e.bodies = x, int64(x.otherBytes), x.recordBytes()
 			p.count(e)
 		}
-		e.mu.Unlock()
+		if e.mu.Unlock(); err != nil { // or it would be tried again and again, with nobody waiting
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.drop(e)
+		}
 	})
 	return a
 }
@@ -265,11 +280,19 @@ func (p *Pool) count(e *entry) (isOver bool) {
 	return p.bytes > p.most
 }
 
-// trim brings the pool within its bound, as far as it can without dropping the index that has just been read.
-func (p *Pool) trim(last *entry) {
+// trim brings the pool within its bound, as far as it can without dropping the index that was read last.
+func (p *Pool) trim() {
 	p.mu.Lock()
 	oldest := slices.SortedFunc(maps.Values(p.entries), func(a, b *entry) int { return a.read.Compare(b.read) })
-	p.mu.Unlock()
+	for len(oldest) > 0 && oldest[0].read.IsZero() && p.bytes > p.most {
+		p.drop(oldest[0])
+		oldest = oldest[1:]
+	}
+	isDone := len(oldest) == 0 || p.bytes <= p.most
+	if p.mu.Unlock(); isDone {
+		return
+	}
+	last := oldest[len(oldest)-1]
 	isBloated := false
 	for _, e := range oldest {
 		e.mu.Lock()
@@ -295,21 +318,10 @@ func (p *Pool) trim(last *entry) {
 	}
 }
 
-func (p *Pool) dropIfIdle(e *entry) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if left := idleLife - time.Since(e.read); left <= 0 {
-		p.drop(e)
-	} else if p.entries[e.entryKey] == e {
-		e.idle.Reset(left)
-	}
-}
-
 // drop is called with the pool's lock. Those who are using the entry finish with it.
 func (p *Pool) drop(e *entry) {
 	if p.entries[e.entryKey] == e {
 		delete(p.entries, e.entryKey)
 		p.bytes -= e.bytes
-		e.idle.Stop()
 	}
 }

@@ -90,12 +90,12 @@ func measureDepot() {
 		}
 	}
 	d.compareForeignEdits()
+	fmt.Printf("the index takes %.0f MB\n", d.leader().metric("shapeshift_scope_bytes")/1e6)
 	for range 3 {
 		for _, kind := range kinds {
 			fmt.Printf("from the leader's death until %d tablets with %s have synced an edit: %s\n", technicians, kind.name, d.failOver(kind.tablets))
 		}
 	}
-	fmt.Printf("the index takes %.0f MB\n", d.leader().metric("shapeshift_scope_bytes")/1e6)
 	for _, t := range slices.Concat(d.scoped, d.whole) {
 		d.verify(t)
 		check(t.Close())
