@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -163,6 +164,26 @@ func (s *Scopes) addChildren(version *schema.Version) {
 			}
 		}
 	}
+}
+
+// PlacesLike reports whether every record that could exist under an earlier revision of the catalog has the same labels under both,
+// and keeps them until the same time. A new lens changes nothing that older cells give in older slots.
+func (s *Scopes) PlacesLike(earlier *Scopes) bool {
+	catalog, known := s.t.Catalog(), earlier.t.Catalog()
+	if slices.ContainsFunc(catalog.Entries()[known.Revision():], schema.Entry.Amends) || !slices.EqualFunc(s.scopes, earlier.scopes, (*scope).isLike) {
+		return false
+	}
+	isSame := func(table schema.Slot) bool {
+		now, was := s.tables[table], earlier.tables[table]
+		return known.Slot(table) == nil || now != nil && was != nil && now.parent == was.parent
+	}
+	return !slices.ContainsFunc(slices.Concat(s.order, earlier.order), func(table schema.Slot) bool { return !isSame(table) })
+}
+
+func (sc *scope) isLike(other *scope) bool {
+	readsAlike := func(a, b term) bool { return slices.Equal(a.enumsOnly, b.enumsOnly) }
+	return reflect.DeepEqual(sc.Scope, other.Scope) && slices.Equal(sc.conditions, other.conditions) &&
+		slices.EqualFunc(sc.records, other.records, readsAlike) && readsAlike(sc.until, other.until) && readsAlike(sc.shown, other.shown)
 }
 
 // Tables returns the stored tables whose records can have labels, with parents before their children.

@@ -41,7 +41,8 @@ func build(ctx context.Context, v *space.View, options *space.Options, tuning *T
 	}
 	layout := v.Layout()
 	x := &Index{
-		origin: originOf(v), scopes: scopes, tuning: tuning, floor: layout.Newest, through: layout.Folded, written: v.TimeAt(layout.Folded),
+		origin: originOf(v), revision: v.Facts().Revision(), scopes: scopes, tuning: tuning,
+		floor: layout.Newest, through: layout.Folded, written: v.TimeAt(layout.Folded),
 		erased: erase.ReadState(v).Last, noticed: layout.Folded, otherBytes: indexBytes,
 		rows: map[lens.Key]*row{}, labels: map[rules.Label]*label{}, authors: map[string]*author{},
 		keys: make(map[uint32]bool, layout.Records), sleepers: sleepers{last: map[uint64]uint32{}},

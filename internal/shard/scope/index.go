@@ -37,8 +37,9 @@ const indexBytes, rowBytes, labelBytes, memberBytes, eventBytes, keyBytes, sleep
 // An Index is the scopes of one space under one catalog, as of one position. Its [Pool] guards it.
 type Index struct {
 	origin
-	scopes *rules.Scopes
-	tuning *Tuning
+	revision uint64
+	scopes   *rules.Scopes
+	tuning   *Tuning
 
 	// The index can say what was true at each position from floor to through, where the log's change had the time written.
 	floor, through, written uint64
@@ -63,15 +64,29 @@ type Index struct {
 }
 
 // An origin is what an index holds for. Under any other it must be built again.
-type origin struct{ loading, epoch, revision uint64 }
-
-func originOf(v *space.View) origin {
-	return origin{v.Facts().Loading, v.Epoch(), v.Facts().Revision()}
+type origin struct {
+	loading, epoch uint64
+	erasedFields   int
 }
 
-// canFollow reports whether a view's log continues the index.
-func (x *Index) canFollow(v *space.View) bool {
-	return x.origin == originOf(v) && v.Floor() <= x.through && x.through <= v.Head()
+func originOf(v *space.View) origin {
+	return origin{v.Facts().Loading, v.Epoch(), len(v.Translator().Catalog().Erased())}
+}
+
+// follow reports whether a view's log continues the index. It takes on the view's catalog, if that gives no record other labels.
+// So an ordinary migration does not have every space of a node rebuilt at once.
+func (x *Index) follow(v *space.View) bool {
+	if x.origin != originOf(v) || x.through < v.Floor() || x.through > v.Head() || x.revision > v.Facts().Revision() {
+		return false
+	} else if x.revision == v.Facts().Revision() {
+		return true
+	}
+	scopes, err := rules.NewScopes(v.Translator())
+	if err != nil || !scopes.PlacesLike(x.scopes) {
+		return false
+	}
+	x.scopes, x.revision = scopes, v.Facts().Revision()
+	return true
 }
 
 // A row is a record that is on some device, or would be if a token had one of its labels.

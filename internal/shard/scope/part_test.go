@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -223,4 +225,40 @@ func TestAnHeirBuildsItsIndexBeforehandAndKeepsItsHistory(t *testing.T) {
 	expect(t, "her jobs", ana.ids("jobs"), "j-ana j-bo")
 	expect(t, "her downloads", ana.newCopies, 1)
 	expect(t, "builds", r.pool().Builds.Load(), builds+1)
+}
+
+func TestAnIndexOutlastsAMigrationButNotAnAmendment(t *testing.T) {
+	r, ana, bo := twoJobs(t)
+	const third = `{version: 3, steps: [{convert: jobs, from: [assignee], to: {owner: string}, up: {owner: '"@" + assignee'}, down: {assignee: %q}}]}`
+	r.migrate(fmt.Sprintf(third, "owner"))
+	ana.sync()
+	builds := r.pool().Builds.Load()
+	r.migrate(`{version: 4, steps: [{create: tools, fields: {job_id: {type: ref, to: jobs, on_delete: cascade}}}]}`)
+	expect(t, "her edit", ana.edit(4, `create tools t {"job_id": "j-ana"}`, `update jobs j-ana {"owner": "@bo"}`), "")
+	ana.sync()
+	bo.sync()
+	expect(t, "who has the job under the wrong lens", ana.ids("jobs")+"/"+bo.ids("jobs"), "/j-bo")
+	expect(t, "builds and downloads", fmt.Sprint(r.pool().Builds.Load()-builds, ana.newCopies), "0 1")
+	r.migrate(fmt.Sprintf(third, "owner.substring(1)"))
+	bo.sync()
+	expect(t, "his jobs", bo.ids("jobs"), "j-ana j-bo")
+	expect(t, "he has the tool", bo.Record(r.trans.Catalog().Version(4).Table("tools").Slot, "t").Exists(), true)
+}
+
+func TestAnItemsMoveCannotCopyAnotherRecordThroughAFormula(t *testing.T) {
+	r, _, bo := twoJobs(t)
+	r.migrate(`{version: 3, steps: [{add: jobs.kit, type: array, of: {name: string}}]}`)
+	r.migrate(`{version: 4, steps: [{add: readings.kit, type: array, of: {name: string}, from: job_id.kit}]}`)
+	kit := r.trans.Catalog().Version(4).Table("readings").Field("kit").Slot
+	r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 4, r.ops(4, r.head(), `create jobs hers {"assignee": "ana", "kit": [{"name": "Secret"}]}`))
+	bo.sync()
+	expect(t, "his readings", bo.edit(4, `create readings spy {"job_id": "hers"}`, `create readings bait {"job_id": "j-bo", "kit": [{"name": "Bait"}]}`), "")
+	bo.sync()
+	item := bo.Record(r.key("readings", "").Table, "bait").Last(kit).Value.Decode().([]any)[0]
+	move := r.ops(4, bo.Cursor, `update readings bait {"text": ""}`)
+	move[0].Writes = nil
+	move[0].Move = &lens.ItemMove{Slot: kit, Item: items.ID(item), Value: must.Get(value.Encode(item)), To: lens.Address{Key: r.key("readings", "spy")}}
+	move[0].Move.Order = []string{items.Rehome(items.ID(item), "bait", "spy")}
+	reason := r.send(decide.Caller{Subject: "bo", Author: bo.Author, Claims: bo.claims}, 4, move)[0].Reason
+	expect(t, reason, strings.Contains(reason, "still computed from other records"), true)
 }

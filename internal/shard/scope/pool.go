@@ -202,7 +202,7 @@ func (p *Pool) read(e *entry, replica *space.Replica, use func(*space.View, *Ind
 		} else if v.Err() != nil {
 			return v.Err()
 		}
-		if e.index = nil; x == nil || !x.canFollow(v) || p.hasRoomAgain(e, x) {
+		if e.index = nil; x == nil || !x.follow(v) || p.hasRoomAgain(e, x) {
 			awaited = p.startBuild(e, replica)
 			return nil
 		}

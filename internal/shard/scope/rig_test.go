@@ -78,6 +78,18 @@ func (r *rig) publish(rules string) {
 	}
 }
 
+// migrate publishes a version, or amends it if it is published.
+func (r *rig) migrate(text string) {
+	file, change := must.Get(migration.Parse("m.yaml", []byte(text))), migration.Publish
+	if r.trans.Catalog().Version(file.Version) != nil {
+		change = migration.Amend
+	}
+	entry, _, err := change(r.trans.Catalog(), file)
+	must.Get(0, err)
+	r.trans = must.Get(lens.New(must.Get(r.trans.Catalog().Apply(entry))))
+	r.Publish(r.trans.Catalog())
+}
+
 func (r *rig) head() (head uint64) {
 	r.View(depot, func(v *space.View) { head = v.Head() })
 	return head
