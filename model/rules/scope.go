@@ -23,11 +23,12 @@ const scopeSteps = expr.Budget / 16
 // A record of a collection with a scope is a root, and gets labels from its own fields. Any other has the labels of its parent.
 // A token gets labels from its claims, and may read the records with which it shares one.
 type Scopes struct {
-	t       *lens.Translator
-	tables  map[schema.Slot]*scopedTable // by stored table, for those whose records can have labels
-	order   []schema.Slot                // those tables, with parents before their children
-	scopes  []*scope
-	hidings []hiding
+	t          *lens.Translator
+	tables     map[schema.Slot]*scopedTable // by stored table, for those whose records can have labels
+	order      []schema.Slot                // those tables, with parents before their children
+	scopes     []*scope
+	hidings    []hiding
+	borrowings map[schema.Slot]borrowing
 }
 
 // A Label is one value that one match gives. The one label of `match: all` has no value.
@@ -44,6 +45,8 @@ type scopedTable struct {
 	children []schema.Link // each with the children's table
 	// labelling are the slots whose cells have a say in a record's labels. placing also has those with a say in when it leaves devices.
 	labelling, placing []schema.Slot
+	// borrows says that a formula of the table reads other records.
+	borrows bool
 }
 
 type scope struct {
@@ -79,6 +82,7 @@ func NewScopes(t *lens.Translator) (*Scopes, error) {
 		}
 	}
 	s.addChildren(b.version)
+	s.noteBorrowings()
 	for i := range published.Hide {
 		if err := s.addHiding(b, &published.Hide[i]); err != nil {
 			return nil, err

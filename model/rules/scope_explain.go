@@ -181,6 +181,9 @@ func (s *Scopes) notesOn(table *schema.Table) (notes []string) {
 		}
 	}
 	for _, field := range table.Fields {
+		if s.borrowings[field.Slot] == fromStrangers {
+			notes = append(notes, table.FullPath(field)+" starts from other users' records, so a token with a part cannot add to it or merge with it until it has been set")
+		}
 		for _, slot := range catalog.Related(field.Slot) {
 			if f := catalog.Formula(slot); f != nil && slices.ContainsFunc(f.Inputs, func(in schema.Operand) bool { return s.mayLack(tb, in) }) {
 				notes = append(notes, table.FullPath(field)+" is computed from other records, and a device counts only those that it holds")
@@ -193,15 +196,7 @@ func (s *Scopes) notesOn(table *schema.Table) (notes []string) {
 
 // mayLack reports whether a device that holds a record may lack another that a formula of the first reads.
 func (s *Scopes) mayLack(tb *scopedTable, in schema.Operand) bool {
-	if in.Via == 0 {
-		return false
-	}
-	other := s.t.Catalog().Slot(in.Via).Table
-	if in.From == schema.FromReferenced && in.Slot != 0 {
-		other = s.t.Catalog().Slot(in.Slot).Table
-	}
-	link := schema.Link{Table: other, Slot: in.Via}
-	return link != tb.parent && !slices.Contains(tb.children, link) && !s.isEverywhere(other)
+	return in.Via != 0 && !tb.isKin(in, s.linkOf(in)) && !s.isEverywhere(s.linkOf(in).Table)
 }
 
 // isEverywhere reports whether every device holds all the records of a stored table.

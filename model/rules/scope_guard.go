@@ -12,10 +12,11 @@ import (
 const ScopeGuard, HideGuard = "scope", "hide"
 
 // A Guard judges the edits of one token that holds only a part of a space. Such a token may write to any record, since its user may have
-// worked offline on one that has since left her. Two things would give her more than she has, and no rule can allow them:
+// worked offline on one that has since left her. Three things would give her more than she has, and no rule can allow them:
 //
 //  1. To change who reads a record, unless she could read it, or made the last such change (P21).
 //  2. To write a hidden field, except in a new record.
+//  3. To have the leader copy values into her record through a formula: see scope_borrow.go.
 //
 // Each op is judged against the space as it was before the edit. An edit that writes none of those slots reads no record.
 type Guard struct {
@@ -30,22 +31,29 @@ type Guard struct {
 
 // Edit judges the ops of an edit, with the effects that resolving them has given.
 func (g *Guard) Edit(ops []lens.Op, effects []lens.Effect, edit lens.Stamp) Verdict {
+	// An edit that puts a record below another's, and then takes it back, could bring what was computed there with it.
+	var relabelled []lens.Key
+	farthest, isRelabelledTwice := fromOwnRecord, false
 	for step := range lens.Steps(ops, effects, edit) {
 		op := step.Op
 		if op == nil {
 			op = &ops[step.Effect.Op]
 		}
 		g.cells = step.AppendCells(g.cells[:0])
+		relabels := g.relabels(step.Key)
+		if farthest = max(farthest, g.borrowed(step)); relabels && len(g.scopes.borrowings) > 0 {
+			isRelabelledTwice, relabelled = isRelabelledTwice || slices.Contains(relabelled, step.Key), append(relabelled, step.Key)
+		}
 		switch {
 		case g.writesHidden(step) && g.Record(step.Key).Exists():
 			return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
-		case g.relabels(step.Key) && !g.mayRelabel(step.Key):
+		case relabels && !g.mayRelabel(step.Key):
 			return g.refusal(ScopeGuard, step.Key, "it changes who reads a record that this user cannot read")
 		case op.Create && g.adoptsOthers(step.Key):
 			return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")
-		case op.Move != nil && g.copiesFormula(step.Key):
-			return g.refusal(ScopeGuard, step.Key, "it moves an item of an array that is still computed from other records")
-		case g.takesItem(op, step.Key) && !g.mayRelabel(op.Key):
+		case farthest == fromStrangers || farthest == fromKin && isRelabelledTwice:
+			return g.refusal(ScopeGuard, step.Key, "it builds on a value that is computed from records which this user may not be able to read")
+		case g.takesItem(op, step.Key) && (!g.mayRelabel(op.Key) || farthest == fromKin && len(relabelled) > 0):
 			return g.refusal(ScopeGuard, op.Key, "it takes an item out of a record that this user cannot read")
 		}
 	}
@@ -82,10 +90,18 @@ func (g *Guard) mayRelabel(key lens.Key) bool {
 	line := g.scopes.lineageOf(key, g.Record)
 	if g.shares(g.scopes.labelsOf(line)) {
 		return true
+	} else if slices.ContainsFunc(line, g.mayHaveBorrowed) {
+		return false
 	} else if subject, found := g.lastLabeller(line); found {
 		return subject == g.Subject
 	}
 	return len(line) > 0 && g.isMaker(line[0])
+}
+
+// mayHaveBorrowed reports whether a child, or what is below it, may hold values of its parent's that the leader has computed.
+func (g *Guard) mayHaveBorrowed(r ancestor) bool {
+	tb := g.scopes.tables[r.Table]
+	return tb.borrows && tb.scopes == nil
 }
 
 // isMaker is for a record that has never been given a label. It reports whether the user created that, or else has written all that is left of it.
@@ -131,17 +147,4 @@ func (g *Guard) hasOthersBelow(key lens.Key) bool {
 // takesItem reports whether an op carries values from its own record into another, as a move of an item does, and may a settlement.
 func (g *Guard) takesItem(op *lens.Op, into lens.Key) bool {
 	return (op.Move != nil || op.Settle != nil) && into != op.Key && len(g.cells) > 0
-}
-
-// copiesFormula reports whether a new cell may hold what the leader has computed from other records. To move an item, it writes out
-// an array that still follows its formula, and that reads the whole space.
-func (g *Guard) copiesFormula(key lens.Key) bool {
-	t := g.scopes.t
-	return slices.ContainsFunc(g.cells, func(c lens.Cell) bool {
-		if c.Slot == lens.DeletedSlot || !t.Catalog().ReadsOtherRecords(c.Slot) {
-			return false
-		}
-		record := g.Record(key)
-		return !record.Exists() || !t.IsWritten(t.Slot(c.Slot), record.Cells)
-	})
 }

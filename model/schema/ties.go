@@ -6,6 +6,11 @@ import (
 	"slices"
 )
 
+// Connected returns, in order, some slots and all that any version's lenses connect to them.
+func (c *Catalog) Connected(slots ...Slot) []Slot {
+	return c.closure(slots, func(*Formula, map[Slot]bool) {})
+}
+
 // Related returns, in order, some slots and all that lenses or their formulas tie them to in one record. No cell of any other slot of
 // that record has a say in their values.
 func (c *Catalog) Related(slots ...Slot) []Slot {

@@ -245,20 +245,43 @@ func TestAnIndexOutlastsAMigrationButNotAnAmendment(t *testing.T) {
 	expect(t, "he has the tool", bo.Record(r.trans.Catalog().Version(4).Table("tools").Slot, "t").Exists(), true)
 }
 
-func TestAnItemsMoveCannotCopyAnotherRecordThroughAFormula(t *testing.T) {
+func TestTheLeaderCopiesNoValueOfAnotherRecordThroughAFormula(t *testing.T) {
 	r, _, bo := twoJobs(t)
-	r.migrate(`{version: 3, steps: [{add: jobs.kit, type: array, of: {name: string}}]}`)
-	r.migrate(`{version: 4, steps: [{add: readings.kit, type: array, of: {name: string}, from: job_id.kit}]}`)
-	kit := r.trans.Catalog().Version(4).Table("readings").Field("kit").Slot
-	r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 4, r.ops(4, r.head(), `create jobs hers {"assignee": "ana", "kit": [{"name": "Secret"}]}`))
+	r.migrate(`{version: 3, steps: [{add: jobs.kit, type: array, of: {name: string}}, {add: jobs.budget, type: int}, {add: readings.about, type: ref, to: jobs}]}`)
+	r.migrate(`{version: 4, steps: [{add: readings.kit, type: array, of: {name: string}, from: about.kit},
+	  {add: readings.far, type: int, from: about.budget}, {add: readings.near, type: int, from: job_id.budget}]}`)
+	r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 4, r.ops(4, r.head(), `create jobs hers {"assignee": "ana", "budget": 7, "kit": [{"name": "Secret"}]}`))
 	bo.sync()
-	expect(t, "his readings", bo.edit(4, `create readings spy {"job_id": "hers"}`, `create readings bait {"job_id": "j-bo", "kit": [{"name": "Bait"}]}`), "")
+	expect(t, "his readings", bo.edit(4, `create readings spy {"job_id": "j-bo", "about": "hers"}`, `create readings mole {"job_id": "hers"}`,
+		`create readings bait {"job_id": "j-bo", "kit": [{"name": "Bait"}]}`), "")
 	bo.sync()
-	item := bo.Record(r.key("readings", "").Table, "bait").Last(kit).Value.Decode().([]any)[0]
-	move := r.ops(4, bo.Cursor, `update readings bait {"text": ""}`)
-	move[0].Writes = nil
-	move[0].Move = &lens.ItemMove{Slot: kit, Item: items.ID(item), Value: must.Get(value.Encode(item)), To: lens.Address{Key: r.key("readings", "spy")}}
-	move[0].Move.Order = []string{items.Rehome(items.ID(item), "bait", "spy")}
-	reason := r.send(decide.Caller{Subject: "bo", Author: bo.Author, Claims: bo.claims}, 4, move)[0].Reason
-	expect(t, reason, strings.Contains(reason, "still computed from other records"), true)
+	readings := r.trans.Catalog().Version(4).Table("readings")
+	write := func(id, field string, v any) lens.Op {
+		op := r.ops(4, bo.Cursor, `update readings `+id+` {"text": ""}`)[0]
+		op.Writes = []lens.Write{{Set: lens.Set{Slot: readings.Field(field).Slot, Value: must.Get(value.Encode(v))}}}
+		return op
+	}
+	addOne := func(id, field string) lens.Op {
+		op := write(id, field, 1.0)
+		op.Writes[0].Increment, op.Writes[0].Base = true, value.MakeDiff(must.Get(value.Encode(0.0)), op.Writes[0].Value)
+		return op
+	}
+	isRefused := func(ops ...lens.Op) bool {
+		reason := r.send(decide.Caller{Subject: "bo", Author: bo.Author, Claims: bo.claims}, 4, ops)[0].Reason
+		expect(t, reason, reason == "" || strings.HasPrefix(reason, "rule scope refuses"), true)
+		return reason != ""
+	}
+	kit, move := readings.Field("kit").Slot, write("bait", "text", "")
+	item := bo.Record(readings.Slot, "bait").Last(kit).Value.Decode().([]any)[0]
+	move.Writes, move.Move = nil, &lens.ItemMove{
+		Slot: kit, Item: items.ID(item), Value: must.Get(value.Encode(item)),
+		To: lens.Address{Key: r.key("readings", "spy")}, Order: []string{items.Rehome(items.ID(item), "bait", "spy")},
+	}
+	expect(t, "a move into an array from her job", isRefused(move), true)
+	expect(t, "an addition to a figure from her job", isRefused(addOne("spy", "far")), true)
+	expect(t, "a visit to her job within one edit", isRefused(write("bait", "job_id", "hers"), addOne("bait", "near"), write("bait", "job_id", "j-bo")), true)
+	expect(t, "late work below her job", isRefused(addOne("mole", "near")), false)
+	expect(t, "taking that back", isRefused(write("mole", "job_id", "j-bo")), true)
+	expect(t, "an addition to a figure from his own job", isRefused(addOne("r-bo", "near")), false)
+	expect(t, "setting the figure, and adding to that", isRefused(write("spy", "far", 3.0)) || isRefused(addOne("spy", "far")), false)
 }
