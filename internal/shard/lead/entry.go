@@ -43,6 +43,11 @@ type entry struct {
 
 // commit proposes the transactions of a round, and ends it. It may leave both to another round's goroutine.
 func (l *Leader) commit(r *round, all []*command.Transaction) {
+	if r.mayFly() {
+		l.takeOff(r, all)
+		l.end(r, l.proposeAlone(r.replica.ID, r.epoch, proposalOf(all)))
+		return
+	}
 	p := proposalOf(all)
 	if bytes := p.group.Bytes(); len(p.parts) == 0 && bytes <= smallBytes && !all[0].Urgent && l.MayBatch() {
 		l.share(r.replica.ID, &entry{epoch: r.epoch, rounds: []*round{r}, batch: command.Batch{p.group}, bytes: bytes})

@@ -3,6 +3,7 @@ package lead
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ const (
 var computing = pause.Turnstile{Slice: 8 * time.Millisecond, PerCore: 4}
 
 // A round runs the jobs that have waited for some spaces, with one transaction on each space, and commits those together.
-// It holds the spaces until it knows what has become of that.
+// It holds the spaces until it knows what has become of that, or until it is in flight.
 type round struct {
 	replica *space.Replica
 	epoch   uint64 // of its transactions
@@ -43,6 +44,10 @@ type round struct {
 	isSpoiled bool
 	// isAwaiting says that it waits for the release of a staged space. It is guarded by Leader.mu.
 	isAwaiting bool
+	// flight is nil until it has let go of its spaces early. It may then use their queues only under Leader.mu.
+	flight *flight
+	// nudged is nil until it has waited for a flight. It is then sent to when a job arrives, and is guarded by Leader.mu.
+	nudged chan struct{}
 }
 
 // start begins a round with a job that may join one. The caller holds l.mu.
@@ -74,7 +79,10 @@ func (l *Leader) work(r *round) {
 
 func (l *Leader) play(r *round) {
 	l.compute(r)
-	if r.isSpoiled || len(r.ran) == 0 {
+	if err := r.awaitFlights(); err != nil {
+		r.ran, r.refused = append(r.ran, r.refused...), nil
+		l.end(r, err)
+	} else if r.isSpoiled || len(r.ran) == 0 {
 		l.end(r, nil)
 	} else if all, err := r.finish(); err != nil {
 		l.end(r, err)
@@ -84,18 +92,49 @@ func (l *Leader) play(r *round) {
 }
 
 // compute runs the first job, and then those that came while the round waited for its turn. So the busier the node, the more each does.
+// While it could not be proposed anyway, it also runs those that come later.
 func (l *Leader) compute(r *round) {
 	_ = computing.Pass(l.ctx, pause.Arrival()) // if the leader has closed, begin fails
 	r.replica = l.Replica(r.held[0].shard)
-	through, began := l.arrivals.Load(), time.Now()
-	for j := r.first; j != nil; j = l.nextFor(r, through) {
-		if l.run(r, j); r.isSpoiled || j.endsRound || r.size() >= roundBytes || time.Since(began) >= roundTime {
+	through, worked := l.arrivals.Load(), time.Duration(0)
+	for j := r.first; j != nil; {
+		began := time.Now()
+		l.run(r, j)
+		if worked += time.Since(began); r.isSpoiled || j.endsRound || r.size() >= roundBytes {
 			break
+		} else if j = l.nextBeforeLanding(r); j == nil && worked < roundTime {
+			j = l.nextFor(r, through)
 		}
 	}
-	worked := time.Since(began)
 	for _, q := range r.held {
 		q.worked += worked
+	}
+}
+
+// nextBeforeLanding waits for a job that the round may take. It returns nil as soon as no flight is ahead of the round.
+func (l *Leader) nextBeforeLanding(r *round) *job {
+	for f := r.flightAhead(); f != nil; f = r.flightAhead() {
+		if r.nudged == nil {
+			l.mu.Lock()
+			r.nudged = make(chan struct{}, 1)
+			l.mu.Unlock()
+		}
+		if j := l.nextFor(r, math.MaxUint64); j != nil {
+			return j
+		}
+		select {
+		case <-f.landed:
+		case <-r.nudged:
+		}
+	}
+	return nil
+}
+
+// nudge tells a round that a job has arrived for one of its spaces. The caller holds l.mu.
+func (r *round) nudge() {
+	select {
+	case r.nudged <- struct{}{}:
+	default:
 	}
 }
 
@@ -190,7 +229,14 @@ func (j *job) run(replica *space.Replica, txs []*Tx) (ran bool, err error) {
 // begin begins a queue's transaction, and drops its memos unless they are right for that.
 func (l *Leader) begin(r *round, j *job, q *queue) error {
 	rank := pause.Arrival()
-	begun, err := l.beginReleased(r, j, q.spaceID)
+	var begun *space.Tx
+	var err error
+	if q.flight != nil {
+		begun, err = l.beginAhead(r, q)
+	}
+	if begun == nil && err == nil {
+		begun, err = l.beginReleased(r, j, q.spaceID)
+	}
 	if err != nil {
 		if !errors.Is(err, space.ErrStaged) {
 			q.memos = memos{} // the space may have gone for good
@@ -262,13 +308,8 @@ func (r *round) finish() (all []*command.Transaction, err error) {
 func (l *Leader) end(r *round, err error) {
 	// A split refuses them all for one space's sake. The next try shows whose that is.
 	isStale := errors.Is(err, store.ErrStale) || errors.Is(err, space.ErrMoved) && len(r.held) > 1
-	for _, q := range r.held {
-		if q.tx != nil {
-			_ = q.tx.Close() // a job or the commit has had its error
-		}
-		if err != nil || r.isSpoiled {
-			q.memos = memos{}
-		}
+	if r.flight == nil {
+		r.closeAll(err != nil || r.isSpoiled)
 	}
 	ended := r.refused
 	l.mu.Lock()
@@ -284,9 +325,25 @@ func (l *Leader) end(r *round, err error) {
 			j.putBack()
 		}
 	}
-	l.release(r)
+	if r.flight == nil {
+		l.release(r)
+	} else {
+		l.land(r, err)
+	}
 	l.mu.Unlock()
 	for _, j := range ended {
 		j.done <- j.err
+	}
+}
+
+// closeAll closes the transactions of a round that still holds its spaces.
+func (r *round) closeAll(dropsMemos bool) {
+	for _, q := range r.held {
+		if q.tx != nil {
+			_ = q.tx.Close() // a job or the commit has had its error
+		}
+		if dropsMemos {
+			q.memos = memos{}
+		}
 	}
 }

@@ -3,7 +3,6 @@ package space
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -23,6 +22,8 @@ type Tx struct {
 	urgent  bool
 	sealing bool // it is to seal the loose entries, however few they are
 	sealed  []command.Stretch
+	// inherited has the layout on which it began, and nothing else unless it has begun ahead.
+	inherited inherited
 }
 
 // Begin begins a transaction on a space as this replica has it now.
@@ -40,7 +41,7 @@ func (r *Replica) Begin(name string) (*Tx, error) {
 	if reader.Err() != nil {
 		return nil, reader.snapshot.Close()
 	}
-	return &Tx{View: reader.only}, nil
+	return &Tx{View: reader.only, inherited: inherited{layout: reader.only.layout}}, nil
 }
 
 // BeginAnnex begins a transaction on the space's annex, as the replica has that now. See [store.AnnexOf].
@@ -48,14 +49,11 @@ func (tx *Tx) BeginAnnex() (*Tx, error) { return tx.replica.Begin(store.AnnexOf(
 
 // Basis identifies the state on which the transaction began.
 func (tx *Tx) Basis() command.Basis {
-	return command.Basis{Revision: tx.Revision(), Catalog: tx.facts.Revision(), Epochs: uint64(len(tx.facts.Epochs))}
+	return command.Basis{Revision: tx.Revision() + tx.inherited.revisions, Catalog: tx.facts.Revision(), Epochs: uint64(len(tx.facts.Epochs))}
 }
 
 // Size returns about how many bytes the transaction has written.
 func (tx *Tx) Size() int { return tx.size }
-
-// RowsWritten returns how many rows the transaction has put or deleted.
-func (tx *Tx) RowsWritten() int { return tx.written.Len() }
 
 // Put writes a row. It keeps the value.
 func (tx *Tx) Put(kind Kind, key, value string) {
@@ -82,7 +80,15 @@ func (tx *Tx) SetQuarantined(quarantined bool) { tx.layout.Quarantined = quarant
 func (tx *Tx) SetUrgent() { tx.urgent = true }
 
 // Seal has the transaction seal the entries that were loose when it began, however few they are.
-func (tx *Tx) Seal() { tx.sealing = true }
+func (tx *Tx) Seal() {
+	if tx.sealing = true; tx.inherited.revisions > 0 {
+		tx.Fail(errSealAhead)
+	}
+}
+
+func (tx *Tx) isDueToSeal() bool {
+	return tx.rows.Loose >= uint64(cmp.Or(tx.replica.SegmentBytes, DefaultSegmentBytes)) || tx.sealing && tx.rows.Loose > 0
+}
 
 // Append appends a change to the log, with private notes in order of edit and op. It keeps nothing of either.
 //
@@ -126,12 +132,13 @@ func (tx *Tx) Repair(key lens.Key) *resolve.Repair {
 
 // Finish closes the transaction, and returns what to propose.
 func (tx *Tx) Finish() (*command.Transaction, error) {
-	if tx.rows.Loose >= uint64(cmp.Or(tx.replica.SegmentBytes, DefaultSegmentBytes)) || tx.sealing && tx.rows.Loose > 0 {
+	if tx.isDueToSeal() {
 		tx.seal()
 	}
-	t := &command.Transaction{Space: tx.name, Basis: tx.Basis(), Urgent: tx.urgent, Sealed: tx.sealed, Entries: tx.appended}
-	t.Rows = slices.AppendSeq(make([]command.Row, 0, tx.written.Len()), tx.written.All)
-	if tx.layout != tx.committed {
+	t := &command.Transaction{
+		Space: tx.name, Basis: tx.Basis(), Urgent: tx.urgent, Sealed: tx.sealed, Rows: tx.ownRows(), Entries: tx.appended[tx.inherited.entries:],
+	}
+	if tx.layout != tx.inherited.layout {
 		t.Layout = tx.layout.encode()
 	}
 	return t, tx.Close()

@@ -61,14 +61,20 @@ func (s *Shard) LazyRows(space string) *Rows {
 
 // Pin takes the snapshot of lazy rows now.
 func (r *Rows) Pin() {
-	if r.lazy && r.err == nil {
-		began := r.Header
-		r.lazy = false
-		if r.capture(); r.Revision != began.Revision {
-			r.Header = began
-			r.Fail(ErrStale)
-		}
+	if began := r.Header; !r.TryPin() {
+		r.Header = began
+		r.Fail(ErrStale)
 	}
+}
+
+// TryPin is [Rows.Pin], but reports whether the space was unchanged, and does not fail. If it was not, the rows must only be closed.
+func (r *Rows) TryPin() bool {
+	began := r.Revision
+	if r.lazy && r.err == nil {
+		r.lazy = false
+		r.capture()
+	}
+	return r.Revision == began
 }
 
 // Get returns the value of a row, which is the caller's to keep. It may share memory with a command.

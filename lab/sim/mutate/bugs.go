@@ -14,8 +14,11 @@ type bug struct {
 	// from is the first seed to try on a bug that few seeds catch. A change to the core's messages may call for a new one.
 	from uint64
 	// test names a test in package replica, for a bug that needs an order of messages which the simulator seldom comes to.
-	test string
+	// testIn names another package for it.
+	test, testIn string
 }
+
+const lead, racingFlights = "./internal/shard/lead", "TestEveryLogIsOneChainWhateverBecomesOfTheFlights"
 
 func in(file, old, new string) []overlay.Change {
 	return []overlay.Change{{File: "internal/replication/" + file, Old: old, New: new}}
@@ -56,6 +59,12 @@ var bugs = []bug{
 	{name: "ruling-not-asked-for", spans: true, changes: overlay.InShard("lead/stage.go", "if stage.Epoch == epoch {", "if false {")},
 	{name: "withdrawn-too-late", spans: true, changes: overlay.InShard("routing/span.go", "fate = lead.Unknown //", "//")},
 	{name: "stopped-share-kept", spans: true, changes: overlay.InShard("decide/answer.go", "if planned.isWhole && !p.isComplete() {", "if false {")},
+
+	// Each of these takes away one rule of deciding ahead. A simulated leader has only one job at a time, so a test of its own races many.
+	{name: "failed-flight-followed", test: racingFlights, testIn: lead, changes: overlay.InShard("lead/flight.go", "\t\t\t\terr = store.ErrStale\n", "")},
+	{name: "flight-not-inherited", test: racingFlights, testIn: lead, changes: overlay.InShard("space/ahead.go", "tx.written.Write(row)", "")},
+	{name: "anything-runs-ahead", test: racingFlights, testIn: lead, changes: overlay.InShard("lead/queue.go", "q.flight != nil && !j.mayOverlap", "false")},
+	{name: "sealed-flight-inherited", test: racingFlights, testIn: lead, changes: overlay.InShard("space/ahead.go", " || len(earlier.Sealed) > 0 || tx.isDueToSeal()", "")},
 
 	// Each of these takes away one rule of the fence, or one thing that its proof rests on.
 	{name: "no-floor", changes: in("replica/fence.go", "\t\tr.floor = floor\n\t\tr.admit()", "\t\tr.admit()")},

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -36,7 +37,7 @@ func main() {
 func (b bug) hunt(args ...string) error {
 	ctx := context.Background()
 	if b.test != "" {
-		output, _ := overlay.Go(ctx, b.changes, "test", "-vet=off", "./internal/replication/replica", "-run", b.test)
+		output, _ := overlay.Go(ctx, b.changes, "test", "-vet=off", cmp.Or(b.testIn, "./internal/replication/replica"), "-run", b.test)
 		if strings.Contains(string(output), "--- FAIL: "+b.test) {
 			fmt.Printf("%s was caught by %s\n", b.name, b.test)
 			return nil
