@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,8 +21,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// minRemembered is the fewest edits in a run whose digest is worth keeping.
-const minRemembered = 8
+const (
+	// minRemembered is the fewest edits in a run whose digest is worth keeping for good.
+	minRemembered = 8
+	// A space with crowdWriters also keeps the digests of about recentChanges of its last changes, however short.
+	crowdWriters, recentChanges = 128, 1 << 13
+)
 
 // Config describes a space.
 type Config struct {
@@ -39,6 +44,8 @@ type Config struct {
 // A Ledger is safe for concurrent use.
 type Ledger struct {
 	Config
+	// recent is nil unless the space has a crowd. It has digests as in runs, by position, which followers read without the lock.
+	recent atomic.Pointer[[recentChanges]atomic.Uint64]
 
 	mu      sync.Mutex
 	writers map[string]*Writer // by author
@@ -92,6 +99,9 @@ func (l *Ledger) Writer(author string) *Writer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.writers[author] = &Writer{ledger: l, author: author}
+	if len(l.writers) == crowdWriters {
+		l.recent.Store(new([recentChanges]atomic.Uint64))
+	}
 	return l.writers[author]
 }
 
@@ -208,16 +218,34 @@ var entries = sync.Pool{New: func() any { return new(wire.Entry) }}
 // Saw decodes and checks a change that a follower got, and fails if it cannot be decoded. A run of
 // edits that has the very bytes which another follower got is not decoded again.
 func (l *Ledger) Saw(change *wire.Change) error {
+	stamp := xxh3.HashString(change.Author) + change.Writer + uint64(change.Version)<<20 + change.Seq
+	recent := l.recent.Load()
+	if recent == nil && change.Edits.Count < minRemembered {
+		return l.check(change, stamp, 0)
+	}
+	run := digestOf(change, stamp)
+	if recent == nil {
+		return l.check(change, stamp, run)
+	}
+	checked := &recent[change.Position%recentChanges]
+	if checked.Load() == run {
+		return nil
+	}
+	err := l.check(change, stamp, run)
+	if err == nil {
+		checked.Store(run)
+	}
+	return err
+}
+
+// check decodes and checks a change, unless it is a long run whose digest is known.
+func (l *Ledger) check(change *wire.Change, stamp, run uint64) error {
 	entry := entries.Get().(*wire.Entry)
 	defer entries.Put(entry)
-	stamp := xxh3.HashString(change.Author) + change.Writer + uint64(change.Version)<<20 + change.Seq
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var run uint64
-	if change.Edits.Count >= minRemembered {
-		if run = digestOf(change, stamp); l.runs[run] {
-			return nil
-		}
+	if l.runs[run] {
+		return nil
 	}
 	if missing := int(l.place(change.Last())) - len(l.places); missing > 0 {
 		l.places = append(l.places, make([]uint32, missing)...)
@@ -239,7 +267,7 @@ func (l *Ledger) Saw(change *wire.Change) error {
 		}
 		return nil
 	})
-	if err == nil && run != 0 {
+	if err == nil && change.Edits.Count >= minRemembered {
 		l.runs[run] = true
 	}
 	return err
@@ -251,8 +279,9 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 func digestOf(change *wire.Change, stamp uint64) uint64 {
 	b := buffers.Get().(*[]byte)
 	defer buffers.Put(b)
-	*b = change.Results.Append(change.Edits.Append(wire.AppendUint(wire.AppendUint((*b)[:0], change.Position), stamp)))
-	return xxh3.Hash(*b)
+	envelope := wire.Packed{Codec: change.Results.Codec, Size: change.Results.Size} // the data is too long to copy
+	*b = envelope.Append(change.Edits.Append(wire.AppendUint(wire.AppendUint((*b)[:0], change.Position), stamp)))
+	return max(1, xxh3.HashStringSeed(change.Results.Data, xxh3.Hash(*b)))
 }
 
 // identify ties a place to the edit that was sent.

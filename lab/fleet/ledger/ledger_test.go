@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -14,6 +15,7 @@ const base = 100
 
 // A story is one device's four edits, and what a server makes of them.
 type story struct {
+	others  int // how many more devices the space has
 	bodies  []string
 	outcome wire.Outcome
 	feeds   [2][]wire.Change // of two followers
@@ -64,6 +66,9 @@ func (s *story) log(seqs ...int) {
 func (s *story) play() (broken []string, audit Audit) {
 	l := New(Config{Base: base, Fail: func(promise, format string, args ...any) { broken = append(broken, promise) }})
 	w := l.Writer("ana")
+	for i := range s.others {
+		l.Writer(fmt.Sprint("other ", i))
+	}
 	w.Launched(7, 1)
 	l.acked = s.acked
 	for i := range edits {
@@ -115,18 +120,25 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a verdict names a position past the end": {"P1", func(s *story) { s.log(); s.outcome.Verdicts[3].At.Position++ }},
 		"an edit precedes what was acknowledged":  {"P2", func(s *story) { s.acked = 1 }},
 		"followers get different results":         {"P7", func(s *story) { s.feeds[1][0].Results = wire.Packed{} }},
-		"an edit changes launch":                  {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Writer = 8 }},
-		"edits change places":                     {"P5", func(s *story) { s.log(4, 2, -3, 1) }},
-		"a verdict names another place":           {"P6", func(s *story) { s.outcome.Verdicts[3].At.Position-- }},
+		"a late follower gets another result": {"P7", func(s *story) {
+			s.feeds[1] = []wire.Change{s.feeds[0][2]}
+			s.feeds[1][0].Results = wire.PackResults(wire.Result{Code: lens.Code(strings.ToUpper(string(lens.Invalid)))})
+		}},
+		"an edit changes launch":        {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Writer = 8 }},
+		"edits change places":           {"P5", func(s *story) { s.log(4, 2, -3, 1) }},
+		"a verdict names another place": {"P6", func(s *story) { s.outcome.Verdicts[3].At.Position-- }},
 		"followers get different logs": {"P7", func(s *story) {
 			s.feeds[1] = []wire.Change{logged(1, 4, s.bodies[3])}
 		}},
 		"a body cannot be decoded": {"P2", func(s *story) { s.feeds[1] = []wire.Change{logged(1, 1, "\x00\x09")} }},
 	} {
-		s := honest()
-		c.lie(s)
-		if broken, _ := s.play(); !slices.Contains(broken, c.promise) {
-			t.Errorf("%s: found %v, want %s", name, broken, c.promise)
+		for _, others := range []int{0, crowdWriters} {
+			s := honest()
+			s.others = others
+			c.lie(s)
+			if broken, _ := s.play(); !slices.Contains(broken, c.promise) {
+				t.Errorf("%s, among %d others: found %v, want %s", name, others, broken, c.promise)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,8 +26,9 @@ type Memory struct {
 	model *Model
 	space uint64 // seeds the first records
 
+	cursor atomic.Uint64 // changes only under the lock
+
 	mu      sync.Mutex
-	cursor  uint64
 	records map[recordKey]*past
 	entry   wire.Entry
 	scratch lens.Record
@@ -52,7 +54,8 @@ type past struct {
 // NewMemory returns the memory of a space whose log has reached a position. records is the space as of then.
 // It may be nil if the log has only the seed.
 func NewMemory(model *Model, space string, position uint64, records *lens.State) *Memory {
-	m := &Memory{model: model, space: xxh3.HashString(space), cursor: position, records: map[recordKey]*past{}}
+	m := &Memory{model: model, space: xxh3.HashString(space), records: map[recordKey]*past{}}
+	m.cursor.Store(position)
 	if records != nil {
 		for key, r := range records.All {
 			m.replace(key, r, position)
@@ -62,25 +65,24 @@ func NewMemory(model *Model, space string, position uint64, records *lens.State)
 }
 
 // Cursor returns how far the memory has read the log.
-func (m *Memory) Cursor() uint64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.cursor
-}
+func (m *Memory) Cursor() uint64 { return m.cursor.Load() }
 
 // Advance reads a change that any follower has been sent, if that is the next. It keeps none of its memory.
 func (m *Memory) Advance(change *wire.Change) error {
+	if change.Last() <= m.Cursor() { // as it is for all followers but the first
+		return nil
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if change.Previous() > m.cursor || change.Last() <= m.cursor {
+	if change.Previous() > m.Cursor() || change.Last() <= m.Cursor() {
 		return nil
 	}
 	return change.Each(nil, &m.entry, func(e *wire.Entry) error {
-		if e.Stamp.Position > m.cursor {
+		if e.Stamp.Position > m.Cursor() {
 			for step := range e.Steps() {
 				m.install(step)
 			}
-			m.cursor = e.Stamp.Position
+			m.cursor.Store(e.Stamp.Position)
 		}
 		return nil
 	})
