@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -48,6 +49,10 @@ func (y *Yielder) Yield() {
 	if y.woke.IsZero() {
 		y.woke, y.rank, y.stretch = time.Now(), Arrival(), minStretch
 	} else if worked := time.Since(y.woke); worked > y.stretch && !y.isBetterFinished(worked) {
+		if isACoreIdle() {
+			y.woke = time.Now()
+			return
+		}
 		began := time.Now()
 		defer y.Lease.suspend()()
 		Round()
@@ -65,6 +70,17 @@ func (y *Yielder) Yield() {
 // isBetterFinished reports whether a computation that has worked for so long since it last yielded should carry on.
 func (y *Yielder) isBetterFinished(worked time.Duration) bool {
 	return y.Waited == 0 && y.Line == nil && worked < briefComputation && yielders.waiting() > crowdPerCore*runtime.GOMAXPROCS(0)
+}
+
+// isACoreIdle reports whether Go has a core with nothing to run. That one watches the network, so a yield would help nobody.
+func isACoreIdle() bool {
+	cores := runtime.GOMAXPROCS(0)
+	if cores == 1 {
+		return false
+	}
+	busy := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(busy)
+	return busy[0].Value.Uint64()+busy[1].Value.Uint64() < uint64(cores)
 }
 
 // Round returns once the scheduler has looked at the network, and has run the goroutines that were waiting for a core.
