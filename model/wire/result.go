@@ -69,6 +69,26 @@ func (w *ResultWriter) Take() Packed {
 	return results
 }
 
+// IsLong reports whether other goroutines have begun to pack the results, so that [ResultWriter.Take] would wait for those.
+func (w *ResultWriter) IsLong() bool { return w.stream != nil }
+
+// A Packing is results that are still being packed.
+type Packing struct {
+	// Size is that of the unpacked results.
+	Size int
+	// Done is sent them once.
+	Done <-chan Packed
+}
+
+// TakeSoon is [ResultWriter.Take], but does not wait.
+func (w *ResultWriter) TakeSoon() Packing {
+	taken, done := *w, make(chan Packed, 1)
+	packing := Packing{w.Len(), done}
+	*w = ResultWriter{}
+	go func() { done <- taken.Take() }()
+	return packing
+}
+
 // PackResults returns some results for [Change.Results].
 func PackResults(results ...Result) Packed {
 	var w ResultWriter

@@ -3,10 +3,12 @@ package decide_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
@@ -39,7 +41,11 @@ func (r *rig) raceBacklogs(seed uint64) (results []string) {
 		for _, e := range edits {
 			e.Time = e.Seq
 		}
-		d.push(edits...)
+		var runs []decide.Run // a forecast goes on through them
+		for some := range slices.Chunk(edits, 10+dice(80)) {
+			runs = append(runs, d.run(some...))
+		}
+		d.sendRuns(runs...)
 	}
 	office := r.tablet("office")
 	for id := range 3 {

@@ -43,6 +43,8 @@ type track struct {
 	space  int // in [plan.spaces]
 	// rows is empty unless it is joined. It then has the bodies of each of its runs.
 	rows []string
+	// sequel is the next track of its space, if that continues it.
+	sequel *track
 }
 
 // A step is those edits of a track that came as one run.
@@ -98,16 +100,45 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 	if len(p.steps) == 0 {
 		return nil
 	}
+	p.findSequels(q)
 	return p
+}
+
+// findSequels finds the tracks that a device has cut from one row of edits to a space.
+func (p *plan) findSequels(q *Request) {
+	if len(p.tracks) == len(p.spaces) {
+		return
+	}
+	nexts := make([]*track, len(p.spaces))
+	for i := len(p.tracks) - 1; i >= 0; i-- {
+		t := &p.tracks[i]
+		if next := nexts[t.space]; next != nil && q.isPlain(next.Run) && t.isFollowedBy(next.Run) {
+			t.sequel = next
+		}
+		nexts[t.space] = t
+	}
+}
+
+// appendRows appends the bodies of a track, which may be nil, and those of its sequels.
+func (t *track) appendRows(rows []string) []string {
+	for ; t != nil; t = t.sequel {
+		rows = append(rows, t.bodies.Joined())
+	}
+	return rows
 }
 
 func (t *track) isJoined() bool { return len(t.rows) > 0 }
 
 func (t *track) isContinuedBy(run *Run, bodies wire.Edits) bool {
 	isShort := max(t.bodies.Size(), bodies.Size()) <= maxJoinedBytes // until the plan is complete, the track has only its first bodies
+	return isShort && t.isFollowedBy(run)
+}
+
+// isFollowedBy reports whether a run could have been the end of the track's.
+func (t *track) isFollowedBy(run *Run) bool {
 	isNext := run.Writer == t.Writer && run.Seq == t.Seq+uint64(t.Count())
 	isAlike := run.Version == t.Version && run.Fingerprint == t.Fingerprint && run.Forbidden == t.Forbidden
-	return isShort && isNext && isAlike && run.Before == nil && !run.isLate() && !t.isLate()
+	return isNext && isAlike && run.Before == nil && !run.isLate() && !t.isLate()
 }
 
 // join counts the edits of the next run. The caller brings the track's bodies up to date.
@@ -185,7 +216,7 @@ func (p *pass) take(s step) *work {
 		w.totals = &p.totals
 		w.begin()
 	}
-	if !t.isJoined() {
+	if w.sequel = t.sequel; !t.isJoined() {
 		p.outcomes[s.track] = w.decideRun(t.Run, t.bodies)
 		return w
 	}

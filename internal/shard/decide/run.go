@@ -32,6 +32,9 @@ type work struct {
 	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.
 	conflicted map[lens.Key]uint64
 	hasNotices bool // for other spaces
+	// isForecast says that other goroutines are resolving the rest of the run, and its sequels.
+	isForecast bool
+	sequel     *track
 	// applied counts its edits, and resolved those of them that took the full steps.
 	applied, resolved uint64
 
@@ -74,8 +77,8 @@ type progress struct {
 	known, inherited []wire.Verdict
 	// fresh are the verdicts that have no receipts yet.
 	fresh []wire.Verdict
-	// mayForecast says that a forecast is to begin with the next edit that is applied, and isForecast that one has.
-	mayForecast, isForecast bool
+	// mayForecast says that a forecast is to begin with the next edit that is applied.
+	mayForecast bool
 }
 
 func (w *work) goesOn() bool { return w.reply.Stop == NotStopped && w.tx.Err() == nil }
@@ -96,6 +99,7 @@ func (w *work) expired() uint64 {
 
 // end comes after its last.
 func (w *work) end() {
+	w.endForecast()
 	if w.tellLosers(); w.standing != w.stored {
 		w.standing.save(w.tx, w.request.Subject)
 	}
@@ -167,7 +171,7 @@ func (w *work) beginRun(bodies wire.Edits) bool {
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	w.log.begin(run, "")
-	w.mayForecast = w.isWorthAForecast()
+	w.mayForecast = !w.isForecast && w.isWorthAForecast()
 	return true
 }
 
@@ -197,7 +201,8 @@ func (w *work) decideNext(count int) {
 		w.decided, w.afterRejection = wire.AddVerdict(w.decided, e.verdict), w.afterRejection || e.verdict.Code != ""
 		if w.mayForecast && w.applied > applied { // so the run has passed the checks that hold for all of it
 			w.mayForecast, w.isForecast = false, true
-			w.marks.Forecast(w.stamp, w.rows, w.now, w.standing.rejected)
+			rows := w.rows
+			w.marks.Forecast(w.stamp, w.sequel.appendRows([]string{rows.Rest()}), w.now, w.standing.rejected)
 		}
 	}
 }
@@ -243,7 +248,10 @@ func (w *work) endRun() wire.Outcome {
 		rs.save(w.tx, w.now)
 		w.written += quota.RunBytes
 	}
-	if w.endForecast(); run.isLate() && w.isGuest() {
+	if w.sequel == nil {
+		w.endForecast()
+	}
+	if run.isLate() && w.isGuest() {
 		w.carryHome()
 	}
 	return wire.Outcome{Next: rs.next, Verdicts: w.decided}
@@ -323,7 +331,7 @@ func (w *work) flush() {
 	}
 	change := wire.Change{
 		Time: w.now, Subject: w.request.Subject, Author: w.request.Author, Writer: s.run.Writer, Seq: s.run.Seq + uint64(s.first),
-		Version: s.run.Version, Edits: s.run.Edits, Results: s.results.Take(), Via: s.via,
+		Version: s.run.Version, Edits: s.run.Edits, Via: s.via,
 	}
 	if s.run.Space != w.tx.Name() && s.via == "" {
 		change.Via = s.run.Space
@@ -334,6 +342,11 @@ func (w *work) flush() {
 	if w.tx.Head() == 0 {
 		w.written, w.reply.Work = w.written+quota.SpaceBytes, w.reply.Work+budget.NewSpace
 	}
-	w.tx.Append(&change, s.notes...)
+	if s.results.IsLong() {
+		w.tx.AppendWhilePacking(&change, s.results.TakeSoon(), s.notes...)
+	} else {
+		change.Results = s.results.Take()
+		w.tx.Append(&change, s.notes...)
+	}
 	s.count, s.bytes, s.bodies, s.notes = 0, 0, s.bodies[:0], s.notes[:0]
 }

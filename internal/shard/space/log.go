@@ -69,6 +69,7 @@ func (v *View) Entries(after uint64) iter.Seq[*command.Entry] {
 				}
 			}
 		}
+		v.awaitPacking()
 		for _, e := range v.appended {
 			if v.Err() != nil || e.Last > after && !yield(&e) {
 				return

@@ -95,13 +95,17 @@ func (tx *Tx) isDueToSeal() bool {
 // It fills in the change's Space, Epoch, Revision and Skipped, and its Time and Position unless those are set. A position past the
 // next makes the log jump.
 func (tx *Tx) Append(change *wire.Change, notes ...Note) {
-	change.Revision = tx.facts.Revision()
-	tx.AppendAsOf(change, notes...)
+	tx.appendEntry(change, tx.facts.Revision(), 0, notes)
 }
 
 // AppendAsOf is [Tx.Append] for a change that was decided under the revision of the catalog that it gives.
 func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
-	change.Space, change.Epoch = tx.name, tx.Epoch()
+	tx.appendEntry(change, change.Revision, 0, notes)
+}
+
+// appendEntry appends a change that has yet to be given so many bytes of results, unpacked.
+func (tx *Tx) appendEntry(change *wire.Change, revision uint64, owedBytes int, notes []Note) {
+	change.Space, change.Epoch, change.Revision = tx.name, tx.Epoch(), revision
 	if change.Position = cmp.Or(change.Position, tx.head+1); change.Position <= tx.head || change.Edits.Count == 0 || tx.name == Own {
 		tx.Fail(fmt.Errorf("%w: %d edits cannot be appended at %d, after %d", ErrFault, change.Edits.Count, change.Position, tx.head))
 		return
@@ -109,18 +113,21 @@ func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
 	if change.Skipped = change.Position - tx.head - 1; change.Time == 0 {
 		change.Time = uint64(max(time.Now().UnixMilli(), 1))
 	}
-	logged := *change
-	logged.Edits = PackLarge(logged.Edits)
-	const head = 128
-	frame := wire.Freeze(logged.AppendFrame(make([]byte, 0, head+logged.Edits.PackedSize()+len(logged.Results.Data))))
+	frame := frameOf(*change)
 	size, err := wire.UnpackedSize(frame)
 	tx.Fail(err)
 	e := command.Entry{Last: change.Last(), Frame: frame, Note: encodeNotes(notes)}
-	size += len(e.Note)
+	size += owedBytes + len(e.Note)
 	if e.End, e.Loose = tx.end+uint64(size), size < aloneBytes; !e.Loose {
 		tx.layout.LogBytes += storedSize(&e)
 	}
 	tx.head, tx.end, tx.size, tx.appended = e.Last, e.End, tx.size+len(e.Frame)+len(e.Note), append(tx.appended, e)
+}
+
+func frameOf(change wire.Change) string {
+	const head = 128
+	change.Edits = PackLarge(change.Edits)
+	return wire.Freeze(change.AppendFrame(make([]byte, 0, head+change.Edits.PackedSize()+len(change.Results.Data))))
 }
 
 // Repair decides a record's history again after an amendment, and logs the result. It tells no other space: see notice.Repair.
@@ -132,7 +139,7 @@ func (tx *Tx) Repair(key lens.Key) *resolve.Repair {
 
 // Finish closes the transaction, and returns what to propose.
 func (tx *Tx) Finish() (*command.Transaction, error) {
-	if tx.isDueToSeal() {
+	if tx.awaitPacking(); tx.isDueToSeal() {
 		tx.seal()
 	}
 	t := &command.Transaction{

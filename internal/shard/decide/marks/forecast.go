@@ -2,6 +2,7 @@ package marks
 
 import (
 	"cmp"
+	"iter"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -53,15 +54,17 @@ type expectedWrite struct {
 	after  resolve.Head
 }
 
-// Forecast starts to resolve the contested writes of some edits, which are expected to follow the one that has a stamp. bodies has each as a string.
+// Forecast starts to resolve the contested writes of some edits, which are expected to follow the one that has a stamp. Each of rows has some of their bodies, joined.
 // now is the time of those that have none, and rejected is as in [Space.Shortcut].
 //
 // The caller must call [Space.EndForecast] before it tries any other op under one of their numbers, and before the work ends.
-func (s *Space) Forecast(stamp lens.Stamp, bodies wire.Reader, now, rejected uint64) {
+func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) {
 	var edit wire.Edit
 	simple := map[fieldOf]bool{}
-	for bodies.More() && s.source.Err() == nil {
-		body := bodies.Text()
+	for body := range bodiesIn(rows) {
+		if s.source.Err() != nil {
+			break
+		}
 		stamp.Position, stamp.Op.Seq = stamp.Position+1, stamp.Op.Seq+1
 		if len(body) <= wire.MaxEditBytes && edit.Decode(body) == nil && s.mayNeedHead(edit.Ops, stamp.Version) {
 			stamp.Time = cmp.Or(edit.Time, now)
@@ -76,6 +79,18 @@ func (s *Space) Forecast(stamp lens.Stamp, bodies wire.Reader, now, rejected uin
 	work := &forecasting{resolver: s.layout.resolver, all: s.forecasts, tail: tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}}
 	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)-1, 1), len(work.all)) {
 		go work.run()
+	}
+}
+
+func bodiesIn(rows []string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, row := range rows {
+			for bodies := wire.NewReader(row); bodies.More(); {
+				if !yield(bodies.Text()) {
+					return
+				}
+			}
+		}
 	}
 }
 
