@@ -86,6 +86,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A push across shards](across-shards.md) | How can it take a fixed number of commits, when no edit may show before an earlier one? |
 | [The CPU of an edit](cpu-of-an-edit.md) | Where does the CPU for a storm go on the second core, and what do rules add? |
 | [One busy space on several cores](hot-spaces.md) | How can other goroutines help the one that decides a space, with exactly the same results? |
+| [A hot space decides while it commits](deciding-ahead.md) | How can the next transaction begin on a state that may not come true, and what else did that goroutine wait for? |
 | [The HTTP API on the second core](http-on-the-leader.md) | How does the leader act as the device of a writer that has none, and how does a read find the past? |
 | [Pages](pages.md) | How can a device catch up without the server opening a single record? *Partly replaced by [folds on the leader](leader-folds.md).* |
 | [Rules](rules.md) | How can a rule read a record, in a shard that reads none? *Partly replaced by [receipts and held edits](verdicts.md).* |

@@ -1,0 +1,45 @@
+# A hot space decides while it commits
+
+All figures are single runs of `lab/bench/storm.sh`, with three nodes and the generator on eight cores of a machine that was busy otherwise. Equal runs differed by a tenth and more.
+
+## The problem, and where the time went
+
+One goroutine decides a space. [An earlier entry](cost-of-resolving.md) blamed its rests during commits for the crew's 7.5 s, against a target of 3. We timed each of its waits before we built anything.
+
+| Milliseconds in each second of `hot-crew-merging.yaml` | Before | After |
+|---|---|---|
+| Waiting for a commit | 110 | 0 |
+| Yielding to the network | 160 | 100 |
+| Waiting for results to be packed, at the end of each run | 110 | 60 |
+| Sorting a run's writes for the other goroutines | 100 | 135 |
+| Waiting for those goroutines | 230 | 215 |
+| Deciding | 250 | 350 |
+
+**So that guess explained only a ninth of the time.** No one row is the cause.
+
+## Deciding ahead
+
+| Option | |
+|---|---|
+| Propose the next transaction at once too | Reasoned, and wrong as the replicas are. They check only a revision's number, so it could be installed on top of a rival's. That needs a new command, and gains only while a commit is slower than a round |
+| Lay the pending transaction over the store's rows | Reasoned. The index of a space's tail is shared with readers, who would then see what is undecided |
+| **The next transaction inherits the last one's writes as if they were its own** | Built, in [`space/ahead.go`](../internal/shard/space/ahead.go) and [`lead/flight.go`](../internal/shard/lead/flight.go). Jobs have always shared transactions, so every cache already keeps such writes apart |
+
+The round that works ahead proposes nothing, and answers nobody, until the commit before it has succeeded. If that fails in any way, the round runs again and the marks are dropped, as they always were.
+Until then it takes every job that arrives, so live edits share commits as before. A small round keeps its spaces, and so pays nothing. Neither transaction may seal the log, since replicas group loose entries differently.
+
+It is checked by racing large and small jobs on three spaces, with lost answers, lost proposals and a rival leader, and demanding that each log is one chain. `go run ./lab/sim/mutate` plants four bugs that this catches.
+The simulator itself cannot: each of its leaders has one job at a time.
+
+## The other changes
+
+- **No yield beside an idle core.** A yield took a quarter of a millisecond, and came every millisecond. Go's scheduler says how many goroutines can run, and an idle core already watches the network.
+- **One forecast for a whole push.** It used to end with each run, and an edit to the depot ends a run, so there were three for each push.
+- **Results are packed beside the next run.** The transaction waits for them only when it is finished, or when something reads its log.
+
+| p99, with each change added to those above it | `hot-crew-merging` | `hot-crew` |
+|---|---|---|
+| Before | 6.8 s | 4.05 s |
+| Deciding ahead | 7.5 s, which shows only the noise | |
+| Fewer yields, and a forecast that goes on through adjacent runs | 6.05 s | 2.65 s |
+| A forecast for the whole push, and packing beside it | 5.4 s | |
