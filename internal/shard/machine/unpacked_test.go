@@ -110,6 +110,7 @@ func TestOnlyAnIdleSpaceGivesWayInTheScratchFile(t *testing.T) {
 		other.edit(2)
 	}
 	w.Fold(other.name)
+	node.Store.Replica(shardtest.ID).IsLed.Store(true)
 	w.readSingly(node)
 	other.readSingly(node)
 	node.Store.Unpacked().Tidy(time.Second)

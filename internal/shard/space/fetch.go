@@ -3,6 +3,7 @@ package space
 import (
 	"cmp"
 	"math"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scratch"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -148,7 +149,7 @@ func (v *View) PageToKeep(k lens.Key) *Page {
 	if p := v.knownPage(k); p != nil {
 		return p
 	}
-	p := v.Page(k)
+	p := v.pageWithBytes(k, s != nil)
 	if s != nil && p.Count > 0 {
 		p.unpacked = s.note(v.layout.version, p.pageHead)
 	}
@@ -156,6 +157,16 @@ func (v *View) PageToKeep(k lens.Key) *Page {
 		v.replica.Cache.Unpacked.misses.Add(1)
 	}
 	return p
+}
+
+// pageWithBytes is [View.Page]. If the page is about to be unpacked, it keeps the bytes that the search has read.
+func (v *View) pageWithBytes(k lens.Key, isWanted bool) *Page {
+	if isWanted && k.Compare(wire.LastKey) <= 0 {
+		for p := range v.Pages(k) {
+			return &Page{pageHead: p.pageHead, view: v, lent: strings.Clone(p.lent)}
+		}
+	}
+	return v.Page(k)
 }
 
 // knownPage returns the page that covers a key, or nil if that would take a search of the store, which reads whole pages.
@@ -171,7 +182,7 @@ func (v *View) knownPage(k lens.Key) *Page {
 // UnpackAhead writes the pages to the scratch file, as far as that has room to spare. It first asks goOn about each, with its size.
 func (v *View) UnpackAhead(goOn func(bytes int) bool) {
 	u := v.replica.Cache.Unpacked
-	if !v.mayUseUnpacked() || !u.hasSpare(spareShare) {
+	if !v.mayUseUnpacked() || !u.mayReadAhead(v.replica) {
 		return
 	}
 	s := v.addSpace()
@@ -186,7 +197,7 @@ func (v *View) UnpackAhead(goOn func(bytes int) bool) {
 		known := s.note(v.layout.version, p.pageHead)
 		if known == nil || known.content.Load() != nil {
 			continue
-		} else if !u.hasSpare(spareShare) || !goOn(p.size) {
+		} else if !u.mayReadAhead(v.replica) || !goOn(p.size) {
 			return
 		}
 		known.fill(p)

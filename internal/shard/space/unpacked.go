@@ -27,10 +27,12 @@ const (
 	unpackedSpaceBytes, unpackedPageBytes, unpackedRecordBytes = 1200, 300, 6
 	// That memory may be one part in indexShare of the scratch file's bound.
 	indexShare = 64
-	// One part in spareShare of the room is kept for the pages that edits ask for, and is not used for reading ahead.
-	spareShare = 8
+	// So many parts of the room are left free by pages that are read ahead for a deputy, and for a leader. Those that edits ask for
+	// may take it all, and idle spaces then give way until tidySpare is free. A deputy's give way to a leader's until madeSpare is.
+	deputySpare, madeSpare, leaderSpare, tidySpare = 1.0 / 6, 1.0 / 7, 1.0 / 8, 1.0 / 16
 	// A space gives way to others only once no record of it has been read for idleTime. Otherwise each miss would cost more than it saves.
-	idleTime = time.Minute
+	// If the node does not lead it, as far as it has lately heard, unledIdleTime is enough.
+	idleTime, unledIdleTime = time.Minute, 5 * time.Second
 )
 
 // hashSeed is secret, since writers choose the ids.
@@ -104,38 +106,57 @@ func (u *Unpacked) Close() {
 // Tidy drops the spaces that the node no longer has, and makes room if that is short. Call it every second or so, with the time
 // since the last call.
 func (u *Unpacked) Tidy(elapsed time.Duration) {
-	now := u.now.Add(int64(elapsed))
+	u.now.Add(int64(elapsed))
 	isEmptied := u.file.Fit(u.maxBytes)
 	u.drop(func(name unpackedName, s *unpackedSpace) bool {
 		facts := name.replica.Facts()
 		return isEmptied || facts == nil || facts.Loading != s.loading || facts.Bounds.Reached(command.Closed, name.space)
 	})
-	if u.hasSpare(2 * spareShare) {
+	u.makeRoom(tidySpare, false)
+	u.makeRoom(tidySpare, true)
+}
+
+// makeRoom drops idle spaces, of those that the node leads or of the others, until a share of the room is free.
+func (u *Unpacked) makeRoom(share float64, areLed bool) {
+	if u.hasSpare(share) {
 		return
 	}
-	for _, name := range u.idleSince(now - int64(idleTime)) {
-		if u.hasSpare(2 * spareShare) {
+	for _, name := range u.idle(areLed) {
+		if u.replace(name, nil); u.hasSpare(share) {
 			return
 		}
-		u.replace(name, nil)
 	}
 }
 
-// hasSpare reports whether one part in so many of the file is free, and of the memory.
-func (u *Unpacked) hasSpare(share int64) bool {
+// mayReadAhead reports whether there is room for a page of a replica that no edit has asked for. A file that is too small for all
+// of a node's spaces must have those that it leads, or it would unpack each for a deputy's sake, and then miss it.
+func (u *Unpacked) mayReadAhead(r *Replica) bool {
+	if !r.IsLed.Load() {
+		return u.hasSpare(deputySpare)
+	} else if !u.hasSpare(leaderSpare) {
+		u.makeRoom(madeSpare, false)
+	}
+	return u.hasSpare(leaderSpare)
+}
+
+// hasSpare reports whether a share of the file is free, and of the memory.
+func (u *Unpacked) hasSpare(share float64) bool {
 	room, bound := u.file.Room()
-	maxIndexBytes := u.maxBytes / indexShare
-	return room > bound/share && u.indexBytes.Load() < maxIndexBytes-maxIndexBytes/share
+	return float64(room) > share*float64(bound) && float64(u.indexBytes.Load()) < (1-share)*float64(u.maxBytes/indexShare)
 }
 
 func (u *Unpacked) hasMemory() bool { return u.indexBytes.Load() < u.maxBytes/indexShare }
 
-// idleSince returns the spaces that have not been read since a time, the longest idle first. Those that never were come first.
-func (u *Unpacked) idleSince(since int64) (names []unpackedName) {
+// idle returns the idle spaces that the node leads, or else the others, the longest idle first. Those that were never read come first.
+func (u *Unpacked) idle(areLed bool) (names []unpackedName) {
+	since := u.now.Load() - int64(unledIdleTime)
+	if areLed {
+		since = u.now.Load() - int64(idleTime)
+	}
 	lastReads := map[unpackedName]int64{}
 	u.mu.RLock()
 	for name, s := range u.spaces {
-		if last := s.lastRead.Load(); last <= since {
+		if last := s.lastRead.Load(); last <= since && name.replica.IsLed.Load() == areLed {
 			names, lastReads[name] = append(names, name), last
 		}
 	}

@@ -1,7 +1,7 @@
 // Package warm prepares a node for the shards that it may lead next, so that it does not have to read them when it is busiest.
 //
 // For each of their spaces that has been edited since the node started, it keeps the pages in the scratch file, and the tail in standby marks.
-// It does the first for the shards that the node leads too. All of that is only a head start: a leader reads for itself whatever it lacks.
+// It does the first for the shards that the node leads too, which come first if the file is short. All of that is only a head start: a leader reads for itself whatever it lacks.
 // journal/warm-leaders.md has the measurements.
 package warm
 
@@ -46,6 +46,7 @@ type Warmer struct {
 	standbys *marks.Standbys
 	began    time.Time
 	writes   *rate.Limiter
+	led      []uint32 // in the last pass
 
 	mu     sync.Mutex
 	shards map[uint32]*shard
@@ -112,6 +113,7 @@ func (w *Warmer) Pass(ctx context.Context, cluster Cluster) (isWarm bool) {
 	hadCaughtUp := cluster.Ready() == nil
 	led, next := cluster.Duties()
 	shards := w.keepOnly(slices.Concat(led, next), cluster)
+	w.rank(led)
 	warmAll := func(ids []uint32, areLed bool) {
 		var passes errgroup.Group
 		passes.SetLimit(runtime.GOMAXPROCS(0))
@@ -135,6 +137,16 @@ func (w *Warmer) Pass(ctx context.Context, cluster Cluster) (isWarm bool) {
 		warmAll(led, true)
 	}
 	return isWarm
+}
+
+// rank tells the scratch file which replicas come first.
+func (w *Warmer) rank(led []uint32) {
+	for _, id := range slices.Concat(w.led, led) {
+		if replica := w.replica(id); replica != nil {
+			replica.IsLed.Store(slices.Contains(led, id))
+		}
+	}
+	w.led = led
 }
 
 // keepOnly forgets all but some shards, and returns those.
@@ -172,6 +184,8 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 		return
 	} else if facts != s.facts || s.wasLed && !isLed { // a leader uses up its standbys
 		w.restart(s, facts)
+	} else if isLed && !s.wasLed { // as a deputy's, some of its pages may have found no room
+		s.applied, s.layouts = 0, map[string]string{}
 	}
 	var yielder pause.Yielder
 	goOn := func(bytes int) bool {

@@ -34,9 +34,11 @@ func (r *rig) Duties() (led, next []uint32) { return r.led, r.next }
 func (r *rig) Current(uint32) bool          { return r.lag == nil }
 func (r *rig) Ready() error                 { return r.lag }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigWith(t, 0) }
+
+func newRigWith(t *testing.T, scratchBytes int64) *rig {
 	catalog := must.Get(migration.Catalog("../../../examples/fernhollow/migrations"))
-	config := shardtest.Config{Replicas: 2, Store: machine.Config{PageBytes: 512, SegmentBytes: 256}}
+	config := shardtest.Config{Replicas: 2, Store: machine.Config{PageBytes: 512, SegmentBytes: 256, ScratchBytes: scratchBytes}}
 	r := &rig{T: t, Shard: shardtest.New(t, catalog, config), standbys: marks.NewStandbys(1 << 30), next: []uint32{shardtest.ID}}
 	r.warmer = warm.New(r.Node(1).Store.Replica, r.standbys)
 	r.create(100)
@@ -124,5 +126,20 @@ func TestNoStandbyIsMadeThatWouldSoonHaveToGo(t *testing.T) {
 	r.warmer = warm.New(r.Node(1).Store.Replica, r.standbys)
 	if !r.pass() || r.standbys.Bytes() != 0 {
 		t.Errorf("it is cold, or has %d bytes of marks", r.standbys.Bytes())
+	}
+}
+
+func TestAShardThatTheNodeLeadsComesFirstInAScratchFileWithRoomForOne(t *testing.T) {
+	roomy := newRig(t)
+	roomy.pass()
+	r := newRigWith(t, roomy.Node(1).Store.Unpacked().FileBytes()*5/2) // with pages so small, its share of memory is the limit
+	const twin = shardtest.ID + 1
+	copied := r.Node(1).Store.Machine(twin)
+	must.Get(copied.Open())
+	defer copied.Close()
+	must.Do(t, copied.Apply(r.Log()))
+	r.led, r.next = []uint32{shardtest.ID}, []uint32{twin}
+	if r.pass(); r.Node(1).Store.Unpacked().FileBytes() == 0 || r.misses() != 0 {
+		t.Errorf("the leader misses %d pages", r.misses())
 	}
 }
