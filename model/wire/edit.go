@@ -71,6 +71,21 @@ func FirstKey(body string) lens.Key {
 	return ReadKey(&r)
 }
 
+// AppendWithoutKey appends a sound body that has one op, or none, as a string. It leaves out the time and the op's key, for a
+// caller who knows those.
+func AppendWithoutKey(b []byte, body string) []byte {
+	if body == "" {
+		return append(b, 0)
+	}
+	r := NewReader(body)
+	ReadCursor(&r)
+	cursor := r.since(body)
+	_, ops, flags, _ := r.Uint(), r.Uint(), r.Uint(), ReadKey(&r)
+	var room [16]byte
+	between := append(AppendUint(AppendUint(append(room[:0], 0), ops), flags), 0, 0)
+	return append(append(append(AppendUint(b, len(cursor)+len(between)+len(r.rest)), cursor...), between...), r.rest...)
+}
+
 // AppendOp appends one op by itself, as an edit that has no time.
 func AppendOp(op *lens.Op, b []byte) []byte {
 	return appendOp(AppendUint(AppendUint(AppendCursor(&op.Seen.Cursor, b), 0), 1), op, op.Seen.Cursor)

@@ -42,6 +42,11 @@ type Page struct {
 
 // PackPage makes a page of records, which are in order of key.
 func PackPage(after, through lens.Key, asOf uint64, records []KeyedRecord) Page {
+	return Packer{}.Page(after, through, asOf, records)
+}
+
+// Page is [PackPage].
+func (p Packer) Page(after, through lens.Key, asOf uint64, records []KeyedRecord) Page {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	b := (*buffer)[:0]
@@ -51,7 +56,7 @@ func PackPage(after, through lens.Key, asOf uint64, records []KeyedRecord) Page 
 	for i := range records {
 		b = append(b, records[i].Body...)
 	}
-	packed := PackToKeep(Freeze(b))
+	packed := p.Pack(Freeze(b))
 	if *buffer = b; packed.Codec == Plain {
 		packed.Data = string(b)
 	}

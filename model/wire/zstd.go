@@ -12,17 +12,30 @@ const zstdWindowBytes = 256 << 10
 
 // PackToKeep is [Pack] for what a server stores. Zstandard makes it no smaller than deflate does, but
 // a server unpacks it four times as fast. The same data always gives the same bytes.
-func PackToKeep(data string) Packed { return packWith(&thoroughEncoders, data) }
+func PackToKeep(data string) Packed { return Packer{}.Pack(data) }
 
 // PackQuickly is [PackToKeep] for data that is small and soon dropped. Its tables are a fifth of the size, and
 // to bring them into the processor's cache is much of the work.
-func PackQuickly(data string) Packed { return packWith(&quickEncoders, data) }
+func PackQuickly(data string) Packed { return Packer{IsQuick: true}.Pack(data) }
 
-func packWith(encoders *sync.Pool, data string) Packed {
+// A Packer is [PackToKeep] with some choices.
+type Packer struct {
+	// IsQuick has it pack as [PackQuickly] does. A page then takes a third less time, and is a twelfth larger.
+	IsQuick bool
+	// Arena, which may be nil, has the packed bytes.
+	Arena *Arena
+}
+
+// Pack compresses data, unless that would not make it smaller.
+func (p Packer) Pack(data string) Packed {
+	encoders := &thoroughEncoders
+	if p.IsQuick {
+		encoders = &quickEncoders
+	}
 	if len(data) >= minPackBytes {
 		encoder := encoders.Get().(*zstd.Encoder)
 		defer encoders.Put(encoder)
-		if packed := encoder.EncodeAll(bytesOf(data), make([]byte, 0, len(data)/2)); len(packed) < len(data) {
+		if packed := encoder.EncodeAll(bytesOf(data), p.Arena.Room(len(data)*9/16)); len(packed) < len(data) {
 			return Packed{Codec: Zstd, Size: len(data), Data: Freeze(packed)}
 		}
 	}

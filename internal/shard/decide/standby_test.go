@@ -150,3 +150,41 @@ func TestANewLeaderCountsTheItemsOfARecordThatIsItselfEdited(t *testing.T) {
 	r.Lead(1)
 	r.expect(ana.push(ana.edit(update("j", `"title": "more"`))), "4:quota_exceeded")
 }
+
+func TestADeputysTailIsInTheScratchFileUntilItIsNeeded(t *testing.T) {
+	for name, meanwhile := range map[string]func(*rig){
+		"kept":   func(*rig) {},
+		"folded": func(r *rig) { r.Fold(crew) },
+		"lost":   func(r *rig) { r.Node(1).Store.Unpacked().Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const records, titleBytes = 100, 4 << 10
+			r := newRig(t, quota.Default)
+			standbys, warm := r.withStandbys()
+			ana := r.tablet("ana")
+			write := func(op func(id, set string) string, letter string) {
+				for i := range records {
+					if ana.push(ana.edit(op(fmt.Sprint("j", i), fmt.Sprintf(`"title": "%d%s"`, i, strings.Repeat(letter, titleBytes))))); i%7 == 0 {
+						warm(1)
+					}
+				}
+			}
+			write(create, "x")
+			if bytes := standbys.Bytes(); bytes == 0 || bytes > records*titleBytes/4 {
+				t.Errorf("the standby takes %d bytes", bytes)
+			}
+			meanwhile(r)
+			write(update, "y")
+			r.Lead(1)
+			r.Do(crew, func(tx *lead.Tx) {
+				m := marks.Of(tx, marks.NewLayout(tx.Facts().Resolver), standbys)
+				defer m.Done()
+				for i := range records {
+					key := r.key(fmt.Sprint("j", i))
+					r.expect(m.Record(key.Table, key.ID).Cells, tx.Whole(key).Cells)
+				}
+			})
+			r.expect(standbys.Bytes(), 0)
+		})
+	}
+}

@@ -329,7 +329,7 @@ func TestARewrittenLogIsWhatEverybodyReadsAndFolds(t *testing.T) {
 	w.Do(crew, (*lead.Tx).Seal)
 	var overtaken *space.Rewrite
 	w.View(crew, func(v *space.View) {
-		for overtaken = range v.Fold(1<<20, nil, nil) {
+		for overtaken = range v.Fold(space.Folding{RewriteBytes: 1 << 20}) {
 		}
 	})
 	for through := uint64(0); through < w.head; {
@@ -360,7 +360,7 @@ func TestAFoldThatIsNeverCommittedLeavesNothingInTheCache(t *testing.T) {
 	w.Do(crew, (*lead.Tx).Seal)
 	tx := must.Get(w.Leading().Store.Replica(shardtest.ID).Begin(crew))
 	w.View(crew, func(v *space.View) {
-		for rewrite := range v.Fold(1<<20, nil, nil) {
+		for rewrite := range v.Fold(space.Folding{RewriteBytes: 1 << 20}) {
 			tx.Install(rewrite)
 		}
 	})

@@ -104,9 +104,10 @@ func (l *List) transfer(b []byte, offset int, call func([]byte, int64) (int, err
 	return nil
 }
 
-// prefetchOnce has the kernel fetch the whole list at its first read. One that was written in advance may have left the kernel's cache
+// Prefetch has the kernel fetch the whole list, unless it has been asked to. The first read does so too.
+// One that was written in advance may have left the kernel's cache
 // by then, and to fetch all of it costs about as much as to fetch a few of its strings.
-func (l *List) prefetchOnce() {
+func (l *List) Prefetch() {
 	if l.isRead.Load() || l.isRead.Swap(true) {
 		return
 	}
@@ -117,7 +118,7 @@ func (l *List) prefetchOnce() {
 
 // Read returns the string at an index, in memory of its own.
 func (l *List) Read(index int) ([]byte, error) {
-	l.prefetchOnce()
+	l.Prefetch()
 	start := 0
 	if index > 0 {
 		start = int(l.ends[index-1])

@@ -179,6 +179,14 @@ func (v *View) knownPage(k lens.Key) *Page {
 	return nil
 }
 
+// SpareScratch returns the node's scratch file, for what would otherwise take memory. It is nil unless that has room to spare.
+func (v *View) SpareScratch() *scratch.File {
+	if u := v.replica.Cache.Unpacked; u != nil && u.displaceDeputies() {
+		return u.file
+	}
+	return nil
+}
+
 // UnpackAhead writes the pages to the scratch file, as far as that has room to spare. It first asks goOn about each, with its size.
 func (v *View) UnpackAhead(goOn func(bytes int) bool) {
 	u := v.replica.Cache.Unpacked

@@ -26,15 +26,16 @@ const (
 
 // A packer replaces pages. It keeps a page's range unless the page has grown or shrunk by much, since its conflicts can then stay.
 type packer struct {
-	shorten  Reviser // see [View.Fold]
-	loans    func() map[lens.Key][]resolve.Loan
-	view     *View
-	tail     *tail // nil in a revision
-	target   int   // the size of a page
-	maxBytes int   // of a rewrite
-	yield    func(*Rewrite) bool
-	next     *Rewrite
-	core     pause.Yielder
+	shorten   Reviser // see [Folding]
+	isHurried bool
+	loans     func() map[lens.Key][]resolve.Loan
+	view      *View
+	tail      *tail // nil in a revision
+	target    int   // the size of a page
+	maxBytes  int   // of a rewrite
+	yield     func(*Rewrite) bool
+	next      *Rewrite
+	core      pause.Yielder
 
 	// These are in hand, from one page or from several neighbours.
 	after, through lens.Key
@@ -45,6 +46,8 @@ type packer struct {
 	inHand         bool
 	arena          *wire.Arena
 	bodies         []byte // the part of an allocation that no record has yet
+
+	unpacked []storedRecord // those of the last page that was unpacked
 
 	// Each record that is folded passes through this memory.
 	whole   resolve.Record
@@ -79,7 +82,8 @@ func (p *packer) unpack(page *Page) []storedRecord {
 	if page.storedBytes == 0 {
 		return nil
 	}
-	records := make([]storedRecord, 0, page.Count)
+	records := slices.Grow(p.unpacked[:0], page.Count)
+	p.unpacked = records
 	ledgers, ledgerBytes := page.unpackLedgers(p.arena)
 	for i, r := range page.unpackRecords(p.arena) {
 		records = append(records, storedRecord{r, ledgers[i]})
@@ -210,7 +214,7 @@ func (p *packer) writePage(through lens.Key, records []storedRecord) {
 	for i := range records {
 		public[i], ledgerBytes = records[i].KeyedRecord, ledgerBytes+len(records[i].ledger)
 	}
-	page := wire.PackPage(p.after, through, p.asOf, public)
+	page := wire.Packer{IsQuick: p.isHurried, Arena: p.arena}.Page(p.after, through, p.asOf, public)
 	const head = 64
 	encoded := page.Append(make([]byte, 0, head+len(p.after.ID)+len(through.ID)+len(page.Records.Data)))
 	p.write(command.Row{Key: rowOf(pageRows, through), Value: wire.Freeze(encoded)})
@@ -226,7 +230,7 @@ func (p *packer) writePage(through lens.Key, records []storedRecord) {
 	for i := range records {
 		ledgers = wire.AppendString(ledgers, records[i].ledger)
 	}
-	packed := wire.PackQuickly(wire.Freeze(ledgers))
+	packed := wire.Packer{IsQuick: true, Arena: p.arena}.Pack(wire.Freeze(ledgers))
 	p.write(command.Row{Key: rowOf(ledgerRows, through), Value: wire.Freeze(packed.Append(nil))})
 	s.LedgerBytes += uint64(len(ledgers))
 }

@@ -64,7 +64,9 @@ func newTail(after uint64) *tail {
 
 // readTail indexes the entries after a position for as long as wanted says so of each next one, in a tail that is not shared.
 func (v *View) readTail(after uint64, wanted func(*command.Entry) bool) *tail {
+	const mostExpected = 1 << 16
 	t := newTail(after)
+	t.touches = make([]touch, 0, min(v.head-after, mostExpected)) // most edits have one step
 	v.extend(t, wanted, false)
 	return t
 }

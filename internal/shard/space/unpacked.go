@@ -133,7 +133,13 @@ func (u *Unpacked) makeRoom(share float64, areLed bool) {
 func (u *Unpacked) mayReadAhead(r *Replica) bool {
 	if !r.IsLed.Load() {
 		return u.hasSpare(deputySpare)
-	} else if !u.hasSpare(leaderSpare) {
+	}
+	return u.displaceDeputies()
+}
+
+// displaceDeputies reports whether there is room for what is worth more than a deputy's pages, which it drops if it must.
+func (u *Unpacked) displaceDeputies() bool {
+	if !u.hasSpare(leaderSpare) {
 		u.makeRoom(madeSpare, false)
 	}
 	return u.hasSpare(leaderSpare)

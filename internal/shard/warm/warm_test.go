@@ -137,7 +137,7 @@ func TestAShardThatTheNodeLeadsComesFirstInAScratchFileWithRoomForOne(t *testing
 	copied := r.Node(1).Store.Machine(twin)
 	must.Get(copied.Open())
 	defer copied.Close()
-	must.Do(t, copied.Apply(r.Log()))
+	must.Do(t, copied.Apply(r.Applied()))
 	r.led, r.next = []uint32{shardtest.ID}, []uint32{twin}
 	if r.pass(); r.Node(1).Store.Unpacked().FileBytes() == 0 || r.misses() != 0 {
 		t.Errorf("the leader misses %d pages", r.misses())

@@ -2,12 +2,14 @@ package marks
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Standbys are the marks of spaces that a node may soon lead. Marks depend only on the pages and the log, so any replica can keep them.
@@ -31,6 +33,7 @@ type standby struct {
 	*Space
 	past  uint64
 	bytes int
+	stowage
 }
 
 // NewStandbys returns standbys that take about so many bytes at most.
@@ -43,22 +46,42 @@ const recordBytes = 200
 
 // Follow brings a space's marks up to date with a view of what is committed. It drops them if there is no room.
 func (all *Standbys) Follow(v *space.View) {
-	s := all.take(v)
+	s := all.takeStowed(v)
 	// New work leaves a quarter of the room for growth. Otherwise each standby that was made would push out another.
 	spare := all.maxBytes/4*3 - all.Bytes()
 	if isNew := s.layout == nil; all.Bytes() >= all.maxBytes || isNew && int(v.TailBytes()) > spare {
+		s.free()
 		return
 	}
-	s.begin(v, all.layoutOf(v.Facts().Resolver), new(time.Duration))
-	for _, table := range s.layout.children { // the first create or delete of any parent needs all of them
-		if int(v.Layout().Records)*recordBytes <= spare {
-			s.indexTable(table)
-		}
+	layout := all.layoutOf(v.Facts().Resolver)
+	var tables []schema.Slot
+	if int(v.Layout().Records)*recordBytes <= spare { // the first create or delete of any parent needs all of them
+		tables = layout.children
 	}
-	s.Done()
-	if v.Err() == nil {
-		all.put(standbyName{v.Facts().Loading, strings.Clone(v.Name())}, standby{s, v.Past(), s.Bytes()})
+	if s.folded < v.Folded() || s.isOutgrown() || slices.ContainsFunc(tables, func(table schema.Slot) bool { return !s.isIndexed(table) }) {
+		s.Space = s.restored(v) // otherwise the tail is only appended to
 	}
+	s.begin(v, layout, new(time.Duration))
+	for _, table := range tables {
+		s.indexTable(table)
+	}
+	if s.Done(); v.Err() != nil {
+		s.free()
+		return
+	}
+	if len(s.chunks) < len(s.tail.chunks)-1 {
+		s.stow(&s.tail, v.SpareScratch())
+	}
+	s.past, s.bytes = v.Past(), s.Bytes()
+	all.put(standbyName{v.Facts().Loading, strings.Clone(v.Name())}, s)
+}
+
+// restored returns the marks with all of their tail, or else empty ones for a view's space.
+func (s *standby) restored(v *space.View) *Space {
+	if !s.restore(&s.tail) {
+		return newSpace(v.Folded())
+	}
+	return s.Space
 }
 
 func (all *Standbys) layoutOf(resolver *resolve.Resolver) *Layout {
@@ -78,17 +101,22 @@ func (all *Standbys) layoutOf(resolver *resolve.Resolver) *Layout {
 func (all *Standbys) put(name standbyName, s standby) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.bytes += s.bytes - all.all[name].bytes
-	all.all[name] = s
+	old := all.all[name]
+	old.free()
+	all.all[name], all.bytes = s, all.bytes+s.bytes-old.bytes
 }
 
 // take gives up the marks that it has of a view's space, if they can catch up with that. Otherwise it returns empty ones.
-func (all *Standbys) take(v *space.View) *Space {
+func (all *Standbys) take(v *space.View) *Space { return new(all.takeStowed(v)).restored(v) }
+
+// takeStowed is take, but leaves the tail where it is.
+func (all *Standbys) takeStowed(v *space.View) standby {
 	s := all.remove(standbyName{v.Facts().Loading, v.Name()})
 	if s.Space == nil || s.layout.resolver != v.Facts().Resolver || s.past != v.Past() || s.last > v.Head() || s.folded > v.Folded() {
-		return newSpace(v.Folded())
+		s.free()
+		return standby{Space: newSpace(v.Folded())}
 	}
-	return s.Space
+	return s
 }
 
 func (all *Standbys) remove(name standbyName) standby {
@@ -104,7 +132,9 @@ func (all *Standbys) remove(name standbyName) standby {
 }
 
 // Forget drops the marks of one space of a replica, which has this [space.Facts.Loading].
-func (all *Standbys) Forget(loading uint64, name string) { all.remove(standbyName{loading, name}) }
+func (all *Standbys) Forget(loading uint64, name string) {
+	new(all.remove(standbyName{loading, name})).free()
+}
 
 // ForgetReplica drops those of all its spaces.
 func (all *Standbys) ForgetReplica(loading uint64) {
@@ -113,6 +143,7 @@ func (all *Standbys) ForgetReplica(loading uint64) {
 	maps.DeleteFunc(all.all, func(name standbyName, s standby) bool {
 		if name.loading == loading {
 			all.bytes -= s.bytes
+			s.free()
 		}
 		return name.loading == loading
 	})

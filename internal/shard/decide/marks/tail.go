@@ -78,7 +78,7 @@ func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision
 		t.op = wire.AppendOp(step.Op, t.op[:0])
 		body = wire.Freeze(t.op)
 	}
-	if b = wire.AppendBool(wire.AppendString(wire.AppendString(b, body), note), step.Effect != nil); step.Effect != nil {
+	if b = wire.AppendBool(wire.AppendString(wire.AppendWithoutKey(b, body), note), step.Effect != nil); step.Effect != nil {
 		b = wire.AppendEffect(step.Effect, b)
 	}
 	t.step = b
@@ -93,7 +93,8 @@ func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision
 	return place
 }
 
-const chunkBytes = 32 << 10
+// chunkBytes leaves room for a seal in two blocks of the scratch file.
+const chunkBytes = 32<<10 - 64
 
 func (t *tail) at(place uint32) wire.Reader {
 	return wire.NewReader(wire.Freeze(t.chunks[(place-1)/chunkBytes][(place-1)%chunkBytes:]))
@@ -126,7 +127,7 @@ func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uin
 	return t.found, areOrdinary
 }
 
-// read decodes the step at a place. Its op is valid until the next call.
+// read decodes the step at a place, into one that has its record's key. Its op is valid until the next call.
 func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string) {
 	r := t.at(place)
 	_, position, _, from := r.Uint(), r.Uint(), r.Uint(), &t.sources[r.Uint()]
@@ -135,7 +136,7 @@ func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string
 	step.Stamp = lens.Stamp{Epoch: from.epoch, Position: position, Version: from.version, Subject: from.subject, Author: from.author, Op: key, Time: r.Uint()}
 	if body := r.Text(); body != "" {
 		_ = t.edit.Decode(body) // it has been decoded before
-		step.Op = &t.edit.Ops[0]
+		step.Op, t.edit.Ops[0].Key = &t.edit.Ops[0], step.Key
 	}
 	if note = r.Text(); r.Bool() {
 		step.Effect = new(lens.Effect)
