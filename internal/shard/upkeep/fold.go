@@ -76,7 +76,9 @@ func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, na
 			return loans
 		}
 		return d.each(v.Fold(space.Folding{
-			RewriteBytes: u.config.RewriteBytes, Shorten: d.reviser(v, resolver.Shorten), Borrow: borrow, IsHurried: u.isHurried(),
+			RewriteBytes: u.config.RewriteBytes, Shorten: d.reviser(v, resolver.Shorten), Borrow: borrow,
+			IsHurried: u.Load().Storm, // it takes the CPU from devices that are returning
+
 		}))
 	}
 	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
@@ -87,13 +89,6 @@ func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, na
 			tx.DropMemos()
 		}
 	})
-}
-
-// isHurried reports whether a fold should save time at the cost of larger downloads. One that cannot wait for a storm to end takes the CPU
-// from devices that are returning, and the space's next fold packs most of its pages again.
-func (u *Upkeep) isHurried() bool {
-	load := u.Load()
-	return load.Storm || load.FoldLag > 0
 }
 
 // Revise has a reviser change the records that a space has folded: see [space.View.Revise]. The node must lead the shard.
