@@ -44,3 +44,21 @@ func TestAHeadDoesNotKeepTheHistoryThatItCameFrom(t *testing.T) {
 	}
 	runtime.KeepAlive([]any{ana, bo})
 }
+
+func TestAFoldDropsTheMarksOfAnImportAndKeepsThoseOfWork(t *testing.T) {
+	const records = 1000
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	bytesAfter := func(op func(id, set string) string, title string) int {
+		var edits []string
+		for i := range records {
+			edits = append(edits, ana.edit(op(fmt.Sprint("j", i), title)))
+		}
+		ana.push(edits...)
+		r.Fold(crew)
+		return r.Leader.MemoBytes()
+	}
+	if imported, edited := bytesAfter(create, `"title": "Pump"`), bytesAfter(update, `"title": "Valve"`); imported > 10*records || edited < 100*records {
+		t.Errorf("the marks take %d bytes after the import, and %d after the edits", imported, edited)
+	}
+}

@@ -85,7 +85,7 @@ func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, na
 		d.note(tx)
 		u.trim(tx)
 		// Marks gather every record that has ever been used. They cost least to make afresh now, when the tail is short.
-		if tx.Folded() == tx.Layout().Newest && u.isShortOfMemory() {
+		if tx.Folded() == tx.Layout().Newest && (u.isShortOfMemory() || marks.AreMostlyOfBirths(tx)) {
 			tx.DropMemos()
 		}
 	})

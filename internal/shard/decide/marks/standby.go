@@ -47,9 +47,14 @@ const recordBytes = 200
 // Follow brings a space's marks up to date with a view of what is committed. It drops them if there is no room.
 func (all *Standbys) Follow(v *space.View) {
 	s := all.takeStowed(v)
+	isNew := s.layout == nil
+	if s.folded < v.Folded() || s.isOutgrown() { // nearly all that it knows is of the tail that has gone
+		s.free()
+		s.Space = newSpace(v.Folded())
+	}
 	// New work leaves a quarter of the room for growth. Otherwise each standby that was made would push out another.
 	spare := all.maxBytes/4*3 - all.Bytes()
-	if isNew := s.layout == nil; all.Bytes() >= all.maxBytes || isNew && int(v.TailBytes()) > spare {
+	if all.Bytes() >= all.maxBytes || isNew && int(v.TailBytes()) > spare {
 		s.free()
 		return
 	}
@@ -58,7 +63,7 @@ func (all *Standbys) Follow(v *space.View) {
 	if int(v.Layout().Records)*recordBytes <= spare { // the first create or delete of any parent needs all of them
 		tables = layout.children
 	}
-	if s.folded < v.Folded() || s.isOutgrown() || slices.ContainsFunc(tables, func(table schema.Slot) bool { return !s.isIndexed(table) }) {
+	if slices.ContainsFunc(tables, func(table schema.Slot) bool { return !s.isIndexed(table) }) {
 		s.Space = s.restored(v) // otherwise the tail is only appended to
 	}
 	s.begin(v, layout, new(time.Duration))
