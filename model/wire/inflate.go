@@ -7,7 +7,7 @@ import (
 )
 
 // A run is inflated by its leader, by the leader's deputy and by a fold. The library's reader is a stream: it takes its input a byte at a
-// time, and copies its output through a window. This one has both whole, which makes it about three times as fast. It accepts
+// time, and copies its output through a window. This one has both whole, and takes about half the time on a run. It accepts
 // exactly the streams that the library does, since other nodes and devices must read whatever a leader has accepted.
 // RFC 1951 is the format, and journal/a-backlogs-edit.md has the measurements.
 

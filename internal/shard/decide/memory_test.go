@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
 func liveHeap() int {
@@ -50,7 +51,7 @@ func TestAFoldDropsTheMarksOfAnImportAndKeepsThoseOfWork(t *testing.T) {
 	r := newRig(t, quota.Default)
 	ana := r.tablet("ana")
 	bytesAfter := func(op func(id, set string) string, title string) int {
-		var edits []string
+		var edits []*pending.Edit
 		for i := range records {
 			edits = append(edits, ana.edit(op(fmt.Sprint("j", i), title)))
 		}
