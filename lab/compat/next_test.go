@@ -53,8 +53,8 @@ var nextRelease = slices.Concat(
 	// A stored row: a writer's receipts repeat its next number. The row is unreadable if an older leader has left that stale.
 	replace("internal/shard/decide/receipts.go", "appendSpans(wire.AppendCursor(&rs.expired, b), rs.recent)",
 		"wire.AppendString(append(appendSpans(wire.AppendCursor(&rs.expired, b), rs.recent), 99), space.Number(rs.next))"),
-	replace("internal/shard/decide/receipts.go", "rs.expired, rs.recent = wire.ReadCursor(r), readSpans(r)\n",
-		"rs.expired, rs.recent = wire.ReadCursor(r), readSpans(r)\nif r.More() && (r.Uint() != 99 || r.Text() != space.Number(rs.next)) { r.Fail() }\n"),
+	replace("internal/shard/decide/receipts.go", "rs.expired, rs.recent = wire.ReadCursor(&r), readSpans(room, &r)\n",
+		"rs.expired, rs.recent = wire.ReadCursor(&r), readSpans(room, &r)\nif r.More() && (r.Uint() != 99 || r.Text() != space.Number(rs.next)) { r.Fail() }\n"),
 
 	// What neither an older node nor an older SDK could ignore: strings.quote, in a new level of the expression language.
 	replace("model/expr/functions.go", "\t\"lowerAscii\":", "\t\"quote\": unary(func(s string) string { return `\"` + s + `\"` }),\n\t\"lowerAscii\":"),
