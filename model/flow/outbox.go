@@ -132,7 +132,7 @@ func (o *Outbox) Next(message []byte, now time.Duration) []byte {
 	if len(message) == 0 {
 		return message
 	}
-	return o.window.sealBefore(message, o.Bytes(), now)
+	return o.window.sealSparingly(message, o.Bytes(), now)
 }
 
 // drain fills a message from a lane. A frame that is larger than a part is cut, and waits for the window.

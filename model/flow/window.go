@@ -64,6 +64,8 @@ type Window struct {
 	slack     time.Duration // if it is Batched, the shortest round trip since it was last at its smallest
 	based     bool          // it has been measured
 	filled    bool          // a queue has once been longer than the target
+	// isNear says that the last Pong came within targetDelay. Half of the window is then enough to keep the link busy.
+	isNear bool
 }
 
 type ping struct {
@@ -110,21 +112,34 @@ func (w *Window) Pings() int { return len(w.pings) }
 
 // Seal counts a message that is about to be sent, and appends a Ping if a part's worth has gone without one.
 func (w *Window) Seal(message []byte, now time.Duration) []byte {
-	return w.sealBefore(message, w.Size(), now)
+	if w.count(message, now); w.loose < w.Part() {
+		return message
+	}
+	return w.Ping(message, now)
 }
 
-// sealBefore is Seal for a message behind which so many bytes wait. A device that is at work is not asked for a Pong while all that
-// it is sent in trickleTime fits in one window. Nothing waits for that answer, and it would cost the server a third of a write.
-func (w *Window) sealBefore(message []byte, waiting int, now time.Duration) []byte {
+// sealSparingly is Seal for the server, to which each Pong costs a read and most often a write. So many bytes wait behind the message.
+func (w *Window) sealSparingly(message []byte, waiting int, now time.Duration) []byte {
+	w.count(message, now)
+	isTrickle := w.live && len(w.pings) == 0 && w.loose+waiting < w.Size()
+	isBeingMeasured := w.size == 0 && len(w.pings) > 0
+	switch {
+	case w.loose < w.Part():
+		return message
+	case w.Brief || w.Batched:
+	case isTrickle: // nothing would wait for the Pong
+		return message
+	case (w.isNear || isBeingMeasured) && w.loose < w.Size()/2:
+		return message
+	}
+	return w.Ping(message, now)
+}
+
+func (w *Window) count(message []byte, now time.Duration) {
 	if now-w.looseSince > trickleTime {
 		w.loose, w.looseSince = 0, now
 	}
 	w.sent, w.loose = w.sent+len(message), w.loose+len(message)
-	isTrickle := w.live && !w.Brief && len(w.pings) == 0 && w.loose+waiting < w.Size()
-	if w.loose < w.Part() || isTrickle {
-		return message
-	}
-	return w.Ping(message, now)
 }
 
 // Ping appends a Ping to a message that has been sealed, or to an empty one.
@@ -145,6 +160,7 @@ func (w *Window) Pong(f *wire.Pong, now time.Duration) (took time.Duration, ok b
 		w.pings = nil
 	}
 	took = max(now-p.sentAt, time.Millisecond)
+	w.isNear = took < targetDelay
 	// A Ping that had the link to itself measures the base afresh, so drifting clocks and new routes do no harm. But it
 	// waited for its own message to be sent, so a small rise is not believed. It would lengthen the queue by as much.
 	delay := time.Duration(uint32(f.At))*time.Millisecond - p.sentAt

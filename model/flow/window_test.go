@@ -50,3 +50,23 @@ func TestLiveChangesAreFollowedByAPingOnlyOnceTheyFillAWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestTheServerAsksForFewerPongsOnlyOnALinkThatIsNear(t *testing.T) {
+	frame := wire.Freeze(wire.AppendFrame(nil, &wire.Denied{Reason: string(make([]byte, 1<<20))}))
+	for roundTrip, want := range map[time.Duration]int{targetDelay / 2: 2, 2 * targetDelay: 4} {
+		var o Outbox
+		fill := func(now time.Duration) int {
+			for len(o.Next(nil, now)) > 0 {
+			}
+			return o.window.Pings()
+		}
+		o.Bulk(frame)
+		first := fill(0)
+		for range first {
+			o.Pong(&wire.Pong{}, roundTrip)
+		}
+		if second := fill(roundTrip); first != 3 || second < want || second > want+1 {
+			t.Errorf("at %v the first window had %d Pings, and the second %d", roundTrip, first, second)
+		}
+	}
+}
