@@ -30,6 +30,8 @@ const (
 	restFactor = 100
 	minRest    = 200 * time.Millisecond
 	maxRest    = 5 * time.Minute
+	// In a storm it rests stormRests times as long. What it reads is garbage, and each collection holds up the devices that are returning.
+	stormRests = 10
 	// timeout bounds the comparison of one space.
 	timeout = time.Minute
 
@@ -66,6 +68,9 @@ var Reads = []query.Runner{nextSpace, digestOf}
 
 // A Scrubber checks the shards that its node leads.
 type Scrubber struct {
+	// IsStorm, if it is set, reports whether many devices are sending backlogs.
+	IsStorm func() bool
+
 	cluster           Cluster
 	logger            *slog.Logger
 	compared, differs prometheus.Counter
@@ -102,10 +107,20 @@ func (s *Scrubber) Run(ctx context.Context, shards func() int) {
 		if s.cluster.Leads(shard) {
 			s.step(ctx, shard)
 		}
-		if !pause.For(ctx, min(max(restFactor*time.Since(began), minRest), maxRest)) {
+		if !s.rest(ctx, min(max(restFactor*time.Since(began), minRest), maxRest)) {
 			return
 		}
 	}
+}
+
+// rest reports whether ctx is still live.
+func (s *Scrubber) rest(ctx context.Context, usual time.Duration) bool {
+	for rests := 1; pause.For(ctx, usual); rests++ {
+		if rests == stormRests || s.IsStorm == nil || !s.IsStorm() {
+			return true
+		}
+	}
+	return false
 }
 
 // step checks the next space of a shard. What fails is left for the next round.

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -103,5 +105,16 @@ func TestAReplicaThatCannotReadASpaceIsRebuiltOnlyIfAMajorityCan(t *testing.T) {
 		if New(r, slog.New(slog.DiscardHandler), nil).step(t.Context(), 0); r.rebuilt != want {
 			t.Errorf("it was rebuilt: %t", r.rebuilt)
 		}
+	}
+}
+
+func TestAScrubberRestsForLongerInAStormButNotForEver(t *testing.T) {
+	for isStorm, want := range map[bool]time.Duration{false: time.Second, true: stormRests * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := Scrubber{IsStorm: func() bool { return isStorm }}, time.Now()
+			if !s.rest(t.Context(), time.Second) || time.Since(began) != want {
+				t.Errorf("it rested for %v, want %v", time.Since(began), want)
+			}
+		})
 	}
 }
