@@ -80,7 +80,14 @@ Joining takes up to a sixteenth of a core while the heap grows. In one storm of 
 
 **The extra room has not been shown to gain anything in all.** Side by side with `GOGC=100` in one node's storm, the collector took 2.8 and 2.9 µs an edit against 5.2 and 4.6, but the process used 18.2 and 17.7 CPU seconds against 18.1 and 17.0.
 Over a storm of 90 s it was 5.0 against 7.2 µs, and 82.4 s against 81.4. New memory is dear on this machine, at about 1 ms a megabyte with the joining, and that ate the gain.
-We kept it because that cost is paid once and the gain goes on, which no run here was long enough to show. If a long one does not, `collector.go` should go. Most of the collector's fall in the first table must have other causes, such as less overload.
+We kept it because that cost is paid once and the gain goes on, which no run here was long enough to show. Most of the collector's fall in the first table must have other causes, such as less overload.
+
+**A long run has since shown no gain in CPU either, but a shorter tail.** Two nodes of one core ran side by side, through a storm of 110 s at 70% of the slice's rate. That was one run, and the extra room stays for the sake of its last column.
+
+| | Collections | CPU seconds | GB at most | The outage's p50; p98; p99, ms |
+|---|---|---|---|---|
+| `GOGC=100` | 21 | 73.6 | 1.6 | 376; 905; 943 |
+| With extra room | 9 | 72.6 | 2.1 | 381; 696; 790 |
 
 `make bench-contain` held in all twenty cases, on three cores. The worst p99 was 183 ms, in `moves`. In `bytes` it was 69 ms, and a node grew to 1.9 GB. With `GOMEMLIMIT` at 1,000 MiB, it grew to 1,007.
 In the sweep of overload, no node passed 1.7 GB. Four of its six loads were run, and passed: 2, 4, and 2 and 8 with a kill. In the last, the slowest window had 1,782 verdicts a second, against a limit of 1,713.
@@ -110,13 +117,36 @@ No test yet needs the conditions that send settled conflicts and formulas to the
 |---|---|---|
 | Profile-guided compilation, trained on the very storm that was timed | 18.7 and 17.6 CPU seconds against 19.4 and 18.4, side by side: 4% | A cold build takes 4.5 more CPU minutes, the profile goes stale as functions change, and package tests would not run the code that ships |
 | Sparing the read that finds a socket empty | Not built | Go forgets an event that comes between two reads, so it needs a poller of our own, [which cost more](sockets.md#waiting) |
-| Fewer Pings behind live changes | Not built: they cause 0.4 reads an edit, or about 6 µs | The window is how a slow link is measured |
 | Handshakes without ML-KEM | Not built: about 3 µs an edit | It would weaken every connection |
 
 ## What is left
 
 A live edit still makes four writes to devices, and each costs about 17 µs on loopback, which charges the server for the device's half. A dropping link's handshake is 600 µs.
 Without cgo, each block that Pebble reads is garbage, and the two scrubs made a third of the garbage in the slice's live phase. The checksum scrub now slows down under pressure.
+
+## A second pass
+
+A live edit still cost 469 µs in a profile of the slice, of which deciding was 116. Nothing else was large, and a third was in the kernel.
+
+| µs on all replicas | | What was done |
+|---|---|---|
+| 76 | Writes of changes and of the verdict: 4.1 for each edit | Nothing. 55 of that is the system call, and two thirds of that is loopback's receiving side |
+| 41 | Reading from devices, and answering Pings | Devices sent 0.43 Pongs for each edit, which nothing waited for. Live changes that fit in a window now get no Ping, and a near device gets two for each window in place of four |
+| 40 | From the gateway to the leader's queue | No step of it takes 4 µs. Idle goroutines now keep their stacks for 30 s, and not one |
+| 36 | The log, Raft and peers | Nothing |
+| 31 | Applying, and handing the change to 15 devices | The change is no longer decoded for each of those |
+| 29 | Handshakes and catching up, of the links that keep dropping | [Those devices are no longer moved](idle-cores.md#fewer-moves) |
+| 25 | Joining huge pages | Nothing. It joins 11 MB a second, so it is still at work when the slice ends, and a node that has run for some minutes does not pay it (reasoned) |
+| 18 | The collector | The checksum scrub made a quarter of all garbage, and now reads into one buffer. The replica scrub made a sixth, and rests ten times as long in a storm |
+| 18 | The scheduler | |
+| 10 | The two scrubs | As for the collector |
+
+Two things lost:
+
+- **Reading all devices' sockets together, every 10 ms,** so that a node wakes less often and finds its code warm. We switched it on and off each second of one run. It saved 3% of the CPU, for 5 ms more on every ack. It was only a patch of a few lines, and was not committed.
+- **Fewer Pings in a connection's first window.** On a link of 600 ms the window then grew more slowly, which a test of progress caught. The trial is the commit "Ask near devices for fewer Pongs, and keep idle deciders for longer".
+
+**What stands in the way of 280 µs** is that the rest is flat. Outside the kernel no function has 2% of the time, and the largest are the first touches of a space, a connection or a map that has left the processor's caches since its last edit.
 
 ## 2,000 followers
 

@@ -122,14 +122,13 @@ func (w *Window) Seal(message []byte, now time.Duration) []byte {
 func (w *Window) sealSparingly(message []byte, waiting int, now time.Duration) []byte {
 	w.count(message, now)
 	isTrickle := w.live && len(w.pings) == 0 && w.loose+waiting < w.Size()
-	isBeingMeasured := w.size == 0 && len(w.pings) > 0
 	switch {
 	case w.loose < w.Part():
 		return message
 	case w.Brief || w.Batched:
 	case isTrickle: // nothing would wait for the Pong
 		return message
-	case (w.isNear || isBeingMeasured) && w.loose < w.Size()/2:
+	case w.isNear && w.loose < w.Size()/2:
 		return message
 	}
 	return w.Ping(message, now)

@@ -61,12 +61,11 @@ func TestTheServerAsksForFewerPongsOnlyOnALinkThatIsNear(t *testing.T) {
 			return o.window.Pings()
 		}
 		o.Bulk(frame)
-		first := fill(0)
-		for range first {
+		for range fill(0) {
 			o.Pong(&wire.Pong{}, roundTrip)
 		}
-		if second := fill(roundTrip); first != 3 || second < want || second > want+1 {
-			t.Errorf("at %v the first window had %d Pings, and the second %d", roundTrip, first, second)
+		if pings := fill(roundTrip); pings < want || pings > want+1 {
+			t.Errorf("at %v the second window had %d Pings", roundTrip, pings)
 		}
 	}
 }
