@@ -5,6 +5,7 @@ import fc from "fast-check";
 import { copyFileSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test, vi } from "vitest";
+import { Deferred } from "../src/base/pace.js";
 import { open as openPlainly } from "../src/core.js";
 import { encrypted } from "../src/storage/encrypted.js";
 import { expoSqlite } from "../src/storage/expo-sqlite.js";
@@ -218,18 +219,13 @@ test.each(["outlines", "fronts", "queue index"])(
 test("a launch catches up with a process that sends the edits which it has yet to read", async () => {
   const file = await used(300);
   const other = await Store.open(sqlite(file));
-  vi.useFakeTimers({ toFake: ["setTimeout"] }); // which holds back the reading of the queue
-  const opening = launch(1, { schema, storage: sqlite(file) });
-  let opened;
-  for (void opening.then((result) => (opened = result)); !opened; await new Promise(setImmediate))
-    if (!opened) vi.advanceTimersToNextTimer();
-  const { db, jobs } = opened;
+  const held = vi.spyOn(Deferred.prototype, "add").mockImplementationOnce(() => {});
+  const { db, jobs } = await launch(1, { schema, storage: sqlite(file) });
   expect(jobs.get(idOf(3)).notes).toBe("edit 3");
   await other.transact((tx) =>
     [...tx.all(QUEUE)].slice(0, 250).forEach(([key]) => tx.delete(QUEUE, key)),
   );
-  vi.runOnlyPendingTimers();
-  vi.useRealTimers();
+  held.mock.contexts[0].add(held.mock.calls[0][0]); // the reading of the queue
   await vi.waitFor(() => expect(db.pending).toHaveLength(50), 100_000);
   const notes = [3, 249, 250].map((i) => jobs.get(idOf(i)).notes);
   expect([notes, db.details.storage]).toEqual([[NOTES, NOTES, "edit 250"], undefined]);

@@ -178,11 +178,11 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
           }
           return { ...loaded, rows: rows.sort((a, b) => (a[1] < b[1] ? -1 : 1)) };
         },
-        async commit(expected, writes, erases) {
+        async commit(expected, writes, erases, mayLag) {
           const sealed = (await mapPaced(writes, sealWrite)).flat();
           const device = writes.find(([bucket]) => bucket === NOTICE[0]);
           if (device) sealed.unshift(NOTICE, await seal(device, DEVICE_COPY));
-          return inner.commit(expected, sealed, erases);
+          return inner.commit(expected, sealed, erases, mayLag);
         },
         discard:
           inner.discard &&

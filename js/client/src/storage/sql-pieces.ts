@@ -3,6 +3,7 @@
 
 import { entry } from "../base/data.js";
 import type { SqlRow } from "./pages.js";
+import type { SqlDriver } from "./sql-setup.js";
 import type { ByteRange, Row } from "./storage.js";
 
 /** With its key, a piece just fits a page of 4,096 bytes. */
@@ -29,6 +30,37 @@ export const piecesIn = (bucket: string, key: string, range?: ByteRange) => [
   keyAt(key, range?.[0] ?? 0),
   range ? keyAt(key, range[1] - 1) : `${key} ~`,
 ];
+
+const PART_OF_PADDED =
+  "SELECT substr(value, ?, ?) AS value FROM shapeshift_padded WHERE bucket=? AND key=?";
+
+/**
+ * Returns a part of a row that lies within one or two padded pieces, as nearly every record does. It has SQLite look in one table and
+ * copy only those bytes. Beyond the row's end it may give padding, which the SDK's checksums find.
+ */
+export function partOfPadded(
+  driver: SqlDriver,
+  bucket: string,
+  key: string,
+  [start, end]: ByteRange,
+) {
+  const read = (from: number, to: number) => {
+    const parameters = [(from % PIECE_BYTES) + 1, to - from, PIECES + bucket, keyAt(key, from)];
+    const value = (driver.querySync!(PART_OF_PADDED, parameters)[0] as SqlRow | undefined)?.value;
+    return ArrayBuffer.isView(value) && value.length === to - from ? value : undefined;
+  };
+  const border = start - (start % PIECE_BYTES) + PIECE_BYTES;
+  // A range of whole pieces is that of an encrypted row's segments, which must end where the row does.
+  if (end % PIECE_BYTES === 0 || end > border + PIECE_BYTES) return undefined;
+  if (end <= border) return read(start, end);
+  const second = read(border, end);
+  const first = second && read(start, border);
+  if (!first) return undefined;
+  const bytes = new Uint8Array(end - start);
+  bytes.set(first);
+  bytes.set(second, first.length);
+  return bytes;
+}
 
 /** Returns what is stored for a row. */
 export function cutUp(bucket: string, key: string, bytes: Uint8Array) {

@@ -98,7 +98,7 @@ export class Tables {
 
   /** The values must be bytes. */
   putPadded(rows: readonly StoredRow[]): Promise<void> {
-    return this.replace("shapeshift_padded", rows.map(padded));
+    return this.replace("shapeshift_padded", padded(rows));
   }
 
   /** Moves the next large rows that lie among the small ones, as an earlier release left them. It returns the rowid of the last. */
@@ -132,20 +132,34 @@ export class Tables {
 
   private async replace(table: string, all: SqlValue[][]): Promise<void> {
     for (const rows of inBatches(all)) {
-      const values = rows.map((row) => `(${row.map(() => "?")})`);
-      await this.query(`REPLACE INTO ${table} VALUES ${values}`, rows.flat());
+      const values = Array(rows.length).fill(`(${rows[0].map(() => "?")})`);
+      await this.query(
+        `REPLACE INTO ${table} VALUES ${values}`,
+        ([] as SqlValue[]).concat(...rows),
+      );
     }
   }
 }
 
-function padded([bucket, key, value]: StoredRow): SqlValue[] {
-  const bytes = value as Uint8Array;
-  const size = `${bytes.length}`;
-  const inLeaf = LEAF_BYTES - encodeUtf8(bucket + key + size).length;
-  const overflowPages = Math.max(Math.ceil((bytes.length - inLeaf) / OVERFLOW_BYTES), 0);
-  const filled = new Uint8Array(inLeaf + overflowPages * OVERFLOW_BYTES);
-  filled.set(bytes);
-  return [bucket, key, size, filled];
+/** The values share buffers, since one for each would take as long to make as SQLite takes to store it. */
+function padded(rows: readonly StoredRow[]): SqlValue[][] {
+  let spare = new Uint8Array();
+  return rows.map(([bucket, key, value]) => {
+    const bytes = value as Uint8Array;
+    const size = `${bytes.length}`;
+    const name = bucket + key + size;
+    const inLeaf = LEAF_BYTES - (/^[ -~]*$/.test(name) ? name : encodeUtf8(name)).length;
+    const overflowPages = Math.max(Math.ceil((bytes.length - inLeaf) / OVERFLOW_BYTES), 0);
+    const length = inLeaf + overflowPages * OVERFLOW_BYTES;
+    if (spare.length < length)
+      spare = new Uint8Array(
+        Math.max(length, Math.min(rows.length, ROWS_PER_STATEMENT) * PAGE_BYTES),
+      );
+    const filled = spare.subarray(0, length);
+    spare = spare.subarray(length);
+    filled.set(bytes);
+    return [bucket, key, size, filled];
+  });
 }
 
 /** Cuts a list into batches whose lengths are powers of four, so that a driver has few statements to prepare. */

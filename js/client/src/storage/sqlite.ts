@@ -2,7 +2,6 @@ import type Database from "better-sqlite3";
 import { closeSync, openSync, readSync, statSync } from "node:fs";
 import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { resolve } from "node:path";
-import { entry } from "../base/data.js";
 import { randomName } from "../base/random.js";
 import { Pages, type Bytes } from "./pages.js";
 import { recovering } from "./recovery.js";
@@ -62,6 +61,8 @@ function endReading(): void {
   }
 }
 
+const isSetting = (text: string) => text[0] === "P" && text.includes("synchronous");
+
 async function connect(file: string): Promise<SqlStorage> {
   const Driver = await driver();
   let db!: Database.Database;
@@ -70,7 +71,9 @@ async function connect(file: string): Promise<SqlStorage> {
     db = new Driver(file);
     const statements = new Map<string, Database.Statement>();
     const run = (text: string, parameters: SqlValue[] = []) => {
-      const statement = entry(statements, text, () => db.prepare(text));
+      let statement = statements.get(text);
+      // SQLite carries out some pragmas as it prepares them.
+      if (!statement || isSetting(text)) statements.set(text, (statement = db.prepare(text)));
       if (statement.reader) return statement.all(parameters);
       statement.run(parameters);
       return [];

@@ -159,6 +159,7 @@ export class Columns {
 
   /** Reports whether the app's usual queries can do without the chunk's records. */
   isReady(chunk: Chunk): boolean {
+    if (!this.needsOwnIndexes && !this.isLinked && this.byChunk.get(chunk)?.summary) return true;
     if (this.isLinked && !this.state(chunk).read.has(LINK)) return false;
     if (this.needsOwnIndexes) return this.isCurrent(chunk);
     return this.rows.get(this.ranges, chunk.key + this.suffix) === ON_DISK || !!this.summary(chunk);
