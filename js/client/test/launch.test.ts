@@ -5,7 +5,7 @@ import fc from "fast-check";
 import { copyFileSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test, vi } from "vitest";
-import { Deferred } from "../src/base/pace.js";
+import { Deferred, Pace } from "../src/base/pace.js";
 import { open as openPlainly } from "../src/core.js";
 import { encrypted } from "../src/storage/encrypted.js";
 import { expoSqlite } from "../src/storage/expo-sqlite.js";
@@ -96,6 +96,18 @@ test.each([undefined, tokenFor("ana")])(
   },
 );
 
+test("nor does it if the edits change the field by which its page is sorted", async () => {
+  const rowsWith = async (edits: number) => {
+    const file = await used(0);
+    const { db, jobs } = await launch(1, { schema, storage: sqlite(file) });
+    jobs.list(PAGE);
+    await Promise.all(Array.from({ length: edits }, (_, i) => jobs.update(idOf(i), { rank: i })));
+    await db.close();
+    return rowsForPage(file);
+  };
+  expect(await rowsWith(1100)).toBeLessThan((await rowsWith(0)) + 1000);
+});
+
 const indexes = fc.nat(RECORDS + 50);
 const STEPS = fc.oneof(
   fc.record({ feed: fc.array(fc.tuple(indexes, fc.nat(2 * RECORDS)), { maxLength: 12 }) }),
@@ -103,7 +115,7 @@ const STEPS = fc.oneof(
   fc.record({ dropsBest: fc.integer({ min: 1, max: 90 }) }),
   fc.record({ downloads: fc.integer({ min: 700, max: RECORDS }) }),
   fc.record({ edits: fc.tuple(indexes, fc.nat(200), fc.nat(4)) }),
-  fc.record({ edits: fc.tuple(indexes, fc.constant(300), fc.nat(4)) }),
+  fc.record({ edits: fc.tuple(indexes, fc.constantFrom(5, 300), fc.constantFrom(0, 0, 1, 2)) }),
   fc.record({ verdicts: fc.nat(40) }),
 );
 const QUERIES = [
@@ -117,9 +129,16 @@ const QUERIES = [
 
 test("after any history, a launch shows what one does that reads everything", async () => {
   const original = await used(260);
-  const answers = (db) => {
+  const first = await launch(1, { schema, storage: sqlite(original) });
+  for (const query of QUERIES.slice(0, 4)) first.jobs.list(query);
+  await Promise.all(
+    Array.from({ length: 90 }, (_, i) => first.jobs.update(idOf(13 * i), { rank: 17 * i })),
+  );
+  await first.db.close();
+  const answers = (db, isThorough: boolean) => {
     const { jobs } = db.space(SPACE);
-    const pages = QUERIES.map((query) => jobs.list(query));
+    const pages = QUERIES.slice(0, isThorough ? undefined : 4).map((query) => jobs.list(query));
+    if (!isThorough) return pages; // which leaves the next launch its quickest way
     const some = Array.from({ length: 40 }, (_, i) => jobs.get(idOf(i * 31)));
     return [pages, some, jobs.count(), db.pending.map(({ key }) => key), db.details.storage];
   };
@@ -136,7 +155,8 @@ test("after any history, a launch shows what one does that reads everything", as
       copyFileSync(file, copy);
       const plain = await openPlainly({ schema, storage: sqlite(copy), spaces: [SPACE] });
       const { db, jobs } = await launch(1, { schema, storage: sqlite(file) });
-      expect(answers(db)).toEqual(answers(plain));
+      const isThorough = feed.length % 2 === 1 || verdicts > 0;
+      expect(answers(db, isThorough)).toEqual(answers(plain, isThorough));
       const best = jobs.list({ ...PAGE, limit: dropsBest ?? 0 });
       const [first, count, kind] = edits;
       const edit = (id: string, i: number) => {
@@ -216,21 +236,29 @@ test.each(["outlines", "fronts", "queue index"])(
   },
 );
 
-test("a launch catches up with a process that sends the edits which it has yet to read", async () => {
-  const file = await used(300);
-  const other = await Store.open(sqlite(file));
-  const held = vi.spyOn(Deferred.prototype, "add").mockImplementationOnce(() => {});
-  const { db, jobs } = await launch(1, { schema, storage: sqlite(file) });
-  expect(jobs.get(idOf(3)).notes).toBe("edit 3");
-  await other.transact((tx) =>
-    [...tx.all(QUEUE)].slice(0, 250).forEach(([key]) => tx.delete(QUEUE, key)),
-  );
-  held.mock.contexts[0].add(held.mock.calls[0][0]); // the reading of the queue
-  await vi.waitFor(() => expect(db.pending).toHaveLength(50), 100_000);
-  const notes = [3, 249, 250].map((i) => jobs.get(idOf(i)).notes);
-  expect([notes, db.details.storage]).toEqual([[NOTES, NOTES, "edit 250"], undefined]);
-  await other.close();
-});
+test.each(["reads on", "catches up"])(
+  "a launch that %s first follows a process which has sent its unread edits",
+  async (first) => {
+    const file = await used(300);
+    const other = await Store.open(sqlite(file));
+    const held = vi.spyOn(Deferred.prototype, "add").mockImplementationOnce(() => {});
+    const { db, jobs } = await launch(1, { schema, storage: sqlite(file) });
+    expect(jobs.get(idOf(3)).notes).toBe("edit 3");
+    await other.transact((tx) =>
+      [...tx.all(QUEUE)].slice(0, 250).forEach(([key]) => tx.delete(QUEUE, key)),
+    );
+    // The reading of the queue is left to the background, or else to the moment at which the rows change.
+    if (first === "catches up")
+      vi.spyOn(Pace.prototype, "run").mockResolvedValueOnce(new Promise(() => {}) as never);
+    held.mock.contexts[0].add(held.mock.calls[0][0]);
+    if (first === "catches up")
+      await vi.waitFor(() => expect(jobs.get(idOf(3)).notes).toBe(NOTES), 100_000);
+    await vi.waitFor(() => expect(db.pending).toHaveLength(50), 100_000);
+    const notes = [3, 249, 250].map((i) => jobs.get(idOf(i)).notes);
+    expect([notes, db.details.storage]).toEqual([[NOTES, NOTES, "edit 250"], undefined]);
+    await other.close();
+  },
+);
 
 test("a record is read although another process has compacted its chunk away", async () => {
   const file = await used(0);

@@ -67,6 +67,7 @@ const PAGES = {
   "powersync-web":
     () => `import * as web from "@powersync/web"; import { powersync } from "./clients/powersync.mjs";
     const client = powersync(web, { database: { dbFilename: "tablet.db", vfs: web.WASQLiteVFS.OPFSCoopSyncVFS, enableMultiTabs: false, worker: "/powersync/worker.js" } });`,
+  worker: () => 'import { inWorker as client } from "./clients/in-worker.mjs";',
   "floor-idb": () =>
     'import { plainIdb as client } from "./clients/plain-idb.mjs";',
   "floor-web": () => `import { plain } from "./clients/plain.mjs";
@@ -101,7 +102,12 @@ async function inChromium(client) {
     files["/opfs-worker.js"] = await bundle(
       'import "./clients/opfs-worker.mjs";',
     );
-  if (client === "floor-web")
+  if (client === "worker")
+    files["/engine-worker.js"] = await bundle(
+      `import { open } from ${sdk("browser.js")}; import { sql } from ${sdk("storage/sql.js")};
+      import { serve } from "./clients/engine-worker.mjs"; serve(open, sql);`,
+    );
+  if (client === "floor-web" || client === "worker")
     files["/wa-sqlite.wasm"] = fs.readFileSync(
       peer("@journeyapps/wa-sqlite/dist/wa-sqlite.wasm"),
     );

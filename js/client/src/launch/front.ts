@@ -2,19 +2,20 @@
 // of a sorted index that a first page needs, and it is stored, so that a launch shows that page without reading any chunk's index.
 //
 // It never has to be kept in step. A chunk never changes, so the front stays right about the chunks that it has seen, apart from the
-// records that have been replaced. It takes in newer chunks when it is next read. It knows nothing of the device's own edits.
+// records that have been replaced. It takes in newer chunks when it is next read. The device's own edits are laid over it.
 
 import { entry, isPlain } from "../base/data.js";
-import { hashText } from "../base/hash.js";
 import type { Shape } from "../lens/index.js";
 import { Chunk, encodeChunk, jsonMember } from "../store/chunk.js";
 import { FRONTS } from "../store/layout.js";
 import type { Table } from "../store/table.js";
 import type { Columns } from "../view/columns.js";
-import type { Plan, Row } from "../view/query.js";
+import type { Row } from "../view/query.js";
 import { SPARE_MATCHES } from "../view/result.js";
-import { doubtful, isLarge, scan } from "../view/scan.js";
+import { isLarge, scan } from "../view/scan.js";
 import type { FirstMatches, Matching, SpaceView } from "../view/space-view.js";
+import { digestOf } from "./digest.js";
+import { doubtfulFor, type Edited } from "./edited.js";
 
 /** A query that reaches further has no front. */
 const MAX_END = 1024;
@@ -40,7 +41,8 @@ export function findInFront(
   const front = frontFor(view, shape, result);
   if (!front) return undefined;
   Array.from(front.advance());
-  const unsure = doubtful(view, shape, result.plan.paths);
+  const stored = front.isRemade ? undefined : view.rows.get(FRONTS, front.key);
+  const unsure = doubtfulFor(view, shape, result.plan.paths, stored);
   const rows = front.entries.map(([row]) => row).filter(([id]) => !unsure.has(id as string));
   for (const id of unsure) {
     const row = result.rowOf(id);
@@ -60,9 +62,9 @@ function frontFor(view: SpaceView, shape: Shape, result: Matching): Front | unde
   const key = `${view.name} ${digestOf(JSON.stringify([columns.suffix, names, orderBy, where]))}`;
   const known = frontsOf(columns);
   if (!known.has(key) && known.size < MAX_FRONTS)
-    known.set(key, new Front(view, columns, plan, key));
+    known.set(key, new Front(view, columns, result, key));
   const front = known.get(key);
-  if (front && plan.end > front.plan.end) front.plan = plan;
+  if (front && plan.end > front.result.plan.end) front.result = result;
   return front;
 }
 
@@ -81,14 +83,16 @@ export class Front {
   constructor(
     private readonly view: SpaceView,
     private readonly columns: Columns,
-    public plan: Plan,
+    /** That of the query which reaches furthest. */
+    public result: Matching,
     /** Of its row. It has a digest in place of the query, whose values may be erased later. */
     readonly key: string,
   ) {}
 
   /** Brings it up to date, with a step for each chunk that it reads. If the store changes meanwhile, the steps must stop. */
   *advance(): Generator<void> {
-    const { view, columns, plan } = this;
+    const { view, columns } = this;
+    const { plan } = this.result;
     const { stored } = view.table(columns.shape.slot);
     if (stored !== this.table) this.load(stored);
     let { horizon, through } = this;
@@ -113,12 +117,12 @@ export class Front {
   }
 
   /** Returns its row, if it is worth storing. That has no value which the chunks lack, since some may have been erased. */
-  encode(stored: Table): Uint8Array | undefined {
+  encode(stored: Table, edited?: Edited): Uint8Array | undefined {
     const entries = this.current(stored);
     this.isRemade = false;
     if (stored !== this.table || (this.horizon && entries.length === 0)) return undefined;
     const front: Stored = [this.through, entries, !this.horizon];
-    const bytes = encodeChunk(0, [jsonMember("front", front)]);
+    const bytes = encodeChunk(0, [jsonMember("front", front), jsonMember("edited", edited ?? [])]);
     return bytes.length < MAX_STORED_BYTES ? bytes : undefined;
   }
 
@@ -147,13 +151,3 @@ const isJson = (value: unknown): boolean =>
     : isPlain(value)
       ? !value.toJSON && Object.values(value).every((each) => each === undefined || isJson(each))
       : value === null || Number.isFinite(value) || /^(string|boolean)$/.test(typeof value);
-
-/** Returns 64 bits that stand for a text. They are no protection against somebody who looks for two with the same. */
-function digestOf(text: string): string {
-  let other = text.length;
-  for (let i = 0; i < text.length; i++) {
-    other = Math.imul(other ^ text.charCodeAt(i), 0x9e3779b1);
-    other ^= other >>> 15;
-  }
-  return `${hashText(text)} ${other}`;
-}

@@ -2,6 +2,7 @@
 // does without: that reads every chunk's head and every edit, as any launch does which finds no notes.
 
 import type { QuickLaunch } from "../api/quick-launch.js";
+import { sparesEdited } from "./edited.js";
 import { findInFront } from "./front.js";
 import { load } from "./load.js";
 import { LaunchNotes } from "./notes.js";
@@ -9,7 +10,7 @@ import { LaunchNotes } from "./notes.js";
 export const quickLaunch: QuickLaunch = {
   load,
   attach(store, views) {
-    views.shortcuts.findFirst = findInFront;
+    Object.assign(views.shortcuts, { findFirst: findInFront, sparesEdited });
     return new LaunchNotes(store, views);
   },
 };

@@ -35,6 +35,7 @@ function readEdits(
   range: Range,
 ): [Row[], string] {
   if (store.closed) throw closedError();
+  if (!store.rows.unread) throw store.overtakenAt(store.revision); // it has been loaded afresh
   try {
     const found = storage.readEdits!(index, range);
     if (typeof found === "number")

@@ -1,6 +1,7 @@
 // Stores what makes the next launch quick, whatever the size of the store: each large space's outline, the fronts of the app's first
 // queries, and an index of a long queue. All three are caches that stay right as they age. A launch only has more to do beside them.
 
+import { entry } from "../base/data.js";
 import { Pace } from "../base/pace.js";
 import { randomName } from "../base/random.js";
 import { belowTopic, recordsOf, recordTopic, slotsOf, slotTopic } from "../replica/pending.js";
@@ -9,10 +10,12 @@ import { VERDICTS, type OwnOp } from "../store/layout.js";
 import { encodeOutline, Outline } from "./outline.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import type { Table } from "../store/table.js";
 import { encodeQueueIndex, entryFor, lastIndexed, OWNERLESS } from "./unread.js";
 import { MAX_SPAN } from "../store/unread.js";
 import { frontsOf, MAX_FRONTS, type Front } from "./front.js";
+import { editedIn, findEdited, stampOf } from "./edited.js";
+import type { Columns } from "../view/columns.js";
+import type { SpaceView } from "../view/space-view.js";
 import type { Views } from "../view/views.js";
 
 /** A space with fewer large chunks is quick to open without notes. */
@@ -32,6 +35,8 @@ export class LaunchNotes {
   private timer?: ReturnType<typeof setTimeout>;
   private lastMade = -Infinity;
   private waitingSince?: number;
+  /** By collection, whether a query with no front had needed its edited records when notes were first made. */
+  private readonly neededEdited = new WeakMap<Columns, boolean>();
   private stopped = false;
 
   constructor(
@@ -71,62 +76,87 @@ export class LaunchNotes {
 
   private *gather(notes: Note[]): Generator<void> {
     const { rows } = this.store;
+    const index = yield* this.indexQueue(notes);
     for (const space of rows.all(SPACES).keys()) {
       if (rows.all(bodies(space)).size < MIN_CHUNKS) continue;
       const isSound = (tx: Transaction) => !rows.damaged.has(space) && !tx.get(DAMAGED, space);
-      const add = (note: Note) => notes.push((tx) => isSound(tx) && note(tx));
+      const add = (note?: Note) => note && notes.push((tx) => isSound(tx) && note(tx));
       const outline = Outline.of(rows.get(OUTLINES, space));
       const news = rows.copy(space).installed.filter(({ key }) => !outline?.has(key));
       const isOld = news.reduce((sum, { count }) => sum + count, 0) >= MIN_NEWS;
       if (isOld) add((tx) => tx.put(OUTLINES, space, encodeOutline(rows.copy(space))));
       const view = this.views.space(space);
-      for (const columns of view.allColumns()) {
-        const { shape } = columns;
-        for (const front of frontsOf(columns).values()) {
-          if (!isOld && rows.get(FRONTS, front.key) && !front.isRemade) continue;
-          const { revision } = this.store;
-          view.refresh();
-          for (const _ of front.advance()) {
-            yield;
-            if (this.store.revision !== revision) break; // it is stored as it was
-          }
-          add((tx) => putFront(tx, front, rows.copy(space).table(shape.slot)));
-        }
-      }
+      for (const columns of view.allColumns())
+        for (const front of frontsOf(columns).values())
+          add(yield* this.noteOn(front, view, columns, isOld, index));
     }
-    yield* this.indexQueue(notes);
   }
 
-  private *indexQueue(notes: Note[]): Generator<void> {
+  /** Returns the note that stores a front, unless the stored one will do. `index` is the key of the queue's, if it has one. */
+  private *noteOn(
+    front: Front,
+    view: SpaceView,
+    columns: Columns,
+    isOld: boolean,
+    index?: string,
+  ): Generator<void, Note | undefined> {
+    const { rows, revision } = this.store;
+    const { shape } = columns;
+    const stored = rows.get(FRONTS, front.key);
+    const stamp = stampOf(view, shape, index);
+    // A launch must make the edited records' documents anyway if another of its first queries needs them.
+    const wantsEdited = !!index && !entry(this.neededEdited, columns, () => columns.needsEdited);
+    const isFresh = !isOld && stored && !front.isRemade;
+    const hasEdited = !!editedIn(stored, stamp);
+    if (isFresh && wantsEdited === hasEdited) return undefined;
+    view.refresh();
+    for (const _ of front.advance()) {
+      yield;
+      if (this.store.revision !== revision) return undefined; // that commit calls for notes again
+    }
+    const { horizon, entries, result } = front;
+    const found = { rows: entries.map(([row]) => row), horizon };
+    const edited = wantsEdited ? yield* findEdited(view, result, found, shape, index) : undefined;
+    if (isFresh && !edited && !hasEdited) return undefined;
+    return (tx) => {
+      const isRight = front.horizon === horizon && stamp === stampOf(view, shape, index);
+      const table = rows.copy(view.name).table(shape.slot);
+      putFront(tx, front.key, front.encode(table, isRight ? edited : undefined));
+    };
+  }
+
+  /** Returns the key of the index that the queue has, or is about to have. */
+  private *indexQueue(notes: Note[]): Generator<void, string | undefined> {
     const { rows, leavesEdits } = this.store;
-    if (!leavesEdits || rows.loaded(QUEUE).size < MIN_NEWS) return;
+    const [present] = rows.all(QUEUE_INDEX).keys();
+    if (!leavesEdits || rows.loaded(QUEUE).size < MIN_NEWS) return present;
     const edits = [...rows.all(QUEUE)];
     const [[first], [last]] = [edits[0], edits.at(-1)!];
-    const [index = ""] = rows.all(QUEUE_INDEX).keys();
-    const isRecent = +last - +lastIndexed(index) < MIN_NEWS;
-    if (edits.length < MIN_EDITS || isRecent || +last - +first >= MAX_SPAN) return;
+    const isRecent = +last - +lastIndexed(present ?? "") < MIN_NEWS;
+    if (edits.length < MIN_EDITS || isRecent || +last - +first >= MAX_SPAN) return present;
     const entries: number[] = [];
     for (const [key, edit] of edits) {
-      if (edit.applied) return; // the queue is on its way out
+      if (edit.applied) return undefined; // the queue is on its way out
       for (const topic of [...topicsOf(edit.ops), ...(edit.user ? [] : [OWNERLESS])])
         entries.push(entryFor(topic, +last - +key));
       yield;
     }
-    const bytes = encodeQueueIndex(entries);
+    const [index, bytes] = [`${last} ${randomName()}`, encodeQueueIndex(entries)];
     notes.push((tx) => {
       const covered = [...rows.all(QUEUE)].filter(([key]) => key <= last);
       const isSame = covered.every(([, edit], i) => edit === edits[i]?.[1]);
       // A launch looks for shared verdicts only on the edits that it loads.
       if (!isSame || covered.length < edits.length || !tx.isEmpty(VERDICTS)) return;
       tx.clear(QUEUE_INDEX);
-      tx.put(QUEUE_INDEX, `${last} ${randomName()}`, bytes);
+      tx.put(QUEUE_INDEX, index, bytes);
     });
+    return index;
   }
 }
 
 /** If there are too many, some of the others go. */
-function putFront(tx: Transaction, front: Front, stored: Table): void {
-  tx.put(FRONTS, front.key, front.encode(stored));
+function putFront(tx: Transaction, name: string, row?: Uint8Array): void {
+  tx.put(FRONTS, name, row);
   const others = [...tx.all(FRONTS)].filter(([key]) => !tx.changed(FRONTS).includes(key));
   for (const [key] of others.slice(0, -MAX_STORED_FRONTS)) tx.delete(FRONTS, key);
 }

@@ -99,6 +99,8 @@ export class Columns {
   readonly unsaved = new Set<Chunk>();
   /** The fields that this launch's queries have used. */
   readonly queried = new Set<string>();
+  /** Some query has asked which records the device's own edits put in doubt. */
+  needsEdited = false;
   /** Ends the key of each index. It changes with whatever may affect all of the columns. */
   readonly suffix: string;
 

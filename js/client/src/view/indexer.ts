@@ -71,6 +71,7 @@ export class Indexer {
     await this.working;
     if (isLittle) this.later = setTimeout(() => this.update());
     await this.readEdited();
+    if (this.store.rows.unread) void this.store.rows.deferred.idle?.then(() => this.readEdited());
     this.inspectLater();
   }
 

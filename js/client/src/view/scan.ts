@@ -88,7 +88,8 @@ const editedAt = (view: SpaceView, shape: Shape, paths: string[]): Iterable<stri
 /** Makes, one at each step, the documents that the app's usual queries cannot find in the index. */
 export function* readEdited(view: SpaceView): Generator<void> {
   for (const { shape, usual } of view.allColumns()) {
-    for (const id of shape.list ? [] : editedAt(view, shape, usual)) {
+    if (shape.list || view.shortcuts.sparesEdited?.(view, shape)) continue;
+    for (const id of editedAt(view, shape, usual)) {
       view.refresh();
       view.document(view.shape(shape.name)!, id); // the lenses may have changed since the last step
       yield;
@@ -105,6 +106,7 @@ export function doubtful(view: SpaceView, shape: Shape, paths?: string[]): Set<s
     ...(paths ? editedAt(view, shape, paths) : view.edited(shape.slot)),
     ...view.replica.superseded(view.name, shape.slot),
   ]);
+  view.columns(shape).needsEdited = true;
   if (!shape.parent) return ids;
   const parents = doubtful(view, shape.parent, []);
   for (const id of unshown(view, shape.parent)) parents.add(id);
