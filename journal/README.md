@@ -169,6 +169,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Records and indexes on a device's disk](records-on-disk.md) | How can 500,000 records open quickly, behind reads that are synchronous? |
 | [A quick return](a-quick-return.md) | How does a real device take a backlog in time that grows only with that, and why is the queue still a row for each edit? |
 | [Sums and joins on a device](sums-and-joins.md) | How are 200,000 jobs added up without reading one, and kept up to date? |
+| [A launch that does not depend on the store](a-quick-launch.md) | How is a first page shown without reading the chunks or the queue, and what would the engine gain in a worker? |
 | [Erasing without VACUUM](erasing-without-vacuum.md) | How does a deleted value leave a SQLite file that is not rewritten? |
 | [Where a tablet's return spends its time](a-tablets-return.md) | What did records on disk cost a return, and how fast are Chromium, Hermes and PouchDB? |
 | [Text search on a device](text-search.md) | Why does each chunk have an index of its words, in place of SQLite's FTS or a library? |

@@ -43,7 +43,7 @@ export class Player {
     for (const frame of step.log ?? []) {
       const [change] = decodeFrames(Uint8Array.from(frame));
       const lenses = () => this.view(this.entries[0].number).lenses.server;
-      const intake = (tx) => new Intake(tx, lenses, { user: "", subject: "" });
+      const intake = (tx) => new Intake(tx, lenses, { user: "", subject: "" }, () => undefined);
       this.commit((tx) => intake(tx).changes([{ ...change, space: SPACE, author: AUTHOR }]));
       this.lastEdit = change.position;
     }
