@@ -152,7 +152,8 @@ func layEntries(t schema.Type, base, value, present any) any {
 // Differing returns the names of the fields or entries in which two objects or maps of type t differ, in order.
 func Differing(t schema.Type, a, b any) (names []string) {
 	if IsPacked(a) && IsPacked(b) {
-		return a.(*Packed).differing(nil, &t, b.(*Packed))
+		a.(*Packed).differing(&t, b.(*Packed), func(name string) bool { names = append(names, name); return true })
+		return names
 	}
 	first, second := Open(a), Open(b)
 	for name, v := range first {

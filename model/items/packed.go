@@ -20,6 +20,15 @@ type Packed struct {
 	// raw is canonical, and its first member is the id, which is not empty.
 	raw value.Raw
 	id  string
+	// names has the [bitOf] each member's name, and perhaps others. Most lenses ask about fields that the item lacks.
+	names uint64
+}
+
+func bitOf(name string) uint64 {
+	if name == "" {
+		return 1
+	}
+	return 1 << ((uint(name[0]) + 7*uint(name[len(name)-1]) + 13*uint(len(name))) % 64)
 }
 
 // maxPackedBytes bounds the items that are packed, since a field is decoded each time that it is read.
@@ -34,7 +43,11 @@ func CanPack(t schema.Type) bool { return IsList(t) && !HasIDs(*t.Of) }
 // A Packer decodes arrays as far as their items. Those of one field have most of them in common, which it then finds at once.
 // The zero Packer is ready for use.
 type Packer struct {
-	last []any
+	// The first of the known arrays is the last that it has decoded.
+	known [2]struct {
+		raw   value.Raw
+		value any
+	}
 }
 
 // Decode is [value.Raw.Decode] for a value of a type that [CanPack].
@@ -42,52 +55,82 @@ func (p *Packer) Decode(r value.Raw) any {
 	if r.Tag() != value.TagArray {
 		return r.Decode()
 	}
+	for _, known := range p.known {
+		if known.raw == r {
+			return known.value
+		}
+	}
+	p.known[1] = p.known[0]
+	p.known[0].raw, p.known[0].value = r, pack(r, list(p.known[1].value))
+	return p.known[0].value
+}
+
+// pack returns the items of an array. It takes them from a similar one, as far as that has them in the same order.
+func pack(r value.Raw, similar []any) []any {
 	count, width := value.Uvarint(string(r[1:]))
 	array, rest := make([]any, count), string(r[1+width:])
 	var room []Packed
-	for i, next := 0, 0; i < len(array); i++ {
-		if known, at := p.find(rest, next); known != nil {
-			array[i], rest, next = known, rest[len(known.raw):], at+1
+	for i := range array {
+		if known, at := findPacked(rest, similar); known != nil {
+			array[i], rest, similar = known, rest[len(known.raw):], similar[at+1:]
 			continue
 		}
-		size, id := scan(rest)
-		raw := value.Raw(rest[:size])
-		if rest = rest[size:]; id == "" {
-			array[i] = raw.Decode()
+		item := scan(rest)
+		if rest = rest[len(item.raw):]; item.id == "" {
+			array[i] = item.raw.Decode()
 			continue
 		} else if len(room) == 0 {
-			room = make([]Packed, max(len(array)-i-(len(p.last)-next), 1))
+			room = make([]Packed, max(len(array)-i-len(similar), 1))
 		}
-		room[0] = Packed{raw, id}
+		room[0] = item
 		array[i], room = &room[0], room[1:]
-		if next < len(p.last) && ID(p.last[next]) == id {
-			next++
+		if len(similar) > 0 && ID(similar[0]) == item.id {
+			similar = similar[1:]
 		}
 	}
-	p.last = array
 	return array
 }
 
-// find returns the item at the front of some values, and its index, if the last array has it at an index or right after that.
-func (p *Packer) find(values string, from int) (_ *Packed, at int) {
-	for at := from; at < min(from+2, len(p.last)); at++ {
-		if known, ok := p.last[at].(*Packed); ok && strings.HasPrefix(values, string(known.raw)) { // no value's bytes start with another's
+// findPacked returns the item at the front of some values, and its index, if that is one of the first two of an array.
+func findPacked(values string, array []any) (_ *Packed, at int) {
+	for at := range min(2, len(array)) {
+		if known, ok := array[at].(*Packed); ok && strings.HasPrefix(values, string(known.raw)) { // no value's bytes start with another's
 			return known, at
 		}
 	}
 	return nil, 0
 }
 
-// scan returns the length of the item at the front of some values, and its id if it can be packed.
-func scan(values string) (size int, id string) {
-	size, isCanonical := value.Scan(values)
-	if !isCanonical || size > maxPackedBytes || value.Tag(values[0]) != value.TagObject {
-		return size, ""
+// scan returns the item at the front of some values. It has no id if it cannot be packed.
+func scan(values string) (item Packed) {
+	count, width := value.Uvarint(values[1:])
+	if value.Tag(values[0]) != value.TagObject || width != 1 {
+		return Packed{raw: value.Raw(values[:value.Size(values)])}
 	}
-	if first := membersOf(value.Raw(values[:size])); first.next() && first.name == IDKey {
-		id = first.value.Text()
+	at, last, canPack := 2, "", true
+	for i := range count {
+		length, width := value.Uvarint(values[at:])
+		name := values[at+width : at+width+int(length)]
+		at += width + len(name)
+		size, isCanonical := value.Scan(values[at:])
+		if i == 0 && name == IDKey {
+			item.id = value.Raw(values[at : at+size]).Text()
+		}
+		canPack = canPack && isCanonical && width == 1 && compareNames(last, name) < 0
+		at, last, item.names = at+size, name, item.names|bitOf(name)
 	}
-	return size, id
+	if item.raw = value.Raw(values[:at]); !canPack || at > maxPackedBytes {
+		item.id = ""
+	}
+	return item
+}
+
+// compareNames is [strings.Compare] for names, which mostly differ in their first bytes.
+func compareNames(a, b string) int {
+	if a != "" && b != "" && a[0] != b[0] {
+		return int(a[0]) - int(b[0])
+	}
+	return strings.Compare(a, b)
 }
 
 // members is a cursor over those of a canonical object, which are in order of name.
@@ -109,14 +152,17 @@ func (m *members) next() bool {
 	}
 	length, width := value.Uvarint(m.rest)
 	name, rest := m.rest[width:width+int(length)], m.rest[width+int(length):]
-	size := value.Size(rest)
+	size, _ := value.Scan(rest)
 	m.name, m.value, m.rest = name, value.Raw(rest[:size]), rest[size:]
 	return true
 }
 
 // member returns the bytes of a field, or "" if the item lacks it.
 func (p *Packed) member(name string) value.Raw {
-	for m := membersOf(p.raw); m.next() && m.name <= name; {
+	if p.names&bitOf(name) == 0 {
+		return ""
+	}
+	for m := membersOf(p.raw); m.next(); {
 		if m.name == name {
 			return m.value
 		}
@@ -126,19 +172,22 @@ func (p *Packed) member(name string) value.Raw {
 
 // with returns the item with one field set, or else taken away if its value is null or empty. The field is not the id.
 func (p *Packed) with(name string, v value.Raw) any {
+	if v == value.Null {
+		v = ""
+	}
+	if v == "" && p.names&bitOf(name) == 0 {
+		return p
+	}
 	count, width := value.Uvarint(string(p.raw[1:]))
 	all := string(p.raw[1+width:])
 	before, after, old := all, "", value.Raw("")
 	for m, rest := (members{rest: all}), all; m.next(); rest = m.rest {
-		if m.name < name {
+		if compareNames(m.name, name) < 0 {
 			continue
 		} else if before, after = all[:len(all)-len(rest)], rest; m.name == name {
 			after, old, count = m.rest, m.value, count-1
 		}
 		break
-	}
-	if v == value.Null {
-		v = ""
 	}
 	if v == old {
 		return p
@@ -159,28 +208,27 @@ func (p *Packed) with(name string, v value.Raw) any {
 	if b.Len() > maxPackedBytes || name < IDKey {
 		return value.Raw(b.String()).Decode()
 	}
-	return &Packed{value.Raw(b.String()), p.id}
+	return &Packed{value.Raw(b.String()), p.id, p.names | bitOf(name)}
 }
 
-// differing appends the names of the fields in which two items of type t differ, in order.
-func (p *Packed) differing(names []string, t *schema.Type, other *Packed) []string {
+// differing ranges over the names of the fields in which two items of type t differ, in order.
+func (p *Packed) differing(t *schema.Type, other *Packed, yield func(name string) bool) {
 	a, b := membersOf(p.raw), membersOf(other.raw)
 	for hasA, hasB := a.next(), b.next(); hasA || hasB; {
 		name, first, second := a.name, a.value, b.value
 		switch {
+		case hasA && hasB && a.name == b.name:
+			hasA, hasB = a.next(), b.next()
 		case !hasB || hasA && a.name < b.name:
 			second, hasA = "", a.next()
-		case !hasA || b.name < a.name:
+		default:
 			name, first = b.name, ""
 			hasB = b.next()
-		default:
-			hasA, hasB = a.next(), b.next()
 		}
-		if !equalMembers(t, name, first, second) {
-			names = append(names, name)
+		if !equalMembers(t, name, first, second) && !yield(name) {
+			return
 		}
 	}
-	return names
 }
 
 // equalMembers is [Equal] for the canonical bytes of a field in two items of type t. Those of an absent one are empty.

@@ -43,7 +43,11 @@ func equalPacked(t *schema.Type, a, b any) bool {
 	second, _ := b.(*Packed)
 	switch {
 	case first != nil && second != nil:
-		return first.raw == second.raw || first.id == second.id && len(first.differing(make([]string, 0, 8), t, second)) == 0
+		isEqual := first.id == second.id
+		if isEqual && first.raw != second.raw {
+			first.differing(t, second, func(string) bool { isEqual = false; return false })
+		}
+		return isEqual
 	case first != nil:
 		return b != nil && Equal(*t, Open(a), b)
 	}

@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -32,7 +33,20 @@ func (v Value) Equal(other Value) bool {
 	return v.Untranslated == other.Untranslated && same(v.Value, other.Value)
 }
 
-func same(a, b any) bool { return reflect.DeepEqual(a, b) }
+// same is [reflect.DeepEqual], which it leaves only what is not a value.
+func same(a, b any) bool {
+	switch a := a.(type) {
+	case nil, bool, float64, string:
+		return a == b
+	case []any:
+		b, ok := b.([]any)
+		return ok && (a == nil) == (b == nil) && slices.EqualFunc(a, b, same)
+	case map[string]any:
+		b, ok := b.(map[string]any)
+		return ok && (a == nil) == (b == nil) && maps.EqualFunc(a, b, same)
+	}
+	return reflect.DeepEqual(a, b)
+}
 
 // returnsBy reports whether v was left untranslated by the hop that h undoes.
 func (v Value) returnsBy(h *Hop) bool { return v.crossing != nil && v.crossing.hop == h.Back }

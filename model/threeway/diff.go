@@ -29,7 +29,7 @@ func diffWords(a []string, b string) (hunks []hunk) {
 		return x, toX, y, toY
 	}
 	x, endX, y, endY := trim(0, len(a), 0, len(b))
-	var starts []int // of each hunk in b
+	starts := make([]int, 0, 16) // of each hunk in b
 	gap := func(toX, toY int) {
 		if x, toX, y, toY := trim(x, toX, y, toY); x < toX || y < toY {
 			hunks, starts = append(hunks, hunk{x, toX, b[y:toY]}), append(starts, y)
@@ -112,10 +112,12 @@ func (l *wordList) keep(isKept func(string) bool) {
 
 // An aligner lines up two lists of words. It is pooled for the sake of its memory.
 type aligner struct {
-	a, b  wordList
-	reach []int32 // see [aligner.row]
-	width int
-	found [][2]int
+	a, b   wordList
+	reach  []int32 // see [aligner.row]
+	width  int
+	tally  wordTable
+	common commonTable
+	found  [][2]int
 }
 
 var aligners = sync.Pool{New: func() any { return new(aligner) }}
@@ -133,24 +135,17 @@ func (d *aligner) keepShared(text string, to int) {
 	if len(d.b.words) == 0 {
 		return
 	}
-	type counts struct{ a, b int }
-	var known sieve
-	tally, all := make(map[string]*counts, len(d.a.words)), make([]counts, len(d.a.words))
-	for i, word := range d.a.words {
-		if known.add(word); tally[word] == nil {
-			tally[word] = &all[i]
-		}
-		tally[word].a++
+	tally := &d.tally
+	tally.reset(len(d.a.words))
+	for _, word := range d.a.words {
+		tally.add(word).counts[0]++
 	}
 	isWanted := func(word string) bool {
-		if !known.mayHave(word) {
-			return false
-		}
-		n := tally[word]
+		n := tally.find(word)
 		if n != nil {
-			n.b++
+			n.counts[1]++
 		}
-		return n != nil && n.b <= n.a
+		return n != nil && n.counts[1] <= n.counts[0]
 	}
 	last := len(d.b.words) - 1
 	at := d.b.places[last] + len(d.b.words[last])
@@ -163,7 +158,7 @@ func (d *aligner) keepShared(text string, to int) {
 			at += len(word) - 1
 		}
 	}
-	isUseful := func(word string) bool { n := tally[word]; return 0 < n.b && n.b <= n.a }
+	isUseful := func(word string) bool { n := tally.find(word).counts; return 0 < n[1] && n[1] <= n[0] }
 	d.a.keep(isUseful)
 	d.b.keep(isUseful)
 }
@@ -179,6 +174,8 @@ func (d *aligner) matches() [][2]int {
 	most := min(len(d.a.words), (maxDiffSteps-gained)>>1)
 	if min(len(d.a.words), len(d.b.words)) == 0 || most < fewest {
 		return nil
+	} else if min(len(d.a.words), len(d.b.words)) <= maxShortWords {
+		return d.shortMatches(most)
 	}
 	d.width = most + gained + 2
 	d.reach = slices.Grow(d.reach[:0], (most+2)*d.width)[:(most+2)*d.width]

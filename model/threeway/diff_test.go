@@ -50,7 +50,7 @@ func TestWordsAreLinedUpAsByThePlainAlgorithm(t *testing.T) {
 			}
 			return words
 		}
-		sizes := []int{3, 12, 30, 30, 30, 300, 600}
+		sizes := []int{3, 12, 30, 30, 30, 2 * maxShortWords, 300, 600}
 		a := some(random.IntN(sizes[random.IntN(len(sizes))]))
 		b := slices.DeleteFunc(slices.Clone(a), func(string) bool { return random.IntN(8) < int(seed%9) })
 		for _, word := range some(random.IntN(sizes[random.IntN(len(sizes))])) {
@@ -90,9 +90,9 @@ func TestWordsAreFoundTogetherAsTheyAreAlone(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		text, wanted := oddText(random, random.IntN(80)), Surplus(oddText(random, 20), "")
 		found := Among(text, wanted)
-		for _, word := range wanted {
-			if has, ok := found[word]; !ok || has != HasWord(text, word) {
-				t.Fatalf("seed %d: %q in %q is %t", seed, word, text, has)
+		for i, word := range wanted {
+			if found[i] != HasWord(text, word) {
+				t.Fatalf("seed %d: %q in %q is %t", seed, word, text, found[i])
 			}
 		}
 	}
@@ -117,5 +117,32 @@ func TestARivalrysWordsAreSearchedAsTheyAreListed(t *testing.T) {
 	}
 	if min(answers[true], answers[false]) < 1000 {
 		t.Errorf("the answers were %v", answers)
+	}
+}
+
+func TestTextsAreCutAndComparedAsByThePlainRules(t *testing.T) {
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		text, other := oddText(random, random.IntN(60)), oddText(random, random.IntN(60))
+		end := 1
+		for end < len(text) && !isSpace(text[0]) && !(mayStandApart[text[end]] && standsApart(text, end)) {
+			end++
+		}
+		if got := firstWord(text); got != text[:min(end, len(text))] {
+			t.Fatalf("seed %d: %q starts with %q", seed, text, got)
+		}
+		var want []string
+		counts := map[string]int{}
+		for _, word := range Words(other) {
+			counts[word.Text]++
+		}
+		for _, word := range Words(text) {
+			if counts[word.Text]--; counts[word.Text] < 0 && word.Text != "" {
+				want = append(want, word.Text)
+			}
+		}
+		if got := Surplus(text, other); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: %q over %q gives %q, and not %q", seed, text, other, got, want)
+		}
 	}
 }

@@ -21,7 +21,9 @@ import (
 //
 // The conflict then holds theirs and the result. So their changes never follow our words, which would be in neither.
 func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
-	m := moves{old: old, sides: sides, added: map[string]*[2]addition{}}
+	d := newAligner()
+	defer aligners.Put(d)
+	m := moves{old: old, sides: sides, shared: &d.tally}
 	if m.findAdditions(); len(m.added) == 0 {
 		return nil
 	}
@@ -48,11 +50,9 @@ func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
 		}
 		target.text = out.String() + target.text[done:]
 	}
-	doubts = map[string]int{}
+	doubts = make(map[string]int, len(m.added))
 	for word, a := range m.added {
-		if count := max(a[0].count, a[1].count); count > 0 {
-			doubts[word] = count
-		}
+		doubts[word] = max(a[0].count, a[1].count)
 	}
 	return doubts
 }
@@ -63,7 +63,8 @@ type moves struct {
 	clause []int // for each word of the base, how many clauses have ended before it
 	// removed says, for each side, which words of the base its hunks replace.
 	removed [2][]bool
-	// added has the content words that both sides removed from one place.
+	// shared has the content words that both sides removed from one place, and added those of them that a side adds.
+	shared  *wordTable
 	added   map[string]*[2]addition
 	targets map[*hunk]*target
 }
@@ -110,41 +111,49 @@ func endsClause(s string) bool {
 }
 
 func (m *moves) findAdditions() {
-	var known sieve
+	both := make([]bool, 2*len(m.old))
+	m.removed = [2][]bool{both[:len(m.old)], both[len(m.old):]}
+	m.shared.reset(len(m.old))
 	for side, hunks := range m.sides {
-		m.removed[side] = make([]bool, len(m.old))
 		for _, h := range hunks {
 			for i := h.from; i < h.to; i++ {
 				if m.removed[side][i] = true; side == 1 && m.removed[0][i] && isContent(m.old[i]) {
-					m.added[m.old[i]] = new([2]addition)
-					known.add(m.old[i])
+					m.shared.add(m.old[i])
 				}
 			}
 		}
 	}
-	m.targets = map[*hunk]*target{}
 	for side, hunks := range m.sides {
-		for i := 0; i < len(hunks) && len(m.added) > 0; i++ {
-			h, text, at := &hunks[i], hunks[i].text, 0
-			var in *target
-			for at < len(h.text) {
-				if isSpace(h.text[at]) {
-					at++
-					continue
-				}
-				word := firstWord(h.text[at:])
-				if at += len(word); !known.mayHave(word) {
-					continue
-				} else if a := m.added[word]; a != nil {
-					if in == nil {
-						in = &target{hunk: h, endsClause: sync.OnceValue(func() bool { return endsClause(text) })}
-						m.targets[h] = in
-					}
-					if a[side].count++; a[side].count == 1 {
-						a[side].in, a[side].at = in, at-len(word)
-					}
-				}
-			}
+		for i := 0; i < len(hunks) && len(m.shared.entries) > 0; i++ {
+			m.findAdditionsIn(side, &hunks[i])
+		}
+	}
+}
+
+func (m *moves) findAdditionsIn(side int, h *hunk) {
+	var in *target
+	text := h.text
+	for at := 0; at < len(text); at++ {
+		if isSpace(text[at]) {
+			continue
+		}
+		word, start := firstWord(text[at:]), at
+		if at += len(word) - 1; m.shared.find(word) == nil {
+			continue
+		} else if m.added == nil {
+			m.added, m.targets = map[string]*[2]addition{}, map[*hunk]*target{}
+		}
+		if in == nil {
+			in = &target{hunk: h, endsClause: sync.OnceValue(func() bool { return endsClause(text) })}
+			m.targets[h] = in
+		}
+		a := m.added[word]
+		if a == nil {
+			a = new([2]addition)
+			m.added[word] = a
+		}
+		if a[side].count++; a[side].count == 1 {
+			a[side].in, a[side].at = in, start
 		}
 	}
 }

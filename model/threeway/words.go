@@ -1,7 +1,9 @@
 package threeway
 
 import (
+	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,17 +13,22 @@ import (
 type Word struct{ Spaces, Text string }
 
 // Words cuts a text as [Text] does.
-func Words(s string) (all []Word) {
+func Words(s string) []Word {
 	if s == "" {
 		return nil
 	}
-	all = make([]Word, 0, strings.Count(s, " ")+2)
-	start, at := 0, 0
-	for word := range words(s) {
-		if !isSpace(word[0]) {
+	return AppendWords(make([]Word, 0, strings.Count(s, " ")+2), s)
+}
+
+// AppendWords appends the [Words] of a text.
+func AppendWords(all []Word, s string) []Word {
+	start := 0
+	for at := 0; at < len(s); at++ {
+		if !isSpace(s[at]) {
+			word := firstWord(s[at:])
 			all, start = append(all, Word{s[start:at], word}), at+len(word)
+			at = start - 1
 		}
-		at += len(word)
 	}
 	if start < len(s) {
 		all = append(all, Word{s[start:], ""})
@@ -54,6 +61,29 @@ func PairWords(words, former []Word) []int {
 	return pairs
 }
 
+// PairLeftovers gives each former word whose place is -1 that of the first equal word which has no pair, and has not been given away.
+func PairLeftovers(places []int, former []Word, pairs []int, words []Word) {
+	d := newAligner()
+	defer aligners.Put(d)
+	d.tally.reset(len(words))
+	// The first count of a word is 1 more than the index of its first such copy, and next leads from each to the one after it.
+	next := append(make([]int, 0, 64), make([]int, len(words))...)
+	for j, word := range slices.Backward(words) {
+		if pairs[j] < 0 {
+			first := &d.tally.add(word.Text).counts[0]
+			next[j], *first = *first, j+1
+		}
+	}
+	for i, word := range former {
+		if places[i] >= 0 {
+			continue
+		} else if n := d.tally.find(word.Text); n != nil && n.counts[0] > 0 {
+			places[i] = n.counts[0] - 1
+			n.counts[0] = next[places[i]]
+		}
+	}
+}
+
 // NeedsSpace reports whether a word would run together with one that came straight before it.
 func NeedsSpace(word string) bool { return word != "" && !standsApart(word, 0) }
 
@@ -75,7 +105,12 @@ func firstWord(s string) string {
 	if s == "" || isSpace(s[0]) {
 		return s[:min(1, len(s))]
 	}
-	for end := 1; end < len(s); end++ {
+	end := 1
+	if len(s) > 8 { // Latin letters, whose top two bits are 01, are passed over together
+		next := binary.LittleEndian.Uint64([]byte(s[1:9]))
+		end += bits.TrailingZeros64((next|^(next<<1))&0x8080808080808080) / 8
+	}
+	for ; end < len(s); end++ {
 		if b := s[end]; mayStandApart[b] && (b == ' ' || standsApart(s, end)) {
 			return s[:end]
 		}
@@ -108,23 +143,26 @@ func HasWord(s, word string) bool {
 }
 
 // Among reports, for each of some words, whether a text has it. It reads the text only once, and no further than it must.
-func Among(s string, wanted []string) map[string]bool {
-	var known sieve
-	found := make(map[string]bool, len(wanted))
+func Among(s string, wanted []string) []bool {
+	d := newAligner()
+	defer aligners.Put(d)
+	d.tally.reset(len(wanted))
 	for _, word := range wanted {
-		known.add(word)
-		found[word] = false
+		d.tally.add(word)
 	}
-	for at, left := 0, len(found); at < len(s) && left > 0; at++ {
+	for at, left := 0, len(d.tally.entries); at < len(s) && left > 0; at++ {
 		if isSpace(s[at]) {
 			continue
 		}
 		word := firstWord(s[at:])
-		if at += len(word) - 1; !known.mayHave(word) {
-			continue
-		} else if isFound, isWanted := found[word]; isWanted && !isFound {
-			found[word], left = true, left-1
+		at += len(word) - 1
+		if n := d.tally.find(word); n != nil && n.counts[0] == 0 {
+			n.counts[0], left = 1, left-1
 		}
+	}
+	found := make([]bool, len(wanted))
+	for i, word := range wanted {
+		found[i] = d.tally.find(word).counts[0] > 0
 	}
 	return found
 }
@@ -134,22 +172,26 @@ func Surplus(of, over string) []string {
 	d := newAligner()
 	defer aligners.Put(d)
 	d.a.addFrom(of, 0, len(of), len(of))
-	var known sieve
+	d.tally.reset(len(d.a.words))
 	for _, word := range d.a.words {
-		known.add(word)
+		d.tally.add(word)
 	}
-	counts := map[string]int{}
-	for word := range words(over) {
-		if !isSpace(word[0]) && known.mayHave(word) {
-			counts[word]++
+	for at := 0; at < len(over) && len(d.a.words) > 0; at++ {
+		if isSpace(over[at]) {
+			continue
+		}
+		word := firstWord(over[at:])
+		at += len(word) - 1
+		if n := d.tally.find(word); n != nil {
+			n.counts[0]++
 		}
 	}
 	extra := make([]string, 0, len(d.a.words))
 	for _, word := range d.a.words {
-		if counts[word] == 0 {
+		if n := d.tally.find(word); n.counts[0] == 0 {
 			extra = append(extra, word)
 		} else {
-			counts[word]--
+			n.counts[0]--
 		}
 	}
 	return extra
@@ -161,24 +203,6 @@ func sketch(word string) uint32 {
 		return 0
 	}
 	return uint32(len(word))<<24 | uint32(word[0])<<16 | uint32(word[len(word)/2])<<8 | uint32(word[len(word)-1])
-}
-
-// A sieve stands before a small map of words, and spares most of a long text's words from being looked up.
-type sieve [32]uint64
-
-func (s *sieve) place(word string) (*uint64, uint64) {
-	hash := sketch(word) * 0x9e3779b1
-	return &s[hash>>27], 1 << (hash >> 21 & 63)
-}
-
-func (s *sieve) add(word string) {
-	bits, bit := s.place(word)
-	*bits |= bit
-}
-
-func (s *sieve) mayHave(word string) bool {
-	bits, bit := s.place(word)
-	return *bits&bit != 0
 }
 
 // isCut reports whether a word of s starts or ends at i.

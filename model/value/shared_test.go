@@ -84,3 +84,20 @@ func TestArraysThatShareItemsDecodeAsTheyDoAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestBytesEncodeAValueIfEncodeGivesThem(t *testing.T) {
+	random, equal := rand.New(rand.NewPCG(1, 0)), 0
+	for range 20_000 {
+		v := value.Raw(loose(random, 2)).Decode()
+		own, _ := value.Encode(v)
+		raw, _ := value.Encode(value.Raw(loose(random, 2)).Decode())
+		if raw.Encodes(v) != (raw == own) || !own.Encodes(v) {
+			t.Fatalf("%q and %v", raw, v)
+		} else if raw == own {
+			equal++
+		}
+	}
+	if equal < 100 {
+		t.Errorf("only %d were equal", equal)
+	}
+}

@@ -21,6 +21,8 @@ type Book struct {
 	replaced journal[replacement]
 	tallies  []tally
 	cuts     []oddCut // oldest first
+	// hasMetRevert is set if any claim is a revert's. It saves reading the actor of each.
+	hasMetRevert bool
 }
 
 const (
@@ -84,26 +86,42 @@ func (r removal) key() uint64 { return r.hash }
 // lastRemovals returns, in order, each writer's last removals of a piece: the one that was applied last, and any that rank later
 // or in another epoch, or had read further.
 // Late ops have no one order, so an addition may have to give way to any of them.
-func (b Book) lastRemovals(hash uint64) (removals []removal) {
-	writers := make([]uint64, 0, maxClaimants)
-	for place := b.removed.find(hash); place >= 0 && len(removals) < maxClaimants; place = b.removed.before(place) {
+func (b Book) lastRemovals(hash uint64) []removal { return b.appendLastRemovals(nil, hash) }
+
+func (b Book) appendLastRemovals(all []removal, hash uint64) []removal {
+	start, writers := len(all), make([]uint64, 0, maxClaimants)
+	for place := b.removed.find(hash); place >= 0 && len(writers) < maxClaimants; place = b.removed.before(place) {
 		r := b.removed.list[place]
 		outdates := func(next removal) bool {
 			return next.by.Op.Writer == r.by.Op.Writer && !next.by.Made().Before(r.by.Made()) &&
 				next.by.Made().Epoch == r.by.Made().Epoch && compareCursors(next.by.Seen.Cursor, r.by.Seen.Cursor) >= 0
 		}
-		if first := slices.Index(writers, r.by.Op.Writer); first < 0 || !slices.ContainsFunc(removals[first:], outdates) {
-			removals, writers = append(removals, r), append(writers, r.by.Op.Writer)
+		if first := slices.Index(writers, r.by.Op.Writer); first < 0 || !slices.ContainsFunc(all[start+first:], outdates) {
+			all, writers = append(all, r), append(writers, r.by.Op.Writer)
 		}
 	}
-	slices.Reverse(removals)
-	return removals
+	slices.Reverse(all[start:])
+	return all
+}
+
+// hasJustRemoved reports whether an author is surely among the [Book.lastRemovals] of a piece. It looks only at the last few.
+func (b Book) hasJustRemoved(hash uint64, author string) bool {
+	var passed [4]uint64
+	for n, place := 0, b.removed.find(hash); n < len(passed) && place >= 0; n, place = n+1, b.removed.before(place) {
+		by := b.removed.list[place].by
+		if by.Author == author {
+			return !slices.Contains(passed[:n], by.Op.Writer)
+		}
+		passed[n] = by.Op.Writer
+	}
+	return false
 }
 
 // allRemovals returns the last removals of every piece.
-func (b Book) allRemovals() (removals []removal) {
+func (b Book) allRemovals() []removal {
+	removals := make([]removal, 0, b.removed.length)
 	for _, r := range b.removed.latest() {
-		removals = append(removals, b.lastRemovals(r.hash)...)
+		removals = b.appendLastRemovals(removals, r.hash)
 	}
 	return removals
 }
@@ -135,12 +153,14 @@ type oddCut struct {
 // Imply returns the book with the claim of a cell whose base is unknown: that of a create, or one that is older than any history.
 func (b Book) Imply(slot uint32, v value.Raw, by *Actor) Book {
 	b.claims = append(slices.Clip(b.claims), claim{by: by, slot: slot, value: canonical(v), original: true})
+	b.hasMetRevert = b.hasMetRevert || by.IsRevert()
 	return b
 }
 
 // Join returns the book of a field that a new lens has made of two.
 func (b Book) Join(other Book) Book {
 	b.claims, b.tallies, b.cuts = slices.Concat(b.claims, other.claims), slices.Concat(b.tallies, other.tallies), slices.Concat(b.cuts, other.cuts)
+	b.hasMetRevert = b.hasMetRevert || other.hasMetRevert
 	for _, r := range other.removed.all() {
 		b.removed.add(r)
 	}

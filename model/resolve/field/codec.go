@@ -160,13 +160,15 @@ func (e *Encoder) value(v any) {
 
 // Book reads a book.
 func (d *Decoder) Book() (b Book) {
-	b.claims = readEach(d, func() claim {
+	claims := readEach(d, func() claim {
 		by, flags := d.Actor(), d.Uint()
 		c := claim{by: by, kind: kind(flags & kindMask), original: flags&originalFlag != 0, slid: flags&slidFlag != 0, slot: d.Uint32(), from: int32(d.Uint32())}
 		c.onRejected, c.ofWhole, c.hasLost = flags&onRejectedFlag != 0, flags&ofWholeFlag != 0, flags&hasLostFlag != 0
+		b.hasMetRevert = b.hasMetRevert || by.IsRevert()
 		c.to, c.value = c.from+int32(d.Uint32()), value.Raw(d.Text())
 		return c
 	})
+	b.claims = claims
 	b.removed = readJournal(d, func() removal { return removal{d.Uint(), d.Actor(), extent(d.Uint())} })
 	b.replaced = readJournal(d, func() replacement { return replacement{d.Uint(), d.Uint()} })
 	b.tallies = readEach(d, func() tally {

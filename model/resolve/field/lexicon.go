@@ -16,8 +16,6 @@ type lexicon struct {
 	words []threeway.Word
 	// places has the indexes of each word's copies. It is nil until it is needed.
 	places map[string][]int
-	// expected has the answers about some words that were searched for together.
-	expected map[string]bool
 }
 
 // lexiconOf returns the lexicon of a text, which lasts as long as the resolution.
@@ -34,7 +32,7 @@ func (r *resolution) lexiconOf(v any) *lexicon {
 func (x *lexicon) placesOf(word string) []int {
 	if x.places == nil {
 		x.places = map[string][]int{}
-		x.words, _ = wordsIn(x.text, 0, len(x.text))
+		x.words, _ = new(room).wordsIn(x.text, 0, len(x.text))
 		for i, each := range x.words {
 			x.places[each.Text] = append(x.places[each.Text], i)
 		}
@@ -45,17 +43,20 @@ func (x *lexicon) placesOf(word string) []int {
 // searchesPerPass is about how many words can each be searched for in the time of one pass over all the words of a text.
 const searchesPerPass = 4
 
-// expect prepares for questions about some words.
-func (x *lexicon) expect(words []string) {
-	if len(words) > searchesPerPass && len(x.text) >= longText && x.places == nil {
-		x.expected = threeway.Among(x.text, words)
+// hasEach is [lexicon.has] for each of some words.
+func (x *lexicon) hasEach(words []string) []bool {
+	if len(words) > searchesPerPass && x.places == nil {
+		return threeway.Among(x.text, words)
 	}
+	found := make([]bool, len(words))
+	for i, word := range words {
+		found[i] = x.has(word)
+	}
+	return found
 }
 
 func (x *lexicon) has(word string) bool {
-	if has, ok := x.expected[word]; ok {
-		return has
-	} else if x.asked++; x.asked <= few {
+	if x.asked++; x.asked <= few {
 		return threeway.HasWord(x.text, word)
 	}
 	return x.placesOf(word) != nil

@@ -103,8 +103,10 @@ func mayHaveLeft(words []string, base, part, whole string) bool {
 func anchorBefore(base, theirs string, place int) (inBase, inTheirs int) {
 	for tries := 0; tries < anchorTries && place > 0; tries++ {
 		start := max(strings.LastIndexByte(base[:place], ' '), 0)
-		if at := onlyPlace(base, theirs, start, place); at >= 0 && tries > 0 {
-			return start + 1, at + 1
+		if tries > 0 {
+			if at := onlyPlace(base, theirs, start, place); at >= 0 {
+				return start + 1, at + 1
+			}
 		}
 		place = start
 	}
@@ -117,8 +119,10 @@ func anchorAfter(base, theirs string, place int) (inBase, inTheirs int) {
 		end := place + 1 + strings.IndexByte(base[place+1:], ' ')
 		if end == place {
 			break
-		} else if at := onlyPlace(base, theirs, place, end); at >= 0 && tries > 0 {
-			return end, at + end - place
+		} else if tries > 0 {
+			if at := onlyPlace(base, theirs, place, end); at >= 0 {
+				return end, at + end - place
+			}
 		}
 		place = end
 	}
@@ -131,8 +135,11 @@ func onlyPlace(base, theirs string, from, to int) int {
 		return -1
 	}
 	word := base[from : to+1]
+	if strings.Index(base, word) != from || strings.Contains(base[from+1:], word) {
+		return -1
+	}
 	at := strings.Index(theirs, word)
-	if at < 0 || strings.Contains(theirs[at+1:], word) || strings.Index(base, word) != from || strings.Contains(base[from+1:], word) {
+	if at < 0 || strings.Contains(theirs[at+1:], word) {
 		return -1
 	}
 	return at

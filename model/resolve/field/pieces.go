@@ -84,6 +84,18 @@ func (s *snapshot) has(slot int, piece string) bool {
 	return f.members[piece]
 }
 
+// hasEach is has for each of some pieces.
+func (s *snapshot) hasEach(slot int, pieces []string) []bool {
+	if _, isText := s.state[slot].Value.(string); isText && len(pieces) > 0 {
+		return s.words(slot).hasEach(pieces)
+	}
+	found := make([]bool, len(pieces))
+	for i, piece := range pieces {
+		found[i] = s.has(slot, piece)
+	}
+	return found
+}
+
 // stands reports whether a state has the value or the member that is claimed. Words are followed from state to state instead.
 func (s *snapshot) stands(c *claim) bool {
 	switch slot := s.Index(c.slot); {
@@ -115,7 +127,7 @@ func membersOf(v any) []string {
 func (r *resolution) reworded(next *snapshot, slot int) *rewording {
 	f := next.formsOf(slot)
 	if f.reworded == nil {
-		f.reworded = reword(text(r.now[slot].Value), text(next.state[slot].Value))
+		f.reworded = r.room.reword(text(r.now[slot].Value), text(next.state[slot].Value))
 	}
 	return f.reworded
 }

@@ -47,7 +47,7 @@ func (r *resolution) mayBeOnRejected(c change) bool {
 
 // addClaim adds a claim of the write. That takes the place of its writer's earlier claim on the same thing, or of the oldest of too many.
 func (r *resolution) addClaim(c claim) {
-	c.by = r.w.By
+	c.by, r.book.hasMetRevert = r.w.By, r.book.hasMetRevert || r.w.By.IsRevert()
 	displaced, oldest, own, count := -1, -1, -1, 0
 	for i := range r.book.claims {
 		other := &r.book.claims[i]
@@ -125,11 +125,16 @@ func (r *resolution) supersedes(earlier *claim) bool {
 func (r *resolution) claimPieces(c change) {
 	id := r.slots[c.slot].ID
 	added, removed := difference(c)
-	if removed = distinct(removed); c.rule == schema.MergeText {
-		r.before.words(c.slot).expect(removed)
+	removed = distinct(removed)
+	wasPresent, isLeft := r.before.hasEach(c.slot, removed), []bool(nil)
+	if c.rule == schema.MergeText && len(removed) > 0 {
+		isLeft = r.lexiconOf(c.value).hasEach(removed)
 	}
-	for _, piece := range removed {
-		gone := removal{hashOf(id, piece), r.w.By, r.extentOf(c, piece)}
+	for i, piece := range removed {
+		gone := removal{hashOf(id, piece), r.w.By, everyCopy}
+		if isLeft != nil && isLeft[i] {
+			gone.extent = r.extentOf(c, piece)
+		}
 		if gone.extent == absentCopy {
 			r.notePairs(c, piece)
 		}
@@ -140,7 +145,7 @@ func (r *resolution) claimPieces(c change) {
 			}
 		}
 		r.book.removed.add(gone)
-		if r.before.has(c.slot, piece) {
+		if wasPresent[i] {
 			r.book.replaced.add(replacement{gone.hash, r.w.By.Position})
 		}
 	}
@@ -159,11 +164,9 @@ func (r *resolution) claimPieces(c change) {
 	r.addShared(shared)
 }
 
-// extentOf says which copies of a piece a change has removed.
-func (r *resolution) extentOf(c change, piece string) extent {
-	if c.rule != schema.MergeText || !r.lexiconOf(c.value).has(piece) {
-		return everyCopy
-	} else if r.reworded(&r.after, c.slot).cuts(piece) {
+// extentOf says which copy of a word a change has removed, if it has left another.
+func (r *resolution) extentOf(c change, word string) extent {
+	if r.reworded(&r.after, c.slot).cuts(word) {
 		return presentCopy
 	}
 	return absentCopy
@@ -176,8 +179,8 @@ func (r *resolution) claimWords(slot int, added []string) {
 	}
 	change, own := r.reworded(&r.after, slot), claim{by: r.w.By, slot: r.slots[slot].ID, kind: words}
 	older := r.book.claims
-	fresh, texts := runs{claims: older, first: len(older), like: own, text: change.newText}, []string(nil)
-	for _, j := range change.added() {
+	fresh, texts := runs{claims: older, first: len(older), like: own, text: change.newText}, make([]string, 0, 32)
+	for _, j := range change.added {
 		fresh.add(change.newAt[j], change.newAt[j]+len(change.new[j].Text))
 		texts = append(texts, change.new[j].Text)
 	}
@@ -189,7 +192,8 @@ func (r *resolution) claimWords(slot int, added []string) {
 		if older[i].kind != words || older[i].slot != own.slot {
 			continue
 		}
-		claimed, offsets := wordsIn(change.newText, int(older[i].from), int(older[i].to))
+		mark := r.room.mark()
+		claimed, offsets := r.room.wordsIn(change.newText, int(older[i].from), int(older[i].to))
 		for j, word := range claimed {
 			if wanted[word.Text] > 0 {
 				if wanted[word.Text]--; wanted[word.Text] == 0 {
@@ -198,6 +202,7 @@ func (r *resolution) claimWords(slot int, added []string) {
 				shared.add(offsets[j], offsets[j]+len(word.Text))
 			}
 		}
+		r.room.freeSince(mark)
 	}
 	r.book.claims = fresh.claims
 	r.addShared(shared.claims)

@@ -90,6 +90,7 @@ type resolution struct {
 	losses   []Loss
 	lexicons []*lexicon
 	texts    []*textChange
+	room     room
 }
 
 // Resolve applies one write to a field that has this book and this state. It changes neither.
@@ -122,7 +123,7 @@ var resolutions = sync.Pool{New: func() any { return new(resolution) }}
 func (r *resolution) release() {
 	clear(r.before.forms)
 	clear(r.after.forms)
-	*r = resolution{before: snapshot{forms: r.before.forms[:0]}, after: snapshot{forms: r.after.forms[:0]}}
+	*r = resolution{before: snapshot{forms: r.before.forms[:0]}, after: snapshot{forms: r.after.forms[:0]}, room: r.room.emptied()}
 	resolutions.Put(r)
 }
 
@@ -235,7 +236,7 @@ func (r *resolution) makeAll(isWhole bool) State {
 // crossesRevert reports whether the write is merged with a revert that its author had not seen. Both may be mending the same damage.
 func (r *resolution) crossesRevert() bool {
 	w := r.w
-	if w.Increment && !w.By.Program || w.Keeps || w.By.IsRevert() || !slices.ContainsFunc(r.made, func(c change) bool { return c.rule != "" }) {
+	if !r.book.hasMetRevert || w.Increment && !w.By.Program || w.Keeps || w.By.IsRevert() || !slices.ContainsFunc(r.made, func(c change) bool { return c.rule != "" }) {
 		return false
 	}
 	return slices.ContainsFunc(r.book.claims, func(c claim) bool {

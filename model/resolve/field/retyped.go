@@ -13,7 +13,7 @@ const passedMark = " "
 
 // notePassed notes the words that a change moves past a neighbour which the text lacks, as it does a rejected one. The text keeps no trace of that.
 func (r *resolution) notePassed(c change) {
-	change := reword(text(c.base), text(c.value))
+	change := r.room.reword(text(c.base), text(c.value))
 	missing := sync.OnceValue(func() []string {
 		base, now := text(c.base), text(r.now[c.slot].Value)
 		start, end := value.SharedWords(base, now)

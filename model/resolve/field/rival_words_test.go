@@ -14,11 +14,11 @@ import (
 
 // plainContest judges a place as the specification puts it, by listing every rival and every remover.
 func (r *resolution) plainContest(place *threeway.Rivalry) (found contest, mayLackSome bool) {
-	cut := removers{authors: map[string]bool{}}
+	cut := &removers{authors: map[string]bool{}}
 	for _, word := range place.Replaced {
 		removals := r.book.lastRemovals(hashOf(r.slots[0].ID, word))
 		for _, gone := range removals {
-			cut.authors[gone.by.Author] = true
+			cut.authors[gone.by.Author], cut.hashes = true, append(cut.hashes, gone.hash)
 		}
 		cut.mayLackSome = cut.mayLackSome || len(removals) == maxClaimants && !r.w.View.Saw(removals[0].by)
 	}

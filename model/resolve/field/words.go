@@ -19,16 +19,51 @@ type rewording struct {
 	old, new              []threeway.Word
 	// oldAt and newAt have the offset of each word. moved has the index of each old word among the new ones, or -1.
 	oldAt, newAt, moved []int
-	cut                 map[string]bool // see [rewording.cuts]
+	// added has the indexes of the new words that are not old ones.
+	added []int
+	cut   map[string]bool // see [rewording.cuts]
+}
+
+// A room is the memory for the lists of words that one resolution makes. The zero room is ready for use.
+type room struct {
+	words   []threeway.Word
+	numbers []int
+}
+
+// maxRoomWords bounds the room that is kept for the next resolution.
+const maxRoomWords = 1 << 12
+
+// emptied returns a room for the next resolution.
+func (m *room) emptied() room {
+	if cap(m.words) > maxRoomWords {
+		return room{}
+	}
+	clear(m.words)
+	return room{m.words[:0], m.numbers[:0]}
+}
+
+// mark returns how much of the room is taken.
+func (m *room) mark() [2]int { return [2]int{len(m.words), len(m.numbers)} }
+
+func (m *room) freeSince(mark [2]int) { m.words, m.numbers = m.words[:mark[0]], m.numbers[:mark[1]] }
+
+// repeat returns a list with so many copies of a number.
+func (m *room) repeat(number, count int) []int {
+	start := len(m.numbers)
+	for m.numbers = slices.Grow(m.numbers, count); count > 0; count-- {
+		m.numbers = append(m.numbers, number)
+	}
+	return slices.Clip(m.numbers[start:])
 }
 
 // wordsIn returns the words of a part of a text, and their offsets in the whole.
-func wordsIn(text string, from, to int) (words []threeway.Word, offsets []int) {
-	words = threeway.Words(text[from:to])
-	if n := len(words); n > 0 && words[n-1].Text == "" {
-		words = words[:n-1]
+func (m *room) wordsIn(text string, from, to int) (words []threeway.Word, offsets []int) {
+	start := len(m.words)
+	m.words = threeway.AppendWords(m.words, text[from:to])
+	if words = slices.Clip(m.words[start:]); len(words) > 0 && words[len(words)-1].Text == "" {
+		words = words[:len(words)-1]
 	}
-	offsets = make([]int, len(words))
+	offsets = m.repeat(0, len(words))
 	for i, word := range words {
 		offsets[i] = from + len(word.Spaces)
 		from = offsets[i] + len(word.Text)
@@ -37,21 +72,21 @@ func wordsIn(text string, from, to int) (words []threeway.Word, offsets []int) {
 }
 
 // reword follows the words of one text into another. A word that has only moved is still there.
-func reword(old, new string) *rewording {
+func (m *room) reword(old, new string) *rewording {
 	start, end := value.SharedWords(old, new)
-	r := rewordBetween(old, new, start, end)
+	r := m.rewordBetween(old, new, start, end)
 	next, _, _ := strings.Cut(strings.TrimSpace(new[r.newEnd:]), " ")
-	if end > 0 && slices.ContainsFunc(r.added(), func(j int) bool { return strings.HasPrefix(next, r.new[j].Text) }) {
-		return rewordBetween(old, new, start, 0) // an addition may slide into the words that the texts end with
+	if end > 0 && slices.ContainsFunc(r.added, func(j int) bool { return strings.HasPrefix(next, r.new[j].Text) }) {
+		return m.rewordBetween(old, new, start, 0) // an addition may slide into the words that the texts end with
 	}
 	return r
 }
 
-func rewordBetween(old, new string, start, end int) *rewording {
+func (m *room) rewordBetween(old, new string, start, end int) *rewording {
 	r := &rewording{oldText: old, newText: new, start: start, oldEnd: len(old) - end, newEnd: len(new) - end}
-	r.old, r.oldAt = wordsIn(old, start, r.oldEnd)
-	r.new, r.newAt = wordsIn(new, start, r.newEnd)
-	r.moved = slices.Repeat([]int{-1}, len(r.old))
+	r.old, r.oldAt = m.wordsIn(old, start, r.oldEnd)
+	r.new, r.newAt = m.wordsIn(new, start, r.newEnd)
+	r.moved = m.repeat(-1, len(r.old))
 	pairs := threeway.PairWords(r.new, r.old)
 	slide(pairs, r.new)
 	for j, i := range pairs {
@@ -59,18 +94,19 @@ func rewordBetween(old, new string, start, end int) *rewording {
 			r.moved[i] = j
 		}
 	}
-	if slide(r.moved, r.old); !slices.Contains(r.moved, -1) {
-		return r
+	if slide(r.moved, r.old); slices.Contains(r.moved, -1) {
+		threeway.PairLeftovers(r.moved, r.old, pairs, r.new)
 	}
-	fresh := map[string][]int{}
-	for j, i := range pairs {
-		if i < 0 {
-			fresh[r.new[j].Text] = append(fresh[r.new[j].Text], j)
+	isOld := m.repeat(0, len(r.new))
+	for _, j := range r.moved {
+		if j >= 0 {
+			isOld[j] = 1
 		}
 	}
-	for i, word := range r.old {
-		if places := fresh[word.Text]; r.moved[i] < 0 && len(places) > 0 {
-			r.moved[i], fresh[word.Text] = places[0], places[1:]
+	r.added = isOld[:0]
+	for j, is := range isOld {
+		if is == 0 {
+			r.added = append(r.added, j)
 		}
 	}
 	return r
@@ -110,6 +146,12 @@ func (r *rewording) lost(c *claim) (words []string) {
 	return words
 }
 
+// loses reports whether any claimed word has gone.
+func (r *rewording) loses(c *claim) bool {
+	from, to := r.within(c)
+	return from < to && slices.Contains(r.moved[from:to], -1)
+}
+
 // cuts reports whether any copy of a word has gone.
 func (r *rewording) cuts(word string) bool {
 	if r.cut == nil {
@@ -140,22 +182,6 @@ func (r *rewording) appendMoved(claims []claim, c *claim) []claim {
 	}
 	runs.add(r.newEnd, int(c.to+shift))
 	return runs.claims
-}
-
-// added returns the indexes of the new words that are not old ones.
-func (r *rewording) added() (indexes []int) {
-	isOld := make([]bool, len(r.new))
-	for _, j := range r.moved {
-		if j >= 0 {
-			isOld[j] = true
-		}
-	}
-	for j := range r.new {
-		if !isOld[j] {
-			indexes = append(indexes, j)
-		}
-	}
-	return indexes
 }
 
 // runs collects claims on parts of a text, from first on. It joins those that only spaces divide.
