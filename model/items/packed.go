@@ -61,14 +61,26 @@ func (p *Packer) Decode(r value.Raw) any {
 		}
 	}
 	p.known[1] = p.known[0]
-	p.known[0].raw, p.known[0].value = r, pack(r, list(p.known[1].value))
+	p.known[0].raw, p.known[0].value = r, appendPacked([]any{}, r, list(p.known[1].value))
 	return p.known[0].value
 }
 
-// pack returns the items of an array. It takes them from a similar one, as far as that has them in the same order.
-func pack(r value.Raw, similar []any) []any {
+// DecodeDiff decodes the value that a difference from another stands for. Of a splice, it reads only the items that differ.
+func (p *Packer) DecodeDiff(d value.Diff, from value.Raw) any {
+	start, end, middle, isSplice := d.Splice()
+	if !isSplice || middle.Tag() != value.TagArray {
+		return p.Decode(d.Apply(from))
+	}
+	array := list(p.Decode(from))
+	spliced := append(make([]any, 0, len(array)+1), array[:start]...)
+	return append(appendPacked(spliced, middle, array[start:len(array)-end]), array[len(array)-end:]...)
+}
+
+// appendPacked appends the items of an array. It takes them from a similar one, as far as that has them in the same order.
+func appendPacked(all []any, r value.Raw, similar []any) []any {
 	count, width := value.Uvarint(string(r[1:]))
-	array, rest := make([]any, count), string(r[1+width:])
+	all = slices.Grow(all, int(count))[:len(all)+int(count)]
+	array, rest := all[len(all)-int(count):], string(r[1+width:])
 	var room []Packed
 	for i := range array {
 		if known, at := findPacked(rest, similar); known != nil {
@@ -88,7 +100,7 @@ func pack(r value.Raw, similar []any) []any {
 			similar = similar[1:]
 		}
 	}
-	return array
+	return all
 }
 
 // findPacked returns the item at the front of some values, and its index, if that is one of the first two of an array.

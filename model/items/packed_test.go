@@ -72,6 +72,10 @@ func TestPackedItemsBehaveAsOpenOnesDo(t *testing.T) {
 		for range 30 {
 			open = [2]any{open[1], nextArray(random, open[1].([]any))}
 			packed = [2]any{packed[1], packer.Decode(encoded(t, open[1]))}
+			before, after := encoded(t, open[0]), encoded(t, open[1])
+			if got := packer.DecodeDiff(value.MakeDiff(before, after), after); encoded(t, got) != before {
+				t.Fatalf("seed %d: the base %v is decoded as %v", seed, open[0], items.OpenAll(got))
+			}
 			for _, item := range packed[1].([]any) {
 				counts[items.IsPacked(item)]++
 			}

@@ -8,6 +8,6 @@
 //     and are stored now and then as a checkpoint. Values and conflicts always come from the log, so a later release that
 //     derives other claims cannot change what was decided.
 //
-// [Resolver.Decide] checks each op (decide.go), resolves its writes one field at a time (step.go, and package field), and reports
+// [Resolver.Decide] checks each op (decide.go), resolves its writes one field at a time (step.go, and packages field and array), and reports
 // the work that a delete hides (hidden.go). [Resolver.Repair] decides a history again after a lens has been amended.
 package resolve

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -40,7 +41,9 @@ var unknownEdit = &Edit{FollowsRejection: func(int, schema.Slot) bool { return t
 // nothing, if the result depends on more than the heads, or is more than an effect.
 func (res *Resolver) DecideOnHeads(after, heads []Head, op *lens.Op, stamp lens.Stamp) (_ lens.Effect, _ []Head, ok bool) {
 	for i := range op.Writes {
-		if f := res.field(fieldKey{slot: op.Writes[i].Slot, era: res.era(res.revision), version: stamp.Version}); f.sides != nil || len(f.formulas) > 0 {
+		if !heads[i].has(op.Writes[i].Slot) {
+			panic(fmt.Sprintf("a write to slot %d was given the head of slot %d", op.Writes[i].Slot, heads[i].slot.ID))
+		} else if f := res.field(fieldKey{slot: op.Writes[i].Slot, era: res.era(res.revision), version: stamp.Version}); f.sides != nil || len(f.formulas) > 0 {
 			return lens.Effect{}, after, false
 		}
 	}

@@ -180,6 +180,8 @@ func (c *itemScene) writeOf(w *lens.Write) *array.Write {
 		write.ItemNotes = *w.Items
 	}
 	switch {
+	case w.Base != "" && c.field.packs:
+		write.Base = c.packer.DecodeDiff(w.Base, w.Value)
 	case w.Base != "":
 		write.Base = c.decoder.Decode(w.Base.Apply(w.Value))
 	case s.racesBirth():

@@ -100,6 +100,12 @@ func DiffSize(s string) int {
 // IsWhole reports whether d holds a whole value, and is neither empty nor a splice.
 func (d Diff) IsWhole() bool { return d != "" && d[0] == diffWhole }
 
+// Splice returns how much of the start and of the end of the other value d keeps, and what goes between them. It reports whether d is a splice.
+func (d Diff) Splice() (start, end int, middle Raw, ok bool) {
+	first, last, middle := d.parts()
+	return int(first), int(last), middle, d != "" && d[0] == diffSplice
+}
+
 // parts returns what follows the first byte. The value is empty if d is cut short or of no known kind.
 func (d Diff) parts() (start, end uint64, v Raw) {
 	switch {

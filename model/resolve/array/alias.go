@@ -21,15 +21,15 @@ import (
 
 // identify returns a base and a value whose items have the ids that the record knows them by.
 func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
-	if r.book.hasAliases && !r.isDecided && (!r.isUndo || r.adopts) {
+	if r.book.hasAliases && r.mode != following && (!r.settles() || r.mode == adopting) {
 		base, value = r.resolveAliases(t, nil, "", base, value)
 	}
-	if items.IsList(t) && r.adopts {
+	if items.IsList(t) && r.mode == adopting {
 		return r.adopt(t, base, value)
-	} else if !items.IsList(t) || r.isUndo {
+	} else if !items.IsList(t) || r.settles() {
 		return base, value
 	}
-	if r.by.Program && !r.isDecided {
+	if r.by.Program && r.mode != following {
 		found := r.recognise(t, base)
 		base, value = renamed(base, found), renamed(value, found)
 		r.doubtMatches(t, base, value)
@@ -47,7 +47,7 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 		return base, value
 	}
 	found := map[string]string{}
-	if r.merges() && !r.isDecided {
+	if r.merges() && r.mode != following {
 		r.findTwins(t, base, value, fresh, found)
 	}
 	if len(found) > 0 {

@@ -51,7 +51,7 @@ func (s *session) follow(f *Field, own *Family, written *lens.Slot, how sight) {
 		}
 		r := s.resolution(family, family.formsIn(s.Now), form)
 		t, was, is := r.typeOf(form), s.Now[r.slots[form].Index], s.result.Next[r.slots[form].Index]
-		r.sight, r.isDecided, r.revives = how, true, was.Untranslated
+		r.sight, r.mode, r.revives = how, following, was.Untranslated
 		isSame := items.Equal(t, bare(t, was.Value), bare(t, is.Value))
 		if !r.needsIDs() && !isSame {
 			r.replaceAll(is.Value)
@@ -202,7 +202,7 @@ func (f *Field) Merge(scene *Scene, w *Write) (_ Result, ok bool) {
 	doubtful := r.guessed
 	r.guessed = map[string]bool{}
 	saved := value.Value // two creates share their equal items
-	if !r.recreates {
+	if r.mode != recreating {
 		saved = r.match(shown, saved)
 	}
 	for i, keys := 0, keysOf(shown); i < len(keys); i++ {

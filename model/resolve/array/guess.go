@@ -102,7 +102,7 @@ func (l *listing) crossPlaces() {
 // doubtStranger notes a change to an item that its author would not recognise. A copy may have given a new item the id of one that
 // it replaced. If that edit is rejected, the next one names the old item and means the new.
 func (l *listing) doubtStranger(p path, old, new, item any) {
-	if l.t.Keyed || !items.IsList(l.t) || l.sight != byCursorOrBase || l.isDecided || l.isPartial || l.by.First.IsLost {
+	if l.t.Keyed || !items.IsList(l.t) || l.sight != byCursorOrBase || l.mode == following || l.mode == landing || l.by.First.IsLost {
 		return
 	}
 	isText := func(v any) bool { text, _ := v.(string); return text != "" }

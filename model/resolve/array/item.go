@@ -34,7 +34,7 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 
 // doubtCarried reports the write of a field whose value keeps something that only a rejected edit had put in its base.
 func (r *resolution) doubtCarried(st *site, t schema.Type, w fieldWrite, base, present any) {
-	if r.sight != byCursorOrBase || r.isDecided || r.by != r.By || st.ghost != nil ||
+	if r.sight != byCursorOrBase || r.mode == following || r.by != r.By || st.ghost != nil ||
 		items.Equal(t, present, base) || items.Equal(t, present, w.value) {
 		return
 	}
@@ -91,7 +91,7 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 // writeParts writes only the parts of a field that differ, if a lens cuts it into parts from which it can rebuild the base, the
 // value and the present value exactly. Ana changes the street in an address, and Bo's city stays.
 func (r *resolution) writeParts(st *site, p path, name string, was, is, present any) bool {
-	if !r.cutsParts || r.isDecided {
+	if !r.cutsParts || r.mode == following {
 		return false
 	}
 	t, paths := r.typeOf(r.form), r.pathsTo(p)

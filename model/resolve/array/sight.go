@@ -190,7 +190,7 @@ func (r *resolution) isBystander(c *claim) bool {
 // isLater reports whether a claim must not be ended, since the author's op is the earlier: it was held, a restore lost it, or it
 // settles an earlier conflict.
 func (r *resolution) isLater(c *claim) bool {
-	return !r.isDecided && r.by.First.Before(c.by.First) && !r.by.Follows(c.by)
+	return r.mode != following && r.by.First.Before(c.by.First) && !r.by.Follows(c.by)
 }
 
 // wasOvertaken reports whether a claim was made elsewhere while the author's change waited for its item to arrive.

@@ -58,7 +58,7 @@ func (r *resolution) land(state forms, strays []stray) forms {
 	r.landing = orNew(r.landing)
 	r.landing[&by] = len(strays[0].path)
 	late := r.resolution(r.Family, state, form)
-	late.by, late.isPartial = &by, true
+	late.by, late.mode = &by, landing
 	var bases, values []any
 	for _, s := range strays {
 		key := s.path.last().key

@@ -1,6 +1,7 @@
 package array
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -93,12 +94,15 @@ type Result struct {
 
 // Write resolves a write to a slot that the field [Field.Has].
 func (f *Field) Write(scene *Scene, w *Write) Result {
+	if scene.Wants == NoOtherForms && !f.packs {
+		panic(fmt.Sprintf("slot %d has a convert or nested items, so a write to it needs its other forms", w.Slot.ID))
+	}
 	s, family := scene.start(), f.familyOf(w.Slot)
 	defer s.end()
 	r := s.resolution(family, family.formsIn(s.Now), family.form(w.Slot.ID))
 	base := w.Base
 	r.take(w)
-	if r.overridesWhole() && !r.isUndo {
+	if r.overridesWhole() && !r.settles() {
 		base, r.sight, r.revives = r.before[r.form], byCursor, true
 	}
 	after, isPlain := r.resolve(base, w.Value)
@@ -119,16 +123,11 @@ type resolution struct {
 
 	guessed, presumed, returned map[string]bool
 	sight                       sight
-	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
-	isDecided, isUndo bool
+	mode                        mode
 	// winner is zero unless the changes take back that op's side of a conflict.
 	winner lens.OpKey
-	// isPartial says that the base and the value have only the items in question, as those of a stray do.
-	isPartial bool
-	// adopts says that a changed item which is missing is added, and revives that a new item may be a removed one.
-	adopts, revives bool
-	// recreates says that an item whose id comes from its content may have been born in another create.
-	recreates bool
+	// revives says that a new item may be a removed one.
+	revives bool
 	// strayed is the rank of the change when it began to wait for its item, if it has waited.
 	strayed *field.Rank
 
@@ -143,12 +142,33 @@ type resolution struct {
 	lastPaths []path
 }
 
+// A mode says what a resolution's changes are. It is set before they are made, and then stays.
+type mode uint8
+
+const (
+	// editing is that of an ordinary write.
+	editing mode = iota
+	// recreating is that of a second create. An item whose id comes from its content may have been born in the first.
+	recreating
+	// undoing brings back the lost side of a conflict.
+	undoing
+	// adopting settles a stray. It is undoing, and adds a changed item that is missing.
+	adopting
+	// following makes every change, since the value has been resolved elsewhere.
+	following
+	// landing makes changes that have waited for their items. The base and the value have only those items.
+	landing
+)
+
+// settles reports whether the changes settle a conflict.
+func (r *resolution) settles() bool { return r.mode == undoing || r.mode == adopting }
+
 // take sets the resolution up for a write.
 func (r *resolution) take(w *Write) {
 	r.note(w.ItemNotes)
 	r.winner = w.Winner
 	r.sight = [...]sight{Replace: byCursor, Undo: byRecord, Land: byBase}[w.Purpose]
-	r.isUndo, r.adopts, r.recreates, r.revives = w.Purpose == Undo || w.Purpose == Land, w.Purpose == Land, w.Purpose == Recreate, r.by.WholeCopy
+	r.mode, r.revives = [...]mode{Recreate: recreating, Undo: undoing, Land: adopting}[w.Purpose], r.by.WholeCopy
 }
 
 func (r *resolution) note(notes lens.ItemNotes) {
