@@ -56,7 +56,7 @@ The worst gap was the failover, at five to ten times. All of it was the build, w
 The deputy now keeps an index too, which doubles the memory. The same goroutine keeps every index level four times a second, which is why foreign edits no longer cost the next device time.
 Neither change touched returns, so the difference between the two runs there is the machine's.
 
-STORM
+The small storm, which has no scopes, pays two comparisons of strings for each edit.
 
 ## What stands in the way
 

@@ -192,6 +192,8 @@ func (f *follow) awaitArrivals(page *query.Pulled) (rest string, hasWaited bool)
 	} else if endsDownload {
 		f.endDownload(page)
 		return "", true
+	} else if f.part != nil {
+		return page.Frames, f.awaitAnyArrivals(len(page.Frames))
 	}
 	frames := c.exposeDepartures(page.Frames, f.next.Cursor)
 	d, start, end, ok := c.nextDeparture(frames)

@@ -98,3 +98,29 @@ func (c *conn) checkExtents(grant *auth.Grant) error {
 	}
 	return nil
 }
+
+// awaitAnyArrivals comes before a change of a scope that drops records, in a space from which some have moved. The change does not say
+// which have, nor for where, so it waits for a round of every other feed that is not itself waiting. A brief connection does not
+// wait, since it might never see those rounds (P13). The caller holds conn.mu.
+func (f *follow) awaitAnyArrivals(bytes int) (hasWaited bool) {
+	c, rounds := f.conn, map[*follow]int{}
+	if c.out.IsBrief() {
+		return false
+	}
+	for _, other := range c.follows {
+		if other != f {
+			rounds[other] = other.askForRound()
+		}
+	}
+	f.waitsAt, c.fetched = 1, c.fetched+bytes // older than any departure, so this is the feed that goes on if two wait for each other
+	f.awaitFeeds(func() bool {
+		for other, round := range rounds {
+			if other.finished < round && other.waitsAt == 0 && !other.isGivenUp() {
+				return true
+			}
+		}
+		return false
+	})
+	f.waitsAt, c.fetched = 0, c.fetched-bytes
+	return true
+}

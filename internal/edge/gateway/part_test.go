@@ -11,12 +11,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// partTokens takes "subject/title" for a token that holds the crew's inspections with that title.
+// partTokens takes "subject/title" for a token that holds the north's inspections with that title.
 type partTokens struct{}
 
 func (partTokens) Verify(ctx context.Context, token string) (*auth.Grant, error) {
@@ -24,7 +26,7 @@ func (partTokens) Verify(ctx context.Context, token string) (*auth.Grant, error)
 	if !isPart {
 		return tokens{}.Verify(ctx, token)
 	}
-	grant, err := auth.Suppose(fmt.Appendf(nil, `{"sub": %q, "title": %q, "spaces": {"write_part": [%q]}}`, subject, title, crew), crew)
+	grant, err := auth.Suppose(fmt.Appendf(nil, `{"sub": %q, "title": %q, "spaces": {"write_part": ["north:*"]}}`, subject, title), crew)
 	grant.Subject = subject
 	return grant, err
 }
@@ -130,5 +132,42 @@ func TestAnSDKThatCannotKeepPartsApartIsRefusedOneAndStillDelivers(t *testing.T)
 	}
 	if v := old.push(run(crew, 1, 1, create("c", "a")))[0].Verdicts[0]; v.Code != "" {
 		t.Fatal(v.Reason)
+	}
+}
+
+func TestARecordLeavesAPartOnlyOnceItHasArrivedInTheOther(t *testing.T) {
+	t.Parallel()
+	servers, desk := startParts(t)
+	s, from, to := servers[0], crew, away
+	desk.push(run(away, 1, 1, create("z", "z")))
+	key := lens.Key{Table: apps.Catalog().Version(1).Table("inspections").Slot, ID: "a"}
+	copies := map[string]*replica.Replica{crew: replica.New(apps, "ana"), away: replica.New(apps, "ana")}
+	for round := range 20 {
+		greeting := hello("ana/a", 1)
+		greeting.Can = wire.CanKeepScopesApart
+		follow := func(name string) *wire.Follow {
+			return &wire.Follow{Space: name, Cursor: copies[name].Cursor, Time: copies[name].Time}
+		}
+		d := s.dial(t, greeting, follow(from), follow(to), &wire.Sync{ID: 1})
+		d.cursors[from], d.cursors[to] = copies[from].Cursor, copies[to].Cursor
+		for isSynced := false; !isSynced; {
+			switch frame := d.next().(type) {
+			case *wire.Change:
+				must.Get(copies[frame.Space].Advance(frame))
+				if round > 0 && copies[from].Record(key.Table, key.ID) == nil && copies[to].Record(key.Table, key.ID) == nil {
+					t.Fatalf("in round %d the record is in neither space", round)
+				}
+			case *wire.Snapshot:
+				if must.Do(t, copies[frame.Space].Download.Add(frame)); frame.Resume == "" {
+					must.Get(copies[frame.Space].Install(frame))
+				}
+			case *wire.Synced:
+				isSynced = true
+			}
+		}
+		if _ = d.socket.CloseNow(); round > 0 {
+			from, to = to, from
+		}
+		must.Get(s.Shards.Move(t.Context(), routing.Move{From: from, To: to, Record: key, Seen: copies[from].Cursor}, nil))
 	}
 }

@@ -72,10 +72,10 @@ func (s *Server) sendPart(v *space.View, p *Pull, plan *scope.Plan, forked bool)
 	}
 	sent := s.pinnedPart(v, p, plan)
 	answer.Cursor, answer.Resume, answer.Mark, answer.Interests = sent.Cursor, sent.Resume, sent.Mark, interestsOf(sent.Interests)
-	if sent.IsDownload && sent.Resume == "" {
-		if answer.HasMoves = p.Cursor != 0 && hasMoves(v); p.WantsTime {
-			answer.AsOf = v.TimeAt(answer.Cursor)
-		}
+	endsDownload := sent.IsDownload && sent.Resume == ""
+	answer.HasMoves = (sent.HasDrops || endsDownload && p.Cursor != 0) && hasMoves(v)
+	if endsDownload && p.WantsTime {
+		answer.AsOf = v.TimeAt(answer.Cursor)
 	}
 	return answer.appendTo(sent.Frames)
 }

@@ -237,7 +237,7 @@ func (p *planner) chooseChanges(touched map[lens.Key]touch) {
 // chooseConflicted chooses the records with a conflict of the device's that is new, or that it may lose with the record.
 func (p *planner) chooseConflicted(touched map[lens.Key]touch) {
 	a := p.x.authors[p.Author]
-	if a == nil || a.latest <= p.Cursor && !slices.ContainsFunc(p.changes, func(it item) bool { return !it.isHeld }) {
+	if a == nil || a.latest <= p.Cursor && !p.hasDrops() {
 		return
 	}
 	for key, since := range a.conflicts {
@@ -248,6 +248,10 @@ func (p *planner) chooseConflicted(touched map[lens.Key]touch) {
 		}
 	}
 	slices.SortFunc(p.conflicted, byKey)
+}
+
+func (p *Plan) hasDrops() bool {
+	return slices.ContainsFunc(p.changes, func(it item) bool { return !it.isHeld })
 }
 
 func byKey(a, b item) int { return a.Compare(b.Key) }

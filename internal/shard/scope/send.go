@@ -25,8 +25,8 @@ type Answer struct {
 	Frames       []byte
 	Cursor, Mark uint64
 	Resume       string
-	// IsDownload says that the frames are steps of one.
-	IsDownload bool
+	// IsDownload says that the frames are steps of one, and HasDrops that they are a change which takes records from the device.
+	IsDownload, HasDrops bool
 	// Interests are those under which [Index.News] lists anything for the device.
 	Interests []uint32
 }
@@ -53,7 +53,7 @@ func (p *Plan) Send(v *space.View) Answer {
 			answer.Cursor, answer.Mark, answer.Resume = p.Cursor, p.Mark, s.token(p.Opening)
 		}
 	}
-	answer.Frames = s.frames
+	answer.Frames, answer.HasDrops = s.frames, !answer.IsDownload && p.hasDrops()
 	return answer
 }
 
