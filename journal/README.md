@@ -121,6 +121,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The first figures of release 0.4](second-speed-results.md) | How were they taken, and what spoiled some? |
 | [Deciding an edit whose record is not cached](cold-records.md) | Why did an edit cost 800 µs on nodes that held 25 million records, and how does a leader read one record? |
 | [No leader starts cold](warm-leaders.md) | What does a deputy read in advance, and when is it handed a shard? |
+| [What a leader spends on an edit besides resolving it](a-backlogs-edit.md) | What do rules, unpacking, marks and tails cost in a storm, and what stands between them and their floors? |
 | [How often a space is folded](fold-interval.md) | Where does a fold's time go, and what does a longer tail cost? |
 | [The national fleet on real machines](national-fleet-on-real-machines.md) | What do 600,000 devices meet on separate machines, with and without failures? |
 | [Where the time goes](where-the-time-goes.md) | On real machines at full size, what computes, what waits, and how far is that from the limit? |
