@@ -69,7 +69,7 @@ func (c *connection) read(b []byte, reader io.Reader) ([]byte, error) {
 	}
 }
 
-// handleMessage lends out changes, which are nearly all of the traffic, and copies other frames.
+// handleMessage lends out changes and parts, which are nearly all of the traffic, and copies other frames.
 // A frame that was joined from parts is handled as a message of its own.
 func (c *connection) handleMessage(message string, joined bool) error {
 	for message != "" {
@@ -89,8 +89,10 @@ func (c *connection) handleMessage(message string, joined bool) error {
 		}
 		var f wire.Frame = &c.change
 		rest, err := wire.DecodeChange(message, &c.change)
-		if err != nil {
-			f, _, err = wire.NextFrame(strings.Clone(message[:len(message)-len(rest)]))
+		if frame := message[:len(message)-len(rest)]; err != nil && wire.IsPart(frame) { // which the inbox copies
+			f, _, err = wire.NextFrame(frame)
+		} else if err != nil {
+			f, _, err = wire.NextFrame(strings.Clone(frame))
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrProtocol, err)

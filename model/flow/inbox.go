@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -87,11 +86,17 @@ func (in *Inbox) Begin(f *wire.Begin) (string, error) {
 	return in.Part(&wire.Part{})
 }
 
+// A frame gets room for growth times what has come of it, so that it is seldom copied, and its stated size alone takes little memory.
+const growth, minRoom = 8, 64 << 10
+
 // Part adds to the frame that the last Begin named, and returns that frame if it is now whole.
 func (in *Inbox) Part(f *wire.Part) (string, error) {
 	p := in.current
 	if p == nil || len(p.data)+len(f.Data) > p.size {
 		return "", errors.New("a part belongs to no frame")
+	}
+	if len(p.data)+len(f.Data) > cap(p.data) {
+		p.data = slices.Grow(p.data, min(p.size-len(p.data), max(growth*(len(p.data)+len(f.Data)), minRoom)))
 	}
 	if p.data = append(p.data, f.Data...); len(p.data) < p.size {
 		return "", nil
@@ -109,7 +114,9 @@ func (in *Inbox) Remember(c *wire.Change) {
 		in.headers = append(in.headers, header{})
 	}
 	w := headerOf(c)
-	w.space, w.subject, w.author = strings.Clone(w.space), strings.Clone(w.subject), strings.Clone(w.author)
+	names := wire.Freeze(append(append(append(make([]byte, 0, len(w.space)+len(w.subject)+len(w.author)), w.space...), w.subject...), w.author...))
+	w.space, names = names[:len(w.space)], names[len(w.space):]
+	w.subject, w.author = names[:len(w.subject)], names[len(w.subject):]
 	in.headers[in.count%wire.RememberedChanges] = w
 	in.count++
 }

@@ -156,7 +156,8 @@ func (o *Outbox) drain(message []byte, l *lane) []byte {
 		l.leaving = len(frame)
 		var change wire.Change
 		isChange := wire.IsChange(frame)
-		if isChange {
+		isRead := isChange && (len(o.kept) > 0 || o.headers.mayRepeat())
+		if isRead {
 			_, _ = wire.DecodeChange(frame, &change) // a shard made it
 			if echo := o.echo(&change); echo != "" {
 				frame, isChange = echo, false
@@ -166,6 +167,9 @@ func (o *Outbox) drain(message []byte, l *lane) []byte {
 		case len(frame) > part || len(frame) > MinPart && o.Resuming():
 			l.transfer = o.begin(frame)
 			continue
+		case isChange && !isRead:
+			message = append(message, frame...)
+			o.headers.add(unreadHeader)
 		case isChange:
 			message = o.appendChange(message, frame, &change)
 		default:
@@ -256,6 +260,22 @@ func headerOf(c *wire.Change) header {
 type headers struct {
 	hashes [wire.RememberedChanges]uint64
 	count  int
+	// misses is how many changes have been added since one could be made short.
+	misses int
+}
+
+const (
+	// In a crowd of writers a header leaves the ring before it is repeated. So after maxMisses, the next unreadChanges go out unread.
+	maxMisses, unreadChanges = 2 * wire.RememberedChanges, 30 * wire.RememberedChanges
+	// unreadHeader stands for the hash of such a change.
+	unreadHeader = 0
+)
+
+func (w *headers) mayRepeat() bool { return w.misses%(maxMisses+unreadChanges) < maxMisses }
+
+func (w *headers) add(hash uint64) {
+	w.hashes[w.count%len(w.hashes)] = hash
+	w.count, w.misses = w.count+1, w.misses+1
 }
 
 var headerSeed = maphash.MakeSeed()
@@ -264,10 +284,10 @@ func (o *Outbox) appendChange(message []byte, frame string, c *wire.Change) []by
 	w, hash := &o.headers, maphash.Comparable(headerSeed, headerOf(c))
 	i := slices.Index(w.hashes[:min(w.count, len(w.hashes))], hash)
 	if i < 0 || !isOrdinary(c) {
-		w.hashes[w.count%len(w.hashes)] = hash
-		w.count++
+		w.add(hash)
 		return append(message, frame...)
 	}
+	w.misses = 0
 	short := wire.ShortChange{Index: uint64(i), Position: c.Position, Time: c.Time, Seq: c.Seq, Edits: c.Edits, Results: c.Results}
 	return short.AppendFrame(message)
 }

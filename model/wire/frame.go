@@ -196,6 +196,9 @@ func CutFrame(message string) (frame, rest string, err error) {
 // IsChange reports whether an encoded frame is a [Change].
 func IsChange(frame string) bool { return frame != "" && frame[0] == kindChange }
 
+// IsPart reports whether an encoded frame is a [Part].
+func IsPart(frame string) bool { return frame != "" && frame[0] == kindPart }
+
 // IsSnapshot reports whether an encoded frame is a [Snapshot].
 func IsSnapshot(frame string) bool { return frame != "" && frame[0] == kindSnapshot }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -28,7 +29,7 @@ type ResultWriter struct {
 // Add appends a result. It keeps nothing of it.
 func (w *ResultWriter) Add(result *Result) {
 	if len(w.b) >= streamedBytes && cap(w.b)-len(w.b) < len(w.b)/4 { // append alone would copy long results five times over
-		w.b = slices.Grow(w.b, 2*len(w.b))
+		w.grow()
 	}
 	w.b = AppendList(AppendString(AppendUint(w.b, result.Index-w.next), result.Code), result.Effects, AppendEffect)
 	if w.next = result.Index + 1; len(w.b) >= streamedBytes {
@@ -46,6 +47,19 @@ func (w *ResultWriter) Buffers() ResultWriter {
 		return ResultWriter{}
 	}
 	return ResultWriter{b: w.b[:0]}
+}
+
+// longResults has the memory of long results that have been packed, unless it was over maxLongResultBytes.
+var longResults sync.Pool
+
+const maxLongResultBytes = 4 << 20
+
+func (w *ResultWriter) grow() {
+	if spare, _ := longResults.Get().(*[]byte); spare != nil && cap(*spare) >= 2*len(w.b) {
+		w.b = append(*spare, w.b...)
+	} else {
+		w.b = slices.Grow(w.b, 2*len(w.b))
+	}
 }
 
 // Len returns how many bytes the results take unpacked.
@@ -85,7 +99,12 @@ func (w *ResultWriter) TakeSoon() Packing {
 	taken, done := *w, make(chan Packed, 1)
 	packing := Packing{w.Len(), done}
 	*w = ResultWriter{}
-	go func() { done <- taken.Take() }()
+	go func() {
+		done <- taken.Take()
+		if cap(taken.b) <= maxLongResultBytes {
+			longResults.Put(&taken.b)
+		}
+	}()
 	return packing
 }
 
