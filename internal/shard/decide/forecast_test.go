@@ -45,7 +45,9 @@ func (r *rig) raceBacklogs(seed uint64) (results []string) {
 		for some := range slices.Chunk(edits, 10+dice(80)) {
 			runs = append(runs, d.run(some...))
 		}
-		d.sendRuns(runs...)
+		for len(runs) > 0 { // a slow call answers only the first few
+			runs = runs[len(d.sendRuns(runs...).Outcomes):]
+		}
 	}
 	office := r.tablet("office")
 	for id := range 3 {
