@@ -20,8 +20,6 @@ import (
 
 const (
 	maxForecasters = 6
-	// The forecasts of heads over slowHeadBytes begin first, since they take longest. The others go in the order in which they are needed.
-	slowHeadBytes = 64 << 10
 	// maxForecastBytes bounds the memory of one run's results and heads. Later writes are resolved in their turn.
 	maxForecastBytes = 32 << 20
 )
@@ -33,10 +31,19 @@ type forecast struct {
 	writes []expectedWrite
 	// isCut says that the run has a write to the field that cannot be resolved ahead, and so none after it can.
 	isCut bool
+	// mayEncode says that the head will be kept, and has been small.
+	mayEncode bool
 	// through is the head's position if it has had just the results that have been taken.
 	through uint64
 
+	work    *forecasting
 	isEnded atomic.Bool
+	// owed counts the steps that goroutines have asked for. The one that raises it from 0 takes them all, and alone uses the next three.
+	owed     atomic.Int32
+	taken    int
+	heads    []resolve.Head
+	isClosed bool
+
 	// resolved gets the first few writes. The fields after it are set before it is closed.
 	resolved    chan *expectedWrite
 	hasCaughtUp bool
@@ -60,7 +67,7 @@ type expectedWrite struct {
 // The caller must call [Space.EndForecast] before it tries any other op under one of their numbers, and before the work ends.
 func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) {
 	var edit wire.Edit
-	simple := map[fieldOf]bool{}
+	simple, work := map[fieldOf]bool{}, &forecasting{resolver: s.layout.resolver}
 	for body := range bodiesIn(rows) {
 		if s.source.Err() != nil {
 			break
@@ -69,15 +76,16 @@ func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) 
 		if len(body) <= wire.MaxEditBytes && edit.Decode(body) == nil && s.mayNeedHead(edit.Ops, stamp.Version) {
 			stamp.Time = cmp.Or(edit.Time, now)
 			v := s.viewOf(&edit.Ops[0], &stamp, rejected)
-			v.expect(body, simple)
+			v.expect(work, body, simple)
 		}
 	}
 	for _, f := range s.forecasts {
 		f.resolved = make(chan *expectedWrite, len(f.writes))
+		f.mayEncode = f.head.steps+len(f.writes) >= keptHeadSteps && f.head.bytes < expansion*encodedHeadBytes
 	}
-	slices.SortStableFunc(s.forecasts, func(a, b *forecast) int { return b.head.bytes/slowHeadBytes - a.head.bytes/slowHeadBytes })
-	work := &forecasting{resolver: s.layout.resolver, all: s.forecasts, tail: tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}}
-	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)-1, 1), len(work.all)) {
+	work.tail = tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
+	work.ownTail = work.tail
+	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)-1, 1), len(s.forecasts)) {
 		go work.run()
 	}
 }
@@ -104,7 +112,7 @@ func (s *Space) mayNeedHead(ops []lens.Op, version uint32) bool {
 
 // expect adds the op to a forecast, if just one of its writes seems to need a head. simple has the fields whose first write in the run
 // needs none, since their later ones seldom do.
-func (v *view) expect(body string, simple map[fieldOf]bool) {
+func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 	n := v.find(v.op.Key)
 	if !v.isInSight(n) {
 		return
@@ -123,10 +131,10 @@ func (v *view) expect(body string, simple map[fieldOf]bool) {
 				simple[name] = true
 				continue
 			}
-			f := new(forecast)
+			f := &forecast{work: work}
 			h, f.lag = v.laggingHead(name)
 			f.head, f.through, f.lag.places = h, h.through, slices.Clone(f.lag.places)
-			h.forecast, v.forecasts = f, append(v.forecasts, f)
+			h.forecast, v.forecasts, work.steps = f, append(v.forecasts, f), append(work.steps, f)
 		}
 		if last != nil {
 			last.isCut, h.forecast.isCut = true, true
@@ -135,49 +143,72 @@ func (v *view) expect(body string, simple map[fieldOf]bool) {
 	}
 	if last != nil && !last.isCut {
 		last.writes = append(last.writes, expectedWrite{body: body, index: index, stamp: *v.stamp})
+		if len(last.writes) > 1 {
+			work.steps = append(work.steps, last)
+		}
 	}
 }
 
-// A forecasting is what the goroutines of one run share.
+// A forecasting is what the goroutines of one push share.
 type forecasting struct {
-	resolver     *resolve.Resolver
-	tail         tail
-	all          []*forecast
+	resolver *resolve.Resolver
+	// Each goroutine has a copy of the tail, for its scratch memory. ownTail is that of the space's own.
+	tail, ownTail tail
+	// steps has a forecast once for each of its writes, and at least once, in the order of the edits. So the space's own goroutine
+	// can follow close behind, and need not wait for a busy field's last write before it has another field's first.
+	steps        []*forecast
 	begun, bytes atomic.Int64
 }
 
 func (w *forecasting) run() {
-	t := w.tail // a copy has its own scratch memory
-	for i := w.begun.Add(1) - 1; i < int64(len(w.all)); i = w.begun.Add(1) - 1 {
-		w.resolve(w.all[i], &t)
+	t := w.tail
+	for i := w.begun.Add(1) - 1; i < int64(len(w.steps)); i = w.begun.Add(1) - 1 {
+		w.steps[i].advance(&t)
 	}
 }
 
-func (w *forecasting) resolve(f *forecast, t *tail) {
-	watch := pause.StartStopwatch()
-	defer func() {
-		_ = recover() // if the write is ever made, the space's own goroutine meets the same fault, and reports it
-		f.took = watch.Work(0)
-		close(f.resolved)
-	}()
-	f.head.catchUp(w.resolver, t, &f.lag)
-	f.hasCaughtUp, f.lag = true, lag{}
-	heads, isKept := []resolve.Head{f.head.Head}, f.head.steps+len(f.writes) >= keptHeadSteps
-	for i := 0; i < len(f.writes) && !f.isEnded.Load() && w.bytes.Load() < maxForecastBytes; i++ {
-		write, ok := &f.writes[i], false
-		_ = t.edit.Decode(write.body) // it has been decoded before
-		op := t.edit.Ops[0]
-		op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
-		if write.effect, heads, ok = w.resolver.DecideOnHeads(nil, heads, &op, write.stamp.Of(&op, 0)); !ok {
-			return
+// advance has the forecast take a step. If another goroutine is taking one, it leaves this one to that.
+func (f *forecast) advance(t *tail) {
+	for isOwed := f.owed.Add(1) == 1; isOwed; isOwed = f.owed.Add(-1) > 0 {
+		if f.isClosed {
+			continue
 		}
-		write.after = heads[0]
-		w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
-		f.resolved <- write
+		watch := pause.StartStopwatch()
+		goesOn := f.step(t)
+		if f.took += watch.Work(0); !goesOn {
+			f.isClosed = true
+			close(f.resolved)
+		}
 	}
-	if isKept && len(f.writes) > 0 && f.head.bytes < expansion*encodedHeadBytes && heads[0].Size() < encodedHeadBytes {
-		f.encoded = heads[0].Encode()
+}
+
+// step resolves the next write, and reports whether another may follow.
+func (f *forecast) step(t *tail) (goesOn bool) {
+	defer func() { _ = recover() }() // if the write is ever made, the space's own goroutine meets the same fault, and reports it
+	w := f.work
+	if !f.hasCaughtUp {
+		f.head.catchUp(w.resolver, t, &f.lag)
+		f.hasCaughtUp, f.lag, f.heads = true, lag{}, []resolve.Head{f.head.Head}
 	}
+	if f.taken == len(f.writes) || f.isEnded.Load() || w.bytes.Load() >= maxForecastBytes {
+		return false
+	}
+	write, ok := &f.writes[f.taken], false
+	_ = t.edit.Decode(write.body) // it has been decoded before
+	op := t.edit.Ops[0]
+	op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
+	if write.effect, f.heads, ok = w.resolver.DecideOnHeads(nil, f.heads, &op, write.stamp.Of(&op, 0)); !ok {
+		return false
+	}
+	write.after = f.heads[0]
+	w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
+	f.resolved <- write
+	if f.taken++; f.taken < len(f.writes) {
+		return true
+	} else if f.mayEncode && write.after.Size() < encodedHeadBytes {
+		f.encoded = write.after.Encode()
+	}
+	return false
 }
 
 // takeForecast returns the effect of the op's write to a field, and stages its head, if that has been resolved ahead.
@@ -201,6 +232,7 @@ func (h *head) endForecast() {
 		return
 	}
 	f.isEnded.Store(true)
+	f.advance(&f.work.ownTail) // its other steps may be far down the line
 	for range f.resolved {
 	}
 	if h.forecast = nil; !f.hasCaughtUp {
