@@ -40,6 +40,8 @@ These are runs of that test, six or seven at once on three cores of a busy machi
 |---|---|---|---|---|
 | Spans off | 6 | 2.3 s | 11.8 s | |
 | Spans on, before | 16 | 27.4 s, and over 10 s in five | 27.4 s | 7 to 16, in the eight that counted them |
-| After | 18 | 2.8 s | 12.0 s | 0 to 2 |
+| After, of which the last six could cut spans | 21 | 2.8 s | 12.0 s | 0 to 6 |
+
+Eight more runs with `--spans` passed, as did three with splits too.
 
 **Tests.** `TestARulingDoesNotWaitForABusyArbiter` holds the arbiter for as long as it likes, and fails without the annex. Three others cover a refusal that overtakes a share, slow spaces, and shares that run out of time.

@@ -51,6 +51,17 @@ func TestRunsThatGoToAndFroTakeOneCommitAndMakeOneChangeInEachSpace(t *testing.T
 	r.expect([]any{*proposals, r.changeSizes(crew), r.changeSizes(billing)}, []any{1, []int{4}, []int{3}})
 }
 
+// Another core packs them, if one is idle.
+func TestLongJoinedRunsAreLoggedPacked(t *testing.T) {
+	r := newRig(t, quota.Default).stopClock()
+	r.tablet("ana").sendRuns(r.toAndFro(1000)...)
+	r.expect([]any{r.changeSizes(crew), r.changeSizes(billing)}, []any{[]int{500}, []int{500}})
+	edits := r.changes()[len(r.changes())-1].Edits
+	if edits.Size() <= 8<<10 || edits.PackedSize() > edits.Size()/2 {
+		t.Errorf("%d bytes of edits were logged in %d", edits.Size(), edits.PackedSize())
+	}
+}
+
 func TestNothingAfterAStopIsDecidedInAnySpace(t *testing.T) {
 	r := newRig(t, quota.Default).stopClock()
 	ana, runs := r.tablet("ana"), r.toAndFro(8)
