@@ -83,6 +83,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
 | [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |
 | [What resolving costs](cost-of-resolving.md) | Where does the time of a contested write go, and how does a fold avoid resolving it again? |
+| [Resolving on encoded items](packed-items.md) | What did it gain to leave an array's items encoded and to line texts up by bits, and why is the floor still far off? |
 | [One entry for all of a shard's spaces](one-entry.md) | How can a push change space at every edit and take one commit, and what do live edits gain by sharing an entry? |
 | [A push across shards](across-shards.md) | How can it take a fixed number of commits, when no edit may show before an earlier one? |
 | [The CPU of an edit](cpu-of-an-edit.md) | Where does the CPU for a storm go on the second core, and what do rules add? |

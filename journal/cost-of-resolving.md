@@ -90,7 +90,7 @@ That code also lacked the other changes of the same time, to commits and to read
 In an earlier run of 8.3 s, the one goroutine that decides the space was busy for 3.4 s. In the replay it also waits about 1 s for the busiest texts, and 0.8 s for results to be packed. It rests while each transaction commits.
 Even without merging the crew took 3.7 s, so a quicker merge alone cannot reach the target. The next transaction must be decided while the last commits.
 
-**Arrays** are over half of the time in heads. Their items are Go maps, which every lens copies. To get near the floor, the resolver must work on encoded items, and touch only those that a write changes.
+**Arrays** are over half of the time in heads. Their items are Go maps, which every lens copies. To get near the floor, the resolver must work on encoded items, and touch only those that a write changes. [It now does](packed-items.md), which gained less than we expected.
 
 **An edit still carries its whole value.** A tick in one of 160 lists of 50 items sends 185 bytes, against 7 for a plain edit. A word added to one of many notes sends 115, and its merge brings 140 back.
 The crew's results are 920 bytes an edit before packing. Compression already removes every repeat within a run, so nearly all that is left is each value's first appearance in each run.
