@@ -24,7 +24,7 @@ export function send(
     const headers = { authorization: `Bearer ${token}` };
     const outgoing = request(url, { agent, method, headers, timeout }, (incoming) => {
       const { statusCode, headers } = incoming;
-      const isJson = headers["content-type"]?.includes("json");
+      const isJson = /[/+]json/.test(headers["content-type"] ?? ""); // which a stream of lines is not
       text(incoming).then(
         (body) => resolve({ status: statusCode!, headers, body: isJson ? JSON.parse(body) : body }),
         () => resolve(undefined),

@@ -14,6 +14,8 @@ export interface ClusterOptions {
   nodes: number;
   /** The nodes take two ports each, from this one on. By default they are picked at random. */
   firstPort?: number;
+  /** What the nodes have in their environment besides. */
+  env?: NodeJS.ProcessEnv;
 }
 
 export class Cluster {
@@ -63,8 +65,12 @@ export class Cluster {
 
   /** Signs a token that may write to these spaces, as an identity provider would. */
   token(sub: string, write: readonly string[]): string {
+    return this.sign({ sub, spaces: { write } });
+  }
+
+  sign(claims: object): string {
     const iat = Math.floor(Date.now() / 1000);
-    return signToken(this.key, { sub, iat, exp: iat + 86_400, spaces: { write } });
+    return signToken(this.key, { ...claims, iat, exp: iat + 86_400 });
   }
 
   /** Runs a `shapeshift` command against the cluster, as an admin. */
@@ -75,13 +81,14 @@ export class Cluster {
 
   /** Starts a node on the disk that it had, and waits until it is ready. */
   async startNode(node: Node): Promise<void> {
-    const { product, dir } = this.options;
+    const { product, dir, env } = this.options;
     const seeds = this.nodes.length > 1 ? this.nodes : undefined;
     node.launch({
       server: product.server,
       authKey: `${dir}/key.pub`,
       seeds,
       flags: ["--steer=false"],
+      env,
     });
     const ready = until(`the node of ${node.log} to be ready`, async () => {
       return (await node.isReady()) || undefined;

@@ -17,6 +17,8 @@ export interface Faults {
   allowance?: () => number;
   /** Gives the time after which a new connection breaks. */
   lifeMs?: () => number;
+  /** Gives what hears all that the callee sends on a new connection, whether that is carried or not. */
+  tap?: () => (data: Buffer) => void;
   /** Makes the link slow. TCP's own handshake takes the first round trip. */
   pace?: { bytesPerMs: number; roundTripMs: number };
 }
@@ -34,6 +36,7 @@ export class Proxy {
     const connection = new Connection(caller, callee, this.faults);
     caller.on("data", (data) => (this.taken.up += data.length));
     callee.on("data", (data) => (this.taken.down += data.length));
+    if (this.faults.tap) callee.on("data", this.faults.tap());
     this.connections.add(connection);
     void connection.closed.then(() => this.connections.delete(connection));
   });

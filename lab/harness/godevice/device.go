@@ -43,6 +43,8 @@ func (d *device) obey(c command) (any, error) {
 		return nil, d.client.Sync(context.Background())
 	case "save":
 		return queued(d.client.Space(c.Space).Edit(c.Ops...))
+	case "move":
+		return queued(d.client.Space(c.Space).QueueMove(c.Ops[0].Collection, c.Ops[0].ID, c.To, c.Ops[0].Set))
 	case "sync":
 		return nil, d.sync()
 	case "rejected":
@@ -83,7 +85,7 @@ func (d *device) open(c command) error {
 	if err != nil {
 		return err
 	}
-	d.config.Bundle, d.config.Spaces, d.config.Network.URLs = catalog.Bundle(c.Version), c.Spaces, c.URLs
+	d.config.Bundle, d.config.Spaces, d.config.Network.URLs, d.config.User = catalog.Bundle(c.Version), c.Spaces, c.URLs, c.As
 	d.config.Network.Token = func(context.Context) (string, error) { return c.Token, nil }
 	if d.client, err = openClient(d.config); err == nil {
 		clients.Store(c.User, d.client)

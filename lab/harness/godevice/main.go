@@ -16,11 +16,12 @@ type command struct {
 	Do, User string
 
 	Migrations, Token string
+	As                string // the user who signs in, if users share the device
 	File              string // of its storage, which is otherwise in memory
 	Version           uint32
 	URLs, Spaces      []string
 	Collections       []string
-	Space             string
+	Space, To         string
 	Ops               []namedOp
 	Key               string // of an edit
 	Index             int    // of a conflict
