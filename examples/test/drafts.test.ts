@@ -52,9 +52,21 @@ test("text outlasts a colleague's delete and a reload, and is saved after a rest
   expect(await stored(page)).not.toContain(TEXT);
 });
 
-test("text outlasts a move to a crew that its author cannot write, but not an erasure there", async () => {
-  const { page, ana, dev, erase } = await startTyping();
+test("text that is being typed follows its inspection to another crew", async () => {
+  const { ana, dev } = await startTyping();
   await dev.press("Reassign to Crew 9");
+  await dev.press("Crew 9");
+  await dev.shows({ Notes: TEXT });
+  await ana.holds("unsaved");
+});
+
+test("stored text outlasts a move to a crew that its author cannot write, but not an erasure there", async () => {
+  const { page, ana, dev, erase } = await startTyping();
+  const before = await stored(page);
+  await ana.type("Notes", "Slight weep at the outlet flange"); // as it was
+  await dev.press("Reassign to Crew 9");
+  await ana.counts("2");
+  await relaunchWith(page, before);
   await ana.holds("unsaved", "no longer with this crew");
   await page.reload();
   await ana.holds("unsaved", TEXT);

@@ -33,6 +33,8 @@ export interface Op {
   to?: string;
 }
 
+export type Rejected = Omit<Rejection, "key">;
+
 export interface Client {
   launch(launch: Launch): Promise<void>;
   read(space: string): Promise<Records>;
@@ -42,7 +44,7 @@ export interface Client {
   disconnect(): Promise<void>;
   /** Stays connected afterwards. */
   sync(): Promise<void>;
-  rejected(): Promise<Pick<Rejection, "ops" | "code" | "reason" | "reapplied">[]>;
+  rejected(): Promise<Rejected[]>;
   /** Returns the open conflicts as text. */
   conflicts(): Promise<string>;
   close(): Promise<void>;

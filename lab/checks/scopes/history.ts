@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Refusal, type Records, type Row } from "../../harness/devices/device.ts";
 import { Random } from "../../harness/random.ts";
-import { GoClient, SdkClient, type Op } from "./clients.ts";
+import { GoClient, SdkClient, type Op, type Rejected } from "./clients.ts";
 import { difference, Judge, leakIn, LONG_AGO, stateOf, Timeline } from "./judge.ts";
 import type { Claims, Line, Owner, State } from "./judge.ts";
 import { Tablet } from "./tablet.ts";
@@ -23,6 +23,8 @@ const VAULT = "vault";
 const MAX_ADDITIONS = 45;
 /** How long a connected device has to get what it has not asked for. */
 const UNASKED_MS = 30_000;
+
+type Problem = [kind: string, detail: string];
 
 export class History {
   readonly space: string;
@@ -110,7 +112,7 @@ export class History {
     await this.office.client.sync();
   }
 
-  /** Notes the space as it is before a round. Nobody is writing. */
+  /** Notes the space as it is at one position. */
   async mark(): Promise<void> {
     const { version } = this.world.policy;
     const [live, deleted] = await Promise.all(
@@ -118,6 +120,7 @@ export class History {
     );
     const state = stateOf([live.records, deleted.records], version.names);
     this.start = { state, deleted: stateOf([deleted.records], version.names), cursor: live.cursor };
+    if (new Set([...live.cursors, ...deleted.cursors]).size > 1) return this.mark();
     this.tokens = this.tablets.map(({ claims }) => claims);
   }
 
@@ -386,14 +389,24 @@ export class History {
       if (id !== VAULT)
         await this.save(office, { op: "update", collection: "jobs", id, set: this.labels(office) });
     await office.client.sync();
-    await Promise.all(away.map(({ client }) => client.sync()));
 
+    // After a restore the server applies held edits in its own time. If it has done so meanwhile, the comparison proves nothing.
     const { start, tokens } = this;
-    await this.mark();
-    for (const tablet of this.tablets)
-      await this.checkPart(tablet, away.includes(tablet) ? 0 : UNASKED_MS);
+    let problems: Problem[];
+    do {
+      await this.mark();
+      await Promise.all(away.map(({ client }) => client.sync()));
+      problems = [];
+      for (const tablet of this.tablets)
+        problems.push(...(await this.checkPart(tablet, away.includes(tablet) ? 0 : UNASKED_MS)));
+      problems.push(...(await this.checkLookUp(random.pick(this.tablets).claims)));
+    } while (await this.hasMovedOn());
+    for (const problem of problems) this.find(...problem);
     const { version } = this.world.policy;
-    const lines = await this.world.changes(this.space, version, start.cursor);
+    const end = parseInt(this.start.cursor);
+    const lines = (await this.world.changes(this.space, version, start.cursor)).filter(
+      ({ position }) => position <= end,
+    );
     const timeline = new Timeline(
       start.state,
       parseInt(start.cursor),
@@ -401,37 +414,53 @@ export class History {
       lines,
       version.names,
     );
-    this.checkSent(timeline);
+    this.checkSent(timeline, end);
     this.checkWaysIn(timeline, tokens);
-    await this.checkLookUp(random.pick(this.tablets).claims);
     this.former = { judge: this.judge, state: this.start.state, timeline };
   }
 
+  private async hasMovedOn(): Promise<boolean> {
+    const { headers } = await this.world.api.must(
+      `/v1/spaces/${this.space}/records/secrets?version=1`,
+    );
+    return parseInt(String(headers["shapeshift-cursor"])) !== parseInt(this.start.cursor);
+  }
+
   /** P19. A device that has not asked may take a while. */
-  private async checkPart(tablet: Tablet, patienceMs: number): Promise<void> {
+  private async checkPart(tablet: Tablet, patienceMs: number): Promise<Problem[]> {
     const { version, claims } = tablet;
     const { records } = await this.world.records(this.space, version);
     const expected = this.judge.expected(this.start.state, records, version.names, claims);
     let problem: string | undefined;
     for (const end = Date.now() + patienceMs; ; await sleep(20)) {
       problem = difference(await tablet.client.read(this.space), expected);
-      if (!problem || Date.now() >= end || this.world.findings.length > 0) break;
+      if (
+        !problem ||
+        Date.now() >= end ||
+        this.world.findings.length > 0 ||
+        (await this.hasMovedOn())
+      )
+        break;
     }
     const kind = patienceMs
       ? "a connected device is not sent its scope"
       : "a synced device does not hold its scope";
-    if (problem) this.find(kind, `${tablet.name}: ${problem}`);
     for (const value of valuesIn(JSON.stringify(expected))) this.known.get(claims.sub)?.add(value);
     this.world.count("records compared", Object.values(expected).flat().length);
     const blind = valuesIn(JSON.stringify(records)).find((value) => this.blindPrices.has(value));
     if (blind) this.find("a hidden field was overwritten", blind);
+    return problem ? [[kind, `${tablet.name}: ${problem}`]] : [];
   }
 
   /** P20. A change of the catalog and its repairs come between two rounds, and what is sent meanwhile may be right for either. */
-  private checkSent(timeline: Timeline): void {
+  private checkSent(timeline: Timeline, end: number): void {
     const { judge, former } = this;
     for (const tablet of this.tablets) {
       for (const { claims, ...sighting } of tablet.sightings.splice(0)) {
+        if (sighting.position! > end) {
+          tablet.sightings.push({ claims, ...sighting }); // for the next round
+          continue;
+        }
         const mayRead = (owner: Owner, position: number) => {
           const state = timeline.at(position);
           const isBetween = former && position <= timeline.steps[0].position;
@@ -499,7 +528,7 @@ export class History {
     }
   }
 
-  private async checkLookUp(claims: Claims): Promise<void> {
+  private async checkLookUp(claims: Claims): Promise<Problem[]> {
     const api = this.world.apiFor(claims, [this.space]);
     const owner = this.random.pick(
       [...this.owners.values()].filter(({ kind }) => kind !== "notes"),
@@ -516,9 +545,10 @@ export class History {
       bytes: 0,
     };
     const leak = !claims.isWhole && leakIn(sighting, claims, this.owners, mayRead);
-    if (leak) this.find("a value was not withheld", leak);
-    if (owner.kind === "assets" && status !== 200)
-      this.find("a look-up fails", `${owner.id} gives ${status}`);
+    if (leak) return [["a value was not withheld", leak]];
+    return owner.kind === "assets" && status !== 200
+      ? [["a look-up fails", `${owner.id} gives ${status}`]]
+      : [];
   }
 
   /** Forgets who labelled each job, since the labels themselves may now be others. */
@@ -528,38 +558,61 @@ export class History {
 
   async goOffline(): Promise<void> {
     for (const { client } of this.everybody) await client.disconnect();
+    for (const { sightings } of this.tablets) sightings.length = 0; // no log will have their positions
   }
 
-  /** Has each user of each tablet send what is left. Then every addition must count once, or be kept as rejected. */
+  /** Every addition must count once, or be kept as rejected. A held edit is listed as rejected until its device has heard of its release. */
   async finish(): Promise<void> {
-    const rejected = new Set<string>();
-    for (const isLast of [false, true]) {
-      for (const tablet of this.everybody) {
-        for (const claims of tablet.users.values()) {
-          this.tokens.push(claims);
-          await tablet.signIn(claims, tablet.version);
-          await tablet.client.sync();
-          for (const { ops, code, reapplied } of isLast ? await tablet.client.rejected() : []) {
-            if (!reapplied) for (const { set } of JSON.parse(ops)) rejected.add(set?.title);
-            this.world.count(`rejected as ${code}`);
-          }
-        }
+    await this.syncEveryUser();
+    let problems: Problem[];
+    for (const end = Date.now() + UNASKED_MS; ; await sleep(500)) {
+      const rejected = await this.syncEveryUser();
+      problems = await this.checkAdditions(rejected);
+      if (
+        problems.length === 0 ||
+        !rejected.some(({ reason }) => reason.startsWith("it is held")) ||
+        Date.now() > end
+      )
+        break;
+    }
+    for (const problem of problems) this.find(...problem);
+    await this.settle();
+  }
+
+  /** Returns the edits that are listed as rejected. */
+  private async syncEveryUser(): Promise<Rejected[]> {
+    const rejected: Rejected[] = [];
+    for (const tablet of this.everybody) {
+      for (const claims of tablet.users.values()) {
+        this.tokens.push(claims);
+        await tablet.signIn(claims, tablet.version);
+        await tablet.client.sync();
+        rejected.push(...(await tablet.client.rejected()).filter(({ reapplied }) => !reapplied));
       }
     }
-    await this.settle();
+    return rejected;
+  }
+
+  private async checkAdditions(rejected: Rejected[]): Promise<Problem[]> {
+    const titles = new Set(
+      rejected.flatMap(({ ops }) => JSON.parse(ops).map(({ set }: Op) => set?.title)),
+    );
     const [first] = this.world.published;
     const lists = [this.space, this.elsewhere].flatMap((space) =>
       [false, true].map((d) => this.world.records(space, first, d)),
     );
     const jobs = (await Promise.all(lists)).flatMap(({ records }) => records.jobs);
-    for (const [title, { job, amount }] of this.additions) {
+    return [...this.additions].flatMap(([title, { job, amount }]): Problem[] => {
       const hours = jobs.find(({ id }) => id === job)?.hours ?? 0;
       const counts = Math.floor(hours / amount) % 2 === 1;
-      if (counts === rejected.has(title) && !this.erased.has(job))
-        this.find(
+      if (counts !== titles.has(title) || this.erased.has(job)) return [];
+      const listed = JSON.stringify(rejected.find(({ ops }) => ops.includes(title)));
+      return [
+        [
           counts ? "a rejected addition counts" : "an addition is lost",
-          `${title} adds ${amount} to ${job}, which has ${hours}`,
-        );
-    }
+          `${title} adds ${amount} to ${job}, which has ${hours}: ${listed}`,
+        ],
+      ];
+    });
   }
 }

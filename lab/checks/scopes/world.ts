@@ -163,7 +163,11 @@ export class World {
     const records: Records = Object.fromEntries(
       collections.map((name, i) => [name, lists[i].items]),
     );
-    return { records, cursor: lists[0].cursor };
+    return {
+      records,
+      cursor: lists[0].cursor,
+      cursors: lists.map(({ cursor }) => parseInt(cursor)),
+    };
   }
 
   async changes(space: string, { version }: Version, after: string): Promise<Line[]> {

@@ -7,13 +7,13 @@ import type { Shape, SlotValue, Value, View } from "../lens/index.js";
 import type { Basis } from "../replica/sight.js";
 import type { SpaceView } from "../view/space-view.js";
 
-/** Calls `save` with the record of a form on show, if the app has been given it in this launch. */
+/** Calls `save` with the record of a form on show, if the app has lately been given it. An erasure makes the view forget those that have gone. */
 export function withDeparted(view: SpaceView, shape: Shape, shown: Plain, save: () => void): void {
   view.refresh();
   const id = shown.id as string;
   const isGone = !shape.sources && !view.record(shape.slot, id).born;
-  const last = isGone && (view.given(shape.name, id)[0] ?? view.recall.of(shown));
-  if (!last || last.collection !== shape.name || (last.basis as Basis).create) return save();
+  const last = isGone && view.given(shape.name, id)[0];
+  if (!last || (last.basis as Basis).create) return save();
   const undo: (() => void)[] = [];
   const bringBack = (table: Shape, record: View, links: SlotValue[]) => {
     const stamp = { ...NOBODY, position: last.cursor.position, version: view.lenses.version };
