@@ -53,6 +53,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Late edits travel together](late-edits-together.md) | How does a backlog follow reassigned jobs without a commit for each edit? |
 | [Uploads that overlap](overlapping-uploads.md) | How do 200 small photos go up without a round trip each? |
 | [A move as an edit](queued-moves.md) | How can a move wait in a device's queue, set fields and get one verdict, when it takes three commits on two shards? |
+| [The law of scopes](law-of-scopes.md) | How is it checked that a device holds its scope and is sent nothing else, and how do shared tablets keep scopes apart? |
 | [Former holders](former-holders.md) | How can a rule accept the offline work of somebody whose job has been reassigned, without taking her device's word? |
 | [Mending a move of which half was lost](half-lost-moves.md) | Where is a record after each shard has been put back to a different moment? |
 | [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |

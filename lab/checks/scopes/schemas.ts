@@ -145,6 +145,7 @@ export function rulesOf({ version: { version, names }, ...policy }: Policy): obj
     allow: `auth.role != "technician" || ${holds}`,
     former_holders: { by: assignee, for: "24h" },
   };
+  const photos = { name: "photos", collection: "photos", allow: true };
   return {
     version,
     scopes: [
@@ -152,6 +153,6 @@ export function rulesOf({ version: { version, names }, ...policy }: Policy): obj
       { collection: "assets", match: [{ record: "area", token: "auth.areas" }], lookup: true },
     ],
     hide: [{ collection: "jobs", fields: [price], unless: 'auth.role == "supervisor"' }],
-    rules: policy.hasHolders ? [own] : [],
+    rules: policy.hasHolders ? [own, ...(names.hasPhotos ? [photos] : [])] : [],
   };
 }

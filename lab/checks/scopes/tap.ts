@@ -89,30 +89,42 @@ function socketFrame(bytes: Buffer) {
   return { data, rest, isLast: bytes[0] >= 0x80, isControl: (bytes[0] & 0x0f) >= 8 };
 }
 
-/** Looks at a frame as it came and as it unpacks, so a field that no decoder knows cannot hide a value. */
-export function* sightingsIn(frame: Uint8Array, bytes = frame.length): Iterable<Sighting> {
+/** Reads some texts and numbers, and returns their bytes as text. */
+function skip(r: Reader, types: string): string {
+  const start = r.position;
+  for (const type of types) void (type === "t" ? r.bytes() : r.number());
+  return latin1(r.since(start));
+}
+
+/**
+ * Looks at every byte of a frame, so a field that no decoder knows cannot hide a value. What is packed is looked at only as it unpacks,
+ * since packing can join the ends of two values into a third.
+ */
+function* sightingsIn(frame: Uint8Array, bytes = frame.length): Iterable<Sighting> {
   const outer = new Reader(frame);
-  const [kind, fields] = [outer.number(), outer.bytes()];
+  const [kind, r] = [outer.number(), new Reader(outer.bytes())];
   const [decoded] = decodeFrames(frame);
   if (kind === SEGMENT) {
-    for (const each of splitFrames(unpackSegment(fields))) yield* sightingsIn(each);
+    for (const each of splitFrames(unpackSegment(r.rest()))) yield* sightingsIn(each);
   } else if (decoded?.kind === "change" || decoded?.kind === "shortChange") {
-    const r = new Reader(fields);
-    for (const type of HEADS[decoded.kind]) void (type === "t" ? r.text() : r.number());
-    const text = [textOf(readEdits(r)), unpacked(r), latin1(frame)].join(" ");
+    const text = [
+      skip(r, HEADS[decoded.kind]),
+      textOf(readEdits(r)),
+      unpacked(r),
+      latin1(r.rest()),
+    ];
     const isWritten = "author" in decoded && decoded.author;
     const name = isWritten ? "an edit as it was written" : "change";
-    yield { frame: name, position: decoded.position, values: valuesIn(text), bytes };
+    yield { frame: name, position: decoded.position, values: valuesIn(text.join(" ")), bytes };
   } else if (decoded?.kind === "snapshot") {
+    const head = skip(r, "tnnn");
+    skip(r, "tnnt"); // the page and the log
+    const [middle, conflicts, rest] = [skip(r, "nnt"), unpacked(r), latin1(r.rest())];
     const page = decoded.pageBytes > 0 ? decodePage(decoded.page) : undefined;
-    const records = page ? latin1(unpack(page.records, MOST_BYTES)) : "";
-    const values = valuesIn(records + textOf(decoded.conflicts));
+    const values = valuesIn((page ? latin1(unpack(page.records, MOST_BYTES)) : "") + conflicts);
     yield { frame: "download", position: page?.asOf ?? decoded.cursor, values, bytes };
-    const logged = splitFrames(decoded.log).flatMap((each) => [...sightingsIn(each, 0)]);
-    yield* logged;
-    const known = new Set([...values, ...logged.flatMap((each) => each.values)]);
-    const rest = valuesIn(latin1(frame)).filter((value) => !known.has(value));
-    yield { frame: "the rest of a download", values: rest, bytes: 0 };
+    for (const each of splitFrames(decoded.log)) yield* sightingsIn(each, 0);
+    yield { frame: "the rest of a download", values: valuesIn(head + middle + rest), bytes: 0 };
   } else {
     const values = valuesIn(latin1(frame) + textOf(decoded));
     yield { frame: decoded?.kind ?? `kind ${kind}`, values, bytes };

@@ -82,7 +82,6 @@ export class World {
     const nodes = setting.nodes ?? (random.chance(0.5) ? 3 : 1);
     const env = {
       ...process.env,
-      SHAPESHIFT_UNFINISHED_SCOPES: "1",
       SHAPESHIFT_SCOPE_BYTES: random.chance(0.2) && !setting.isOrdinary ? "1" : "",
       LAB_SCOPE_STRESS: random.chance(0.5) && !setting.isOrdinary ? "1" : "",
     };

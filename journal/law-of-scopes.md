@@ -1,0 +1,48 @@
+# The law of scopes, and scopes on a shared tablet
+
+## One reader for a copy
+
+The users of a tablet share its copy of a space, and a user used to become one of its readers at the first frame of her feed. With scopes that shows her the last user's records until her own download ends, or for ever if the link breaks.
+
+| Option | Why not |
+|---|---|
+| A copy for each user | Every row, index and query is keyed by space. A crew that shares a whole space would also download it once each |
+| Clear the copy at each sign-in | A technician who signs in again underground would have nothing |
+| **A copy of a scope has one reader** | Chosen. She becomes that in the transaction that stores a Change or the last step of a download, or at CaughtUp |
+
+The cost is that Ana has no records offline once Bo has synced his scope on her tablet. Her pending edits stay.
+
+The mark in the cursor was not enough to tell that a copy is a scope. Damage and restores discard a cursor's time, and a supervisor's whole copy would then have been added to the scope's reader. So the list of readers has its own flag.
+
+A scope's Change is right only for the very copy that the server knows of: a record that entered and left since is in neither of its lists. So the SDK reconnects if another process has moved the cursor.
+
+## The law
+
+A *world* is a cluster with a random line of four to six versions and random rules. Twenty histories run on it at once, each on a space of its own, since a cluster for each would take longer to start than to play.
+A history has an office and four tablets, of both clients, which five users take turns on. It has five rounds of 24 steps. Nodes are killed during rounds. Between them the catalog changes, or a backup is restored.
+Half the worlds make the server take its rare paths all the time, and a fifth leave it no room for bodies.
+
+The judge filters what an admin reads over HTTP, and not an unfiltered device, so it also compares each client with the server. To know what was readable at a position, it folds the change feed at the rules' version.
+
+RESULTS
+
+### Planted bugs
+
+`make scopes-planted` builds eight bugs into the product. Seven were found in the first world of four histories.
+The eighth, an SDK that lets a scope have several readers, was missed in three: it needs Ana, then Bo with a sync, then Ana again, on one tablet. Users now return to their tablets on purpose, and it is found in the first world.
+
+### What it wrongly reported at first
+
+| Finding | Cause |
+|---|---|
+| A rejected addition counts | The judge searched all of a rejected edit for values, and found another's in its base |
+| A hidden field was overwritten; a way in | The edit was made under a part and sent after its user had been given the whole space. Only users who never have that are now judged so |
+| A device is ahead of the server | After a restore, the server applied held edits between the judge's two reads. It now compares again if the log has moved |
+| A value that nobody wrote | The tap searched packed bytes too, where the start of one value can meet the end of another. It now looks at those only unpacked |
+
+### What it leaves out
+
+- The labels of a job while it is deleted, since the change feed does not give them. Its values are then checked only for prices.
+- A token that is renewed on an open connection, devices without WebSockets, files, and a job that passes its `until` with no edit to it.
+- Arrays whose items move between jobs, partitions and entities.
+- A frame that is sent in parts and never finished cannot be unpacked, and is not read.
