@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -161,6 +162,12 @@ func TestARefusedMoveSetsNothingAndRefusedFieldsMoveNothing(t *testing.T) {
 	must.Get(office.Update("jobs", "other", fields{"tech": "ana"}))
 	d.sync(sue)
 	kept := must.Get(d.admin.Rejections(d.ctx, crewA, "")).Rejections
+	if shown := string(must.Get(json.Marshal(kept[1]))); !strings.Contains(shown, `"to":"`+crewB) {
+		t.Errorf("the admin is not shown that the edit is a move: %s", shown)
+	}
+	if _, err := here.Edit(ana.Rejected()[2].Ops()...); err == nil {
+		t.Error("an op with To was taken for an update")
+	}
 	must.Get(d.admin.Reapply(d.ctx, crewA, kept[1].Position, model.Reapply{}))
 	d.finds(sue, "other", crewB, nil)
 	d.gets(sue, must.Get(sue.Space(crewB).QueueMove("jobs", "other", crewA, nil)), "")
@@ -194,7 +201,7 @@ func TestAQueuedMoveGoesOnFromThoseBeforeIt(t *testing.T) {
 }
 
 func TestATokenForAPartCannotQueueAMove(t *testing.T) {
-	t.Setenv("SHAPESHIFT_UNFINISHED_SCOPES", "1")
+	t.Parallel()
 	d := depotWith(t, `{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.sub}]}]}`)
 	sue, office := d.user("sue", crewA, crewB)
 	d.gets(sue, must.Get(office.Create("jobs", "x", fields{"tech": "ana"})), "")

@@ -25,7 +25,7 @@ type NamedOp struct {
 	// Recount has, by path, the figures that were counted for such fields. Each replaces its sum. A program gives no base instead.
 	Recount map[string]float64 `json:"-"`
 	// To is the space to which a queued move takes the record. It only describes an op, and cannot ask for one.
-	To string `json:"-"`
+	To string `json:"to,omitempty"`
 	// Exact says that each item in Set which was on show has its hidden id, so any other is new.
 	Exact bool `json:"-"`
 

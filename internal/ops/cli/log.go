@@ -168,7 +168,9 @@ func editLine(space string, edit model.Logged) string {
 		}
 		text := fmt.Sprintf("%s %s %s%s %s", op.Op, op.Collection, printable(op.ID),
 			when(op.Parent != "", " in "+printable(op.Parent)), set.String())
-		if edit.Keep != nil {
+		if op.To != "" {
+			text = fmt.Sprintf("move %s %s to %s", op.Collection, printable(op.ID), printable(op.To))
+		} else if edit.Keep != nil {
 			text = fmt.Sprintf("keep the side that %s in a conflict over %s %s", edit.Keep.Side, op.Collection, printable(op.ID))
 		}
 		ops = append(ops, strings.TrimSpace(text))

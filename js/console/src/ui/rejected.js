@@ -16,10 +16,10 @@ export function rejectedOps({ ops, keep }) {
   if (keep) return settlement(keep);
   if (!ops) return h("span.muted", "Not kept");
   return ops.map((each) => {
-    const { op, collection, id, set } = Object(each);
+    const { op, collection, id, set, to } = Object(each);
     if (![op, collection, id].every((part) => typeof part === "string")) return value(each);
     return [
-      h("div.op", badge("plain", op), h("code", `${collection} ${id}`)),
+      h("div.op", badge("plain", to ? `move to ${to}` : op), h("code", `${collection} ${id}`)),
       set && (typeof set === "object" ? fields(set) : value(set)),
     ];
   });
