@@ -292,6 +292,54 @@ test("a dispatcher reassigns one of 5,000 inspections, and offline work follows 
   await eve.counts("12");
 });
 
+test("a reassignment that is made offline outlasts a reload", async () => {
+  const { visit } = await start();
+  const page = await visit("?scene=Dispatch");
+  const [dev, eve] = await crew(page, ["Dev", "Eve"]);
+  await dev.setOnline(false);
+  await dev.type("Notes", "Needs two people");
+  await dev.press("Reassign to Crew 9");
+  await dev.holds("pending", "Needs two people", "move to north:crew-9");
+  await page.reload();
+  await dev.holds("pending", "Needs two people", "move to north:crew-9");
+  await eve.counts("12");
+  await dev.setOnline(true);
+  await eve.shows({ Notes: "Needs two people" });
+  await dev.counts("2");
+  await dev.holds("pending");
+  await dev.holds("rejected");
+});
+
+test("a contractor holds only what he is given, and never its price", async () => {
+  const { visit } = await start();
+  const page = await visit("?scene=Contractor");
+  const [cleo, finn] = await crew(page, ["Cleo", "Finn"]);
+  await finn.counts("0");
+  await cleo.setOnline(false);
+  await cleo.type("Price", "480");
+  await cleo.type("Inspectors", "Finn");
+  await cleo.setOnline(true);
+  await finn.counts("1");
+  await finn.shows({ Inspectors: "Finn", Price: "" });
+  await finn.sees("Flange");
+  await finn.type("Price", "999");
+  await finn.holds("rejected", "hidden");
+
+  // The inspection is taken from him while he is offline, and his finished work still arrives.
+  await finn.setOnline(false);
+  await finn.type("Notes", "Gasket replaced");
+  await cleo.type("Inspectors", "Ana");
+  await cleo.holds("pending");
+  await finn.setOnline(true);
+  await finn.counts("0");
+  await cleo.shows({ Notes: "Gasket replaced", Price: "480" });
+
+  // On Cleo's tablet he is shown nothing of hers.
+  await cleo.press("Sign out");
+  await cleo.signIn("Finn");
+  await tablet(page, "Cleo").counts("0");
+});
+
 test("a reload saves what is being typed, and an upgrade outlasts its tab", async () => {
   const { visit } = await start();
   const page = await visit();

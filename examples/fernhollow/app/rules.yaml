@@ -1,5 +1,13 @@
 # Who may do what. The rules use version 5's names, and hold for the edits of every version.
 version: 5
+
+# A contractor's token has only a part of a crew's space: the inspections that name him, without their prices.
+scopes:
+  - collection: inspections
+    match: [{ record: inspectors, token: auth.name }]
+hide:
+  - { collection: inspections, fields: [price], unless: auth.role == "supervisor" }
+
 rules:
   - name: approval
     collection: inspections

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"errors"
-	"os"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -20,8 +18,6 @@ var scopesGate = cluster.Gate{Name: "scopes", Protocol: 21}
 func (s *Server) mayPublishScopes(entry *schema.Entry) error {
 	if !entry.Rules.HasScopes() {
 		return nil
-	} else if os.Getenv("SHAPESHIFT_UNFINISHED_SCOPES") == "" {
-		return errors.New("this release does not serve `scopes` or `hide` yet")
 	}
 	return s.Cluster.Require(scopesGate)
 }

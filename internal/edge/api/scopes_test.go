@@ -31,7 +31,6 @@ func (s *server) withPart(subject string, claims map[string]any) *server {
 }
 
 func startDepot(t *testing.T) *server {
-	t.Setenv("SHAPESHIFT_UNFINISHED_SCOPES", "1")
 	admin := start(t)
 	const secrets = `"notes": "secret", "address": "1 secret St, York, YO1", "photos": [{"url": "u", "caption": "secret"}]`
 	admin.write(1, "w", 1, create("hers", `{"title": "Pump", "inspector": "ana", `+secrets+`}`), create("his", `{"title": "Valve", "inspector": "bo", `+secrets+`}`)).

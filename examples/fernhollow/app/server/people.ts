@@ -8,4 +8,5 @@ export const PEOPLE: Record<string, { name: string; role: string; crews: string[
   cleo: { name: "Cleo", role: "supervisor", crews: [TWELVE] },
   dev: { name: "Dev", role: "dispatcher", crews: [TWELVE, NINE] },
   eve: { name: "Eve", role: "technician", crews: [NINE] },
+  finn: { name: "Finn", role: "contractor", crews: [TWELVE] },
 };

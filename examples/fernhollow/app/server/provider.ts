@@ -68,10 +68,11 @@ function configuration(tokenSeconds: number, officeSecret: string): Configuratio
         }),
       },
     },
-    // Shapeshift reads these from the access token: `spaces` for access, and `role` in the rules.
+    // Shapeshift reads these from the access token: `spaces` for access, and `name` and `role` in the rules.
     extraTokenClaims(_context, token) {
       const person = "accountId" in token ? PEOPLE[token.accountId] : undefined;
-      return person && { role: person.role, spaces: { write: person.crews } };
+      const grant = person?.role === "contractor" ? "write_part" : "write";
+      return person && { name: person.name, role: person.role, spaces: { [grant]: person.crews } };
     },
     // The app reads these from the ID token.
     claims: { profile: ["name", "role", "crews"] },

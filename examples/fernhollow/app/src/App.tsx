@@ -6,10 +6,11 @@ import { Tablet } from "./Tablet";
 import { BUILDS, type Version } from "./builds";
 
 /** Each tablet is named after its usual user, and has the version that it starts on. */
-const TABLETS: Record<string, Version> = { Ana: 1, Ben: 3, Cleo: 5, Dev: 5, Eve: 3 };
+const TABLETS: Record<string, Version> = { Ana: 1, Ben: 3, Cleo: 5, Dev: 5, Eve: 3, Finn: 5 };
 const SCENES: Record<string, string[]> = {
   "Crew 12": ["Ana", "Ben", "Cleo"],
   Dispatch: ["Ana", "Dev", "Eve"],
+  Contractor: ["Cleo", "Finn"],
 };
 
 const query = () => new URLSearchParams(location.search);

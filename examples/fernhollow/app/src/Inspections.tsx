@@ -1,4 +1,4 @@
-import { useCount, useQuery, useRecord } from "@shapeshift-sync/react";
+import { useCount, usePending, useQuery, useRecord } from "@shapeshift-sync/react";
 import { useSearch } from "@shapeshift-sync/react/search";
 import { BadgeCheck, Forward, Plus, Trash2 } from "lucide-react";
 import { useContext, useState, type ComponentType, type UIEvent } from "react";
@@ -99,12 +99,7 @@ function Actions({ id, approved }: { id: string; approved: boolean }) {
   const { person, space } = useContext(CrewContext);
   const noApproval = useObjection((crew) => crew.inspections.update(id, { status: "done" }));
   const noDelete = useObjection((crew) => crew.inspections.delete(id));
-  const [moving, setMoving] = useState(false);
-  // Unlike an edit, a move waits for the server.
-  const reassign = (to: string) => {
-    setMoving(true);
-    return inspections.move(id, to).finally(() => setMoving(false));
-  };
+  const isMoving = usePending().some(({ ops }) => ops.some((op) => op.id === id && op.to));
   return (
     <div className="actions">
       <button
@@ -118,8 +113,8 @@ function Actions({ id, approved }: { id: string; approved: boolean }) {
       {person.crews
         .filter((crew) => crew !== space)
         .map((crew) => (
-          <button key={crew} disabled={moving} onClick={() => reassign(crew)}>
-            <Forward /> {moving ? "Waiting for the server" : `Reassign to ${crewName(crew)}`}
+          <button key={crew} disabled={isMoving} onClick={() => inspections.queueMove(id, crew)}>
+            <Forward /> Reassign to {crewName(crew)}
           </button>
         ))}
       <button

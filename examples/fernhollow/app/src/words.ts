@@ -33,10 +33,12 @@ export function describe(
   ops: readonly NamedOp[],
   ifNothing = "keep one side of a conflict",
 ): string {
-  const words = ({ op, collection, set = {} }: NamedOp) =>
-    op === "update"
-      ? Object.entries(set).map(([field, value]) => `${field} = ${JSON.stringify(value)}`)
-      : `${op} in ${collection}`;
+  const words = ({ op, collection, set = {}, to }: NamedOp) =>
+    to
+      ? `move to ${to}`
+      : op === "update"
+        ? Object.entries(set).map(([field, value]) => `${field} = ${JSON.stringify(value)}`)
+        : `${op} in ${collection}`;
   if (ops.length === 0) return "an edit that this version cannot show";
   return ops.flatMap(words).join(", ") || `${ifNothing} in ${ops[0].collection}`;
 }

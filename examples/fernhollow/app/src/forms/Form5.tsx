@@ -59,6 +59,7 @@ function Since5({ id, children }: { id: string; children: ReactNode }) {
       />
       <Amount label="Priority" whole {...field("priority")} />
       <Amount label="Pressure" unit="kPa" {...field("pressure_kpa")} />
+      <Amount label="Price" unit="£" {...field("price")} />
       {children}
       <Text label="Notes" span={6} {...field("notes")} />
       <Photos
