@@ -24,7 +24,7 @@ Half the worlds make the server take its rare paths all the time, and a fifth le
 
 The judge filters what an admin reads over HTTP, and not an unfiltered device, so it also compares each client with the server. To know what was readable at a position, it folds the change feed at the rules' version.
 
-RESULTS
+Its first long run passed 66 worlds of 20 histories. Four more failed by its own mistakes: three by the last in the table below, and one by drawing rules that the server refuses.
 
 ### Planted bugs
 
