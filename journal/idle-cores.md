@@ -32,6 +32,11 @@ A sync now [gives up its core at once](../internal/node/syncs_linux.go), through
 A transaction stood back after half a millisecond, and a live push with a cold record takes that long. It then waited behind all the others that had, while new ones were let in faster than those were let on. Pushes ran out of their 10 s with their spaces held.
 While that line is long, a computation now runs for 20 ms before it first stands back.
 
+## Keep the queue
+
+When one backlog ran out of its 10 s, a gateway turned away all that waited behind it, so that a shard which is down holds no memory. In an overload that had thousands of devices send again, and lose their places (by reading).
+They are now turned away only if the shard has answered no push meanwhile.
+
 ## Fewer moves
 
 Each node had also sent 30,000 to 60,000 devices to other nodes, as leaders changed. A move costs a handshake and a catching up, which is about a minute of what it saves (reasoned from the profiles). A node under pressure now moves 20 devices a second for each core.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
@@ -73,6 +74,17 @@ type lanes struct {
 	short, middling, long, begun, late, pulls *lane
 	live, liveLate                            rota
 	silence                                   silence
+	answers                                   atomic.Uint64 // to pushes
+}
+
+// timed gives the work of a push shardTimeout.
+func (l *lanes) timed(ctx context.Context, work func(context.Context) error) (hasTimedOut bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	if err = work(ctx); err == nil {
+		l.answers.Add(1)
+	}
+	return err != nil && ctx.Err() == context.DeadlineExceeded, err
 }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
@@ -82,7 +94,7 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard),
 			newLane(latePerShard), newLane(pullsPerShard),
 			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)}, rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
-			silence{},
+			silence{}, atomic.Uint64{},
 		})
 	}
 	return l.(*lanes)
@@ -135,7 +147,14 @@ func (b *backlog) next(ctx context.Context, shard uint32, space string, isLate b
 				return err
 			}
 		}
-		return l.timed(ctx, work)
+		// All who wait for a shard that is down fail too, so that it holds no memory. If it is only overloaded they keep their places,
+		// since thousands would otherwise send their pushes again and again. Late edits may be waiting for another shard.
+		answers := lanes.answers.Load()
+		hasTimedOut, err := lanes.timed(ctx, work)
+		if hasTimedOut && (isLate || lanes.answers.Load() == answers) {
+			l.dismiss()
+		}
+		return err
 	})
 }
 
@@ -250,18 +269,6 @@ func (l *lane) inTurn(ctx context.Context, space string, f func() error) error {
 	}
 	defer l.places.release()
 	return f()
-}
-
-// timed gives work shardTimeout. If that runs out, all who wait behind it fail too, so that a shard
-// which is down holds no memory.
-func (l *lane) timed(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-	defer cancel()
-	err := work(ctx)
-	if err != nil && ctx.Err() == context.DeadlineExceeded {
-		l.dismiss()
-	}
-	return err
 }
 
 func (l *lane) dismiss() {

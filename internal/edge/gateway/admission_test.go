@@ -49,6 +49,17 @@ func TestASlowShardWastesNoWorkHoweverLongItsQueue(t *testing.T) {
 	})
 }
 
+func TestOnePushThatTimesOutAtAShardThatIsAnsweringCostsTheOthersNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(0)
+		go queueBacklogs(t, a, 1, time.Hour)
+		synctest.Wait()
+		if _, answered := queueBacklogs(t, a, 100, time.Second); answered != 100 {
+			t.Errorf("%d of 100 were answered", answered)
+		}
+	})
+}
+
 func TestAShardThatIsDownKeepsNoQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, start := newAdmission(0), time.Now()
