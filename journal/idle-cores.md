@@ -21,6 +21,10 @@ We timed 3,000 goroutines that pass the node's turnstiles in a loop, and compute
 A node of one core keeps the millisecond. We did not switch with the load, because setting it stops every thread, and would wait for one that is stuck in a sync.
 
 **It is no cure for every overload.** One node of three cores in a storm used 2.8 of them either way, since a backlog keeps a core busy for long. Its live edits cost 359 µs before, and 352 after.
+One of four cores peaked at 3.4 before and 3.9 after, but its generator could not keep up. So the gain on real nodes is not yet shown.
+
+**A quiet node pays for it.** Three nodes with 900 devices and 200 edits a second used 0.28 cores each, against 0.21 with the millisecond and 0.26 with 50 µs. Their median ack was 5.6 ms and their median delivery 7.3, against 5.7 and 7.1 before any change on this page.
+The machine was too busy for their p99s to mean anything.
 
 ## Syncs
 

@@ -22,6 +22,7 @@ Without TLS, a return with 20 edits fell from 4.2 round trips to 3.4, and one wi
 
 **The upgrade's round trip.** Frames may not follow the request at once, since a proxy may drop them. But TLS can show that there is none: the Go client offers the ALPN protocol `shapeshift`, which only a node chooses.
 It then sends the request, Hello and the push together, so the third round trip above is gone. Browsers and Node's WebSocket cannot do that, so the SDK still takes all five.
+On the slice, Hello now leaves after 127 ms and not 188. `tunnel.yaml` with TLS, whose link has a round trip of 600 ms and drops every 5 s, took 25 s in place of 33.
 
 **A round of Raft before the first push.** The gateway asks whether a connection's first push has been decided before, and that was a linearizable read. It now looks at its own replica first, and confirms only what it finds there.
 

@@ -2,7 +2,6 @@ package decide
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -24,10 +23,8 @@ const (
 // backlogs orders the pushes of backlogs on one node.
 type backlogs struct {
 	cores pause.Cores
-
-	mu sync.Mutex
 	// begun counts the pushes that have left the line and are not yet committed, by their first space.
-	begun map[string]int
+	begun tally
 }
 
 // inOrder returns a doer that waits for its turn first, if the plan is a large part of a backlog. It waits before its transaction, where it
@@ -39,30 +36,17 @@ func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) (d
 	lease, rank := b.cores.NewLease(), pause.Arrival()+int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
 	return func(work func([]*lead.Tx) error) error {
 		defer lease.End()
-		if b.count(p.spaces[0], 0) == 0 {
+		if !b.begun.has(p.spaces[0]) {
 			if err := lease.Await(ctx, rank, readyTerm); err != nil {
 				return err
 			}
 		}
-		b.count(p.spaces[0], 1)
-		defer b.count(p.spaces[0], -1)
+		b.begun.add(p.spaces[0], 1)
+		defer b.begun.add(p.spaces[0], -1)
 		return do(func(txs []*lead.Tx) error {
 			lease.Hold(workTerm)
 			defer lease.End()
 			return work(txs)
 		})
 	}, lease
-}
-
-// count adds to the pushes that have begun on a space, and returns how many there are.
-func (b *backlogs) count(space string, added int) int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.begun == nil {
-		b.begun = map[string]int{}
-	}
-	if b.begun[space] += added; b.begun[space] == 0 {
-		delete(b.begun, space)
-	}
-	return b.begun[space]
 }

@@ -144,25 +144,25 @@ func (t *turn) giveWayWhen(ctx context.Context, isInTheWay func() bool) (stop fu
 	return stop
 }
 
-// stagers counts, by subject, the shares that wait for a turn while their senders may have spaces staged.
-type stagers struct {
+// A tally counts things that are under way, by name.
+type tally struct {
 	mu     sync.Mutex
 	counts map[string]int
 }
 
-func (s *stagers) add(subject string, n int) {
+func (s *tally) add(name string, n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.counts == nil {
 		s.counts = map[string]int{}
 	}
-	if s.counts[subject] += n; s.counts[subject] == 0 {
-		delete(s.counts, subject)
+	if s.counts[name] += n; s.counts[name] == 0 {
+		delete(s.counts, name)
 	}
 }
 
-func (s *stagers) has(subject string) bool {
+func (s *tally) has(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.counts[subject] > 0
+	return s.counts[name] > 0
 }
