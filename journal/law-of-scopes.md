@@ -38,11 +38,13 @@ The eighth, an SDK that lets a scope have several readers, was missed in three: 
 | A rejected addition counts | The judge searched all of a rejected edit for values, and found another's in its base |
 | A hidden field was overwritten; a way in | The edit was made under a part and sent after its user had been given the whole space. Only users who never have that are now judged so |
 | A device is ahead of the server | After a restore, the server applied held edits between the judge's two reads. It now compares again if the log has moved |
+| A way in | The judge took a write to the crew for a change of labels, under rules that do not match by crew |
 | A value that nobody wrote | The tap searched packed bytes too, where the start of one value can meet the end of another. It now looks at those only unpacked |
 
 ### What it leaves out
 
 - The labels of a job while it is deleted, since the change feed does not give them. Its values are then checked only for prices.
 - A token that is renewed on an open connection, devices without WebSockets, files, and a job that passes its `until` with no edit to it.
+- An erasure that a restore must repeat. If a note has left its job since the backup, the restore rightly asks an operator.
 - Arrays whose items move between jobs, partitions and entities.
 - A frame that is sent in parts and never finished cannot be unpacked, and is not read.

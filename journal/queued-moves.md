@@ -41,7 +41,7 @@ The op lists the targets of its device's earlier pending moves, so that a dispat
 `move` resolved once the record had arrived, and threw if it was refused. To make it resolve early would have let every existing app ignore refusals in silence.
 So it keeps its promise and queues underneath, and `queueMove` has the shape of the other edits. A record that the device does not hold has no address there, so that move still goes over HTTP.
 
-Six tests changed. One no longer expects a form to fail while its job is away. Two of captive portals, and one of a lost answer, now move a record that the device has left, since a queued move makes no request. One expects `rule_refused` with the same reason where it expected `rule_undecided`. One test of a restore has the office make the move, since Ana's device would now send it again.
+Seven tests changed. One no longer expects a form to fail while its job is away. Two of captive portals, and one of a lost answer, now move a record that the device has left, since a queued move makes no request. One expects `rule_refused` with the same reason where it expected `rule_undecided`. Two tests of a restore have the office make the move, since Ana's device would now send it again.
 
 ## A form whose record has left
 

@@ -184,7 +184,7 @@ export class History {
       ],
       ["moves", job && isOffice && 4, () => update(this.labels(tablet), { to: this.elsewhere })],
       ["moves back", isOffice && 5, () => this.moveBack()],
-      ["erasures", job && isOffice && 1, () => this.erase(job.id)],
+      ["erasures", job && isOffice && !world.willRestore && 1, () => this.erase(job.id)],
       ["assets", isOffice && 3, () => this.changeAsset()],
       ["syncs", 14, () => tablet.client.sync()],
       ["absences", 10, () => tablet.client.disconnect()],
@@ -486,12 +486,10 @@ export class History {
   /** P21. */
   private checkWaysIn(timeline: Timeline, tokens: Claims[]): void {
     const { judge } = this;
-    const { assignee, crew } = this.world.policy.version.names;
     for (const [i, { state, line }] of timeline.steps.entries()) {
       for (const { collection, id, set = {} as Row } of line?.ops ?? []) {
         const owner: Owner = { kind: "jobs", id };
-        if (collection !== "jobs" || ![assignee, crew, "contractor"].some((name) => name in set))
-          continue;
+        if (collection !== "jobs" || !judge.labelFields.some((name) => name in set)) continue;
         const before = timeline.steps[i - 1].state;
         const [was, is] = [before, state].map((each) => judge.labelsOf(judge.jobOf(each, owner)));
         const { subject } = line as Line;

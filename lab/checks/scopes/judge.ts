@@ -52,6 +52,12 @@ export class Judge {
         : undefined;
   }
 
+  get labelFields(): string[] {
+    const { byCrew, byContractor, version } = this.policy;
+    const { assignee, crew } = version.names;
+    return [assignee, ...(byCrew ? [crew] : []), ...(byContractor ? ["contractor"] : [])];
+  }
+
   labelsOf(job: Row | undefined): string[] {
     const { byCrew, byContractor, version } = this.policy;
     const { assignee, crew } = version.names;

@@ -55,6 +55,8 @@ export class World {
   /** Those that are open. */
   readonly tablets = new Set<{ close(): Promise<void> }>();
   policy!: Policy;
+  /** This round will be lost. It has no erasures, since a restore asks an operator about one whose job has lost a child since the backup. */
+  willRestore = false;
   private readonly versions: Version[];
   private readonly apps = new Map<number, App>();
   private readonly story: string[] = [];
@@ -99,8 +101,8 @@ export class World {
     await all((history) => history.begin());
     for (let round = 0; round < ROUNDS && this.findings.length === 0; round++) {
       await all((history) => history.mark());
-      const willRestore = round > 0 && this.random.chance(0.15);
-      const backup = willRestore && (await this.backUp());
+      this.willRestore = round > 0 && this.random.chance(0.15);
+      const backup = this.willRestore && (await this.backUp());
       await Promise.all([all((history) => history.work(STEPS_PER_ROUND)), this.killANode()]);
       await all((history) => history.settle());
       if (backup) await all((history) => history.goOffline());

@@ -488,7 +488,9 @@ story("after a restore, edits that the backup holds are not sent twice", {}, asy
   await sync(ana);
   await s.cluster.must("backup", `${s.cluster.dir}/backup`);
   await add(B);
-  await ana.space(B).tickets.move("x", A);
+  await sync(ana);
+  await s.move(B, "x", A); // Ana's own move would be sent again after the restore
+  await sync(ana);
   await add(A);
   await sync(ana);
   await node.stop();
