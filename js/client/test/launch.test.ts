@@ -189,8 +189,11 @@ test("edits that share a record keep their order, whichever is read first", asyn
   await first.db.transact(SPACE, ({ jobs }) => {
     for (const i of [0, 1]) jobs.update(idOf(i), { notes: "later" });
   });
-  await Promise.all(Array.from({ length: 300 }, (_, i) => first.jobs.create({ id: `new ${i}` })));
+  await Promise.all(
+    Array.from({ length: 300 }, (_, i) => first.jobs.update(idOf(2 + i), { notes: "other" })),
+  );
   await first.db.close();
+  vi.spyOn(Deferred.prototype, "add").mockImplementationOnce(() => {}); // the reading of the queue
   const { jobs } = await launch(1, { schema, storage: sqlite(file) });
   expect([jobs.get(idOf(1)).notes, jobs.get(idOf(0)).notes]).toEqual(["later", "later"]);
 });
@@ -284,7 +287,8 @@ test("a front has no erased value, even one whose chunk has gone, and nothing of
     "A secret",
   );
   await write(file, (tx) => tx.records.put(SPACE, TABLE, idOf(5)));
-  await write(file, (tx) => (put(tx, 6, 6), noteErasure(tx)));
+  await write(file, noteErasure); // as for another space
+  expect(run(file, "SELECT key FROM shapeshift_padded WHERE bucket = 'fronts'")).toEqual([]);
   await write(file, (tx) => (tx.records.rewrite(SPACE, false), noteErasure(tx)));
   await show();
   expect(isInFile()).toBe(false);

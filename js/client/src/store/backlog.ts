@@ -60,9 +60,8 @@ export class Backlog {
   /** By space, writer and number. An edit's number changes only with its writer. */
   private readonly keys = new Map<string, Map<number, Map<number, string>>>();
 
-  constructor(private readonly rows: Readable) {
-    for (const [key, edit] of rows.all(QUEUE)) this.update(key, undefined, edit);
-  }
+  /** It starts empty. */
+  constructor(private readonly rows: Readable) {}
 
   /** Follows a change to one row of the queue. */
   update(key: string, before?: QueuedEdit, after?: QueuedEdit): void {
