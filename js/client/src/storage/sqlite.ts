@@ -1,5 +1,5 @@
 import type Database from "better-sqlite3";
-import { closeSync, openSync, readSync, statSync } from "node:fs";
+import { closeSync, openSync, readFileSync, readSync, statSync } from "node:fs";
 import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { resolve } from "node:path";
 import { randomName } from "../base/random.js";
@@ -106,12 +106,21 @@ async function connect(file: string): Promise<SqlStorage> {
     db.close();
     throw error;
   }
-  if (!db.memory && (await readText(`${file}.seal`)) !== seal)
+  if (!db.memory && copyOfSeal(file) !== seal)
     await writeFile(`${file}.seal`, seal).catch(() => {}); // it is only a second copy
   return storage;
 }
 
 const readText = (file: string) => readFile(file, "utf8").catch(() => "");
+
+/** A launch would wait longer for another thread to read so little. */
+function copyOfSeal(file: string): string {
+  try {
+    return readFileSync(`${file}.seal`, "utf8");
+  } catch {
+    return "";
+  }
+}
 
 // A repair searches the raw bytes of the file for rows, and those bytes include what other people have
 // written. So each row begins with the file's seal, which they cannot know. FILE.seal has a copy.
@@ -135,7 +144,7 @@ function sealOf(db: Database.Database): string {
 /** Returns the rows in a file's raw bytes. Without the copy of its seal, the file must have no other. */
 async function findSealed(file: string): Promise<Row[]> {
   const text = `${await readText(file)}\n${await readText(`${file}-wal`)}`;
-  const [seals, copy] = [new Set(text.match(SEALS)), await readText(`${file}.seal`)];
+  const [seals, copy] = [new Set(text.match(SEALS)), copyOfSeal(file)];
   if (seals.has(copy) || (copy && seals.size === 0)) return findRows(text, copy);
   return seals.size > 1 ? [] : findRows(text, ...seals);
 }
@@ -176,10 +185,12 @@ function bytesOf(file: string): Bytes {
   };
 }
 
+let loadedDriver: typeof Database | undefined;
+
 /** It is not a dependency, or every app for a browser would have to install native code too. */
 async function driver(): Promise<typeof Database> {
   try {
-    return (await import("better-sqlite3")).default;
+    return (loadedDriver ??= (await import("better-sqlite3")).default);
   } catch (cause) {
     throw new Error("sqlite() needs its driver: run `npm install better-sqlite3@12`", { cause });
   }

@@ -21,6 +21,7 @@ describe.each(["Node", "Expo"])("in %s, a tablet", (driver) => {
     ["that its own photos have filled sends them, and has room for more", "photos"],
     ["on which other apps have left no room opens, and sends its edits", "0"],
     ["on which they have left less than its reserve syncs", "300000"],
+    ["that a download has filled can leave that space, and then saves and syncs", "download"],
   ])("%s", async ([, story], { signal }) => {
     const [disk, schema, space] = [
       scratchDir(),

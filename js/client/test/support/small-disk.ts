@@ -5,6 +5,7 @@ import { randomBytes } from "node:crypto";
 import { readFileSync, statfsSync, writeFileSync } from "node:fs";
 import { open } from "../../src/index.js";
 import { expoSqlite } from "../../src/storage/expo-sqlite.js";
+import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
 import { likeExpo } from "./expo.js";
 
@@ -18,6 +19,22 @@ async function launch() {
   return { db, inspections: db.space(space).inspections };
 }
 
+/** Most of a download's commits lag in the journal, where they need room too. */
+async function fillWithDownload() {
+  const large = `${space}-large`;
+  const crew = await open({ url, schema, storage: memory() });
+  const create = () =>
+    crew.space(large).inspections.create({ title: "", notes: randomBytes(2000).toString("hex") });
+  await Promise.all(Array.from({ length: 5000 }, create));
+  await crew.synced();
+  await crew.close();
+  await db.follow(large);
+  db.connect();
+  while (db.details.storage?.kind !== "full") await new Promise((done) => setTimeout(done, 5));
+  db.disconnect();
+  await db.leave(large);
+}
+
 let { db, inspections } = await launch();
 await db.syncOnce({ timeoutMs: Infinity });
 if (story === "photos") {
@@ -25,11 +42,12 @@ if (story === "photos") {
     inspections.create({ title: "Photo", notes: await db.files.add(randomBytes(size)) });
   for (const size of [1_500_000, 100_000]) while (await takePhoto(size).catch(() => false));
 } else {
+  if (story === "download") await fillWithDownload();
   for (let i = 0; i < 50; i++) await inspections.create({ title: "Reading" });
 }
 const saved = db.pending.length;
 await db.close();
-if (story !== "photos") {
+if (Number.isFinite(Number(story))) {
   const { bavail, bsize } = statfsSync(disk);
   writeFileSync(`${disk}/other apps`, new Uint8Array(bavail * bsize - Number(story)));
 }
