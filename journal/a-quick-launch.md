@@ -3,7 +3,20 @@
 **Problem.** A launch on SQLite read the head of every chunk, built each table's hash index, searched the chunks' indexes for its first page, and parsed and laid every pending edit.
 With 50,000 records and 2,000 edits that took 130 to 190 ms, against a target of 50. [An earlier profile](sums-and-joins.md#a-stored-index-for-each-order-was-not-built) had shown that no one of those was most of it.
 
-RESULTS
+**Result.** A launch is two to eight times quicker, and holds 14 to 18 MB at any size. **It misses the target with a backlog, and 500,000 records still cost about 25 ms more.**
+
+| Cold open to a sorted page, ms | Before | After |
+|---|---|---|
+| 50,000 records | 87 to 157 | 40 to 58 |
+| With 2,000 pending edits | 135 to 257 | 55 to 81 |
+| The same, of which a third change the sorted field (one run) | 301 | 92 |
+| With 20,000 pending | 631 to 702 | 78 to 93 |
+| After a return that missed 20,000 | 156 to 188 | 66 to 84 |
+| 500,000 records, with 2,000 pending | 238 to 297 | 75 to 110 |
+
+A range covers four runs before and three after, made in turn on eight cores of a machine whose load average was 170 on 32. It leaves out a store's first launch, which has no notes, and takes no longer than before.
+Plain SQLite takes 3 ms, and PowerSync's client 190 to 250. About 35 ms of what is left is code that runs for the first time: compiling the lenses, opening SQLite, and making 50 documents.
+At 500,000 records, the rest is to list 8,000 keys and to make an object for each of 2,000 chunks. A table of children or of list entries still has all of its links read.
 
 ## Three caches that never have to be kept in step
 
@@ -32,7 +45,14 @@ But it has to decrypt every row to learn its name, so it gains only the front an
 
 ## The return
 
-RETURNS
+| Records / own edits / missed, ms | Before | After | Its longest block | Plain SQLite | PowerSync's client |
+|---|---|---|---|---|---|
+| 5,000 / 2,000 / 2,000 | 689 to 732 | 665 to 800 | 34 to 40 | 160 | 292 |
+| 50,000 / 2,000 / 20,000 | 1,997 to 2,134 | 1,610 to 1,709 | 39 to 58 | 907 | 2,558 |
+| 50,000 / 20,000 / 20,000 | 4,850 to 5,555 | 3,623 to 4,103 | 46 to 72 | 1,515 | 5,093 |
+
+These are two or three runs of the very same return on that busy machine, and one run of the others. One more run of the first case from before met a stall of the disk, and took 7.7 s. A return now includes the reading of the queue, if it begins at once after a launch.
+**The smallest case has gained nothing, and misses its target of 550 ms.** In the middle one, the launch's caches alone gave 2,135 ms, commits that lag and the narrower read 1,904, and the larger cache with shorter transactions 1,689.
 
 **Commits that lag.** Each of a return's 60 commits waited for two fsyncs, which was 450 ms of the middle case. A commit of frames that more will follow now waits for neither, until 1 MB has gathered, a save comes, or the catch-up ends. That left 170 ms.
 A loss of power can undo only a suffix of such commits, which the server sends again. The proof of room covers the journal's share too.
@@ -48,7 +68,15 @@ Twice the floor would need records that are not read in order to be changed. App
 
 `--clients worker` runs the unchanged engine in a worker, on wa-sqlite over OPFS, through `sql()` with `querySync`. It is a trial for one tab, and no app can use it.
 
-WORKER
+| Chromium, one run on a busy machine | IndexedDB, 50,000 records | Worker, 50,000 | Worker, 500,000 |
+|---|---|---|---|
+| Download, ms | 3,808 | 5,960 | 34,348 |
+| Cold open with 2,000 pending, ms | 765 | 684 | 405 |
+| Its peak memory, beside an empty page's 160 MB | 218 | 181 | 179 |
+| Return with 2,000 edits, having missed 20,000, ms | 2,308 | 4,466 | Not timed |
+| Its longest block, ms | 115 | 17 | |
+
+So it would meet the targets for blocks, and for memory at a launch, although its download peaked at 391 MB. It halves the speed of a return, and its launch, which includes starting the worker and compiling SQLite, is far from 130 ms.
 
 A product needs more than this. A form's save finds what was shown by the object's identity, so each result must carry a token back to the worker. Drafts, `transact` and `where` functions cannot cross to a worker, and would have to become data.
 OPFS gives a file to one worker at a time, so tabs must elect one and hand over. And a store in IndexedDB has to be converted with its pending edits.
@@ -62,4 +90,7 @@ OPFS gives a file to one worker at a time, so tabs must elect one and hand over.
 ## How it was checked
 
 [A test](../js/client/test/launch.test.ts) plays random histories of feeds, downloads, verdicts and edits, and compares every launch with one by `/core`, which reads everything. It passed 65 histories.
-STORIES
+Eight random stories on a real node, with bursts of up to 700 edits, relaunches in the middle of a sync and changes of version, were played on the SDK from before this work, on this one, encrypted, and across upgrades from release 0.3. Their pages, records, rejections and counts of conflicts were the same.
+The tests of moves, restores, erasure, forms and users were also run with chunks of 512 bytes, notes made at every lull, and SQLite in place of memory. 333 passed. We put the 14 that failed down to the swap, which their tabs, copies and second launches went round, but did not trace each.
+
+A new test, of a download that fills a real disk, found [an older fault](bugs/a-download-fills-the-disk.md).
