@@ -136,6 +136,7 @@ has not had that yet. Most of these fixes were to the first core, which has been
 - [`files.uploaded()` resolved with nothing uploaded](uploaded-resolves-early.md)
 - [A corrected clock deleted a photo before it was attached](clock-jump-loses-photo.md)
 - [A photo never went over a link with a long round trip](photo-never-uploads-on-slow-link.md)
+- [A download fills the disk, and its space cannot be left](a-download-fills-the-disk.md)
 - [A full storage never sent its edits or photos](full-storage-never-drains.md)
 - [After viewing photos, no edit could ever be saved again](full-quota-stops-all-saving.md)
 - [Queries were wrong if a lens changed between `gen` and `publish`](stale-index-after-publish.md)

@@ -4,7 +4,7 @@
 
 **Cause.** What is deleted is overwritten, which takes as much room in the journal as the rows have. The records were only marked, but the heads of all the chunks were deleted in that one commit, and the marked rows in one more. Neither fitted the 1.3 MB that is left for the journal.
 
-**Fix.** A commit that finds the disk full is tried again with its heads only marked too. Marked rows that do not fit the journal together are overwritten four at a time.
+**Fix.** A commit that finds the disk full is tried again with its heads only marked too, and its marks may use a fifth of the spare room. Marked rows that do not fit the journal together are overwritten four at a time.
 An encrypted store's heads have no names by which to tell them, so there the commit can still be too large.
 
 **Test.** [`full-disk.test.ts`](../../js/client/test/storage/full-disk.test.ts), on a real file system of 16 MB.
