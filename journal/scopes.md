@@ -56,7 +56,9 @@ The worst gap was the failover, at five to ten times. All of it was the build, w
 The deputy now keeps an index too, which doubles the memory. The same goroutine keeps every index level four times a second, which is why foreign edits no longer cost the next device time.
 Neither change touched returns, so the difference between the two runs there is the machine's.
 
-The small storm, which has no scopes, pays two comparisons of strings for each edit.
+A space with no scopes pays two comparisons of strings for each edit. The small storm ran alternately on the commit before "Serve parts of spaces, behind a switch for tests" and on that one, with the later guard.
+Its p99 was 205, 227 and 187 ms before, and 164 and 173 after; a third run failed to get its ports. The servers' CPU was 36.5, 37.8 and 37.2 s before, and 39.1 and 38.8 after, which is 5% more.
+I could not find that in the leader. `lab/bench/leader` allocates the same, and took 30.5 to 32.5 µs for a backlog's edit before and 30.7 to 31.7 after. Three earlier pairs on a busier machine gave 30.5 to 39.3 and 33.7 to 39.0.
 
 ## What stands in the way
 
