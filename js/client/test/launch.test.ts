@@ -82,6 +82,8 @@ async function rowsForPage(file: string, token?: string) {
       getAllSync: (text, values) => counted(db.prepare(text).all(values)),
     };
   });
+  // On a slow machine, the reading of the queue in the background could begin before `open` resolves.
+  vi.spyOn(Deferred.prototype, "add").mockImplementationOnce(() => {});
   const { jobs } = await launch(1, { schema, storage, token });
   expect(jobs.list(PAGE)).toHaveLength(5);
   return rows;
