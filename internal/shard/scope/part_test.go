@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // twoJobs gives Ana and Bo a job each, with a reading and a remark, and syncs their tablets.
@@ -284,4 +285,17 @@ func TestTheLeaderCopiesNoValueOfAnotherRecordThroughAFormula(t *testing.T) {
 	expect(t, "taking that back", isRefused(write("mole", "job_id", "j-bo")), true)
 	expect(t, "an addition to a figure from his own job", isRefused(addOne("r-bo", "near")), false)
 	expect(t, "setting the figure, and adding to that", isRefused(write("spy", "far", 3.0)) || isRefused(addOne("spy", "far")), false)
+}
+
+func TestNobodyAdoptsTheChildrenOfAMissingRecordByCreatingIt(t *testing.T) {
+	r, _, bo := twoJobs(t)
+	r.Do(depot, func(tx *lead.Tx) {
+		tx.Append(new(wire.OwnChange(lens.Effect{Kind: lens.Drop, Record: lens.Address{Key: r.key("jobs", "j-ana")}})))
+	})
+	bo.sync()
+	reason := bo.edit(1, `create jobs j-ana {"assignee": "bo"}`)
+	expect(t, reason, strings.HasSuffix(reason, "other users' records belong to that id"), true)
+	r.dispatch(`create jobs j-ana {"assignee": "bo"}`)
+	bo.sync()
+	expect(t, "his remarks, once the office has given him the job", bo.ids("remarks"), "m-ana m-bo")
 }
