@@ -46,7 +46,11 @@ func TestABarrierTravelsBesideTheBacklogAndItsConflictsComeWithIt(t *testing.T) 
 	must.Get(ana.Space(w.space).Update("jobs", "j", fields{"title": "Ana's"}))
 	frames()
 	w.sync(bo, ana)
-	if kinds := frames(); slices.Index(kinds, "*wire.Sync") > slices.Index(kinds, "*wire.Verdicts") || len(ana.Conflicts()) != 1 {
+	// An echo is a verdict too, and on a busy machine the call can end on that before the Verdicts arrive.
+	kinds := frames()
+	barrier := slices.Index(kinds, "*wire.Sync")
+	verdict := slices.IndexFunc(kinds, func(kind string) bool { return kind == "*wire.Verdicts" || kind == "*wire.Echo" })
+	if barrier < 0 || barrier > verdict || len(ana.Conflicts()) != 1 {
 		t.Errorf("she has %d conflicts after %v", len(ana.Conflicts()), kinds)
 	}
 }

@@ -141,6 +141,9 @@ A live edit still cost 469 µs in a profile of the slice, of which deciding was 
 | 18 | The scheduler | |
 | 10 | The two scrubs | As for the collector |
 
+**The total did not measurably fall.** The slice gave 522 µs before and 586 after, on a machine that had become busier: the same number of fan-out writes took 49 µs and then 63. Against that yardstick it is about a tenth less.
+Handshakes fell from 21 µs to 14, catching up from 7.7 to 5.3, and reading from devices from 17 to 12. Nothing else was timed by itself.
+
 Two things lost:
 
 - **Reading all devices' sockets together, every 10 ms,** so that a node wakes less often and finds its code warm. We switched it on and off each second of one run. It saved 3% of the CPU, for 5 ms more on every ack. It was only a patch of a few lines, and was not committed.

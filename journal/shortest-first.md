@@ -31,4 +31,7 @@ These are single runs of the slice on a busy machine, and the first was being pr
 | After | 493 ms; 1.26 s | 1.25; 3.4 s | 96% | 96 |
 
 The long backlogs gained too. The run also had [a quicker look for repeats](round-trips.md#what-was-cut), which was not timed by itself.
-What was left of the tail came in bursts of half a second on one node, which is how long a collection of its heap takes on a busy core.
+Two later runs, with other changes of this release, had a p99 of 2.3 s. In one the disk had filled. In the other, writes to sockets took a quarter longer than in the first run, and a node fell seconds behind. **So the order hides bursts, but not a core that is too small for its load, and the target is missed.**
+One node alone, at 70% of the slice's rate, had a p99 of 768 ms through a storm of 110 s.
+
+In the second row, what was left of the tail came in bursts of half a second on one node, which is about how long a collection of its heap takes on a busy core.
