@@ -24,7 +24,8 @@ Half the worlds make the server take its rare paths all the time, and a fifth le
 
 The judge filters what an admin reads over HTTP, and not an unfiltered device, so it also compares each client with the server. To know what was readable at a position, it folds the change feed at the rules' version.
 
-Its first long run passed 66 worlds of 20 histories. Four more failed by its own mistakes: three by the last in the table below, and one by drawing rules that the server refuses.
+Three long runs, as the judge was corrected, passed COUNT worlds of 20 new histories. Eight more worlds failed, all by mistakes of the law itself, which are listed below. It has found no bug in the product.
+A world takes about 30 s and as much CPU.
 
 ### Planted bugs
 
@@ -38,7 +39,9 @@ The eighth, an SDK that lets a scope have several readers, was missed in three: 
 | A rejected addition counts | The judge searched all of a rejected edit for values, and found another's in its base |
 | A hidden field was overwritten; a way in | The edit was made under a part and sent after its user had been given the whole space. Only users who never have that are now judged so |
 | A device is ahead of the server | After a restore, the server applied held edits between the judge's two reads. It now compares again if the log has moved |
+| A play fails | The law drew rules that the server refuses, and erasures that a restore must ask an operator about |
 | A way in | The judge took a write to the crew for a change of labels, under rules that do not match by crew |
+| A user is shown another's scope | Her scope was equal to the last user's, so she was rightly sent nothing. What she holds once she has caught up now counts as hers, prices apart |
 | A value that nobody wrote | The tap searched packed bytes too, where the start of one value can meet the end of another. It now looks at those only unpacked |
 
 ### What it leaves out

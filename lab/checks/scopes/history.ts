@@ -340,6 +340,7 @@ export class History {
 
   private async signIn(tablet: Tablet, sub: string): Promise<void> {
     const { random, world } = this;
+    await this.noteFoundRight(tablet);
     const claims: Claims = {
       sub,
       role: sub === "sue" ? "supervisor" : sub === "di" ? "contractor" : "technician",
@@ -354,6 +355,15 @@ export class History {
     await tablet.signIn(claims, random.chance(0.3) || !tablet.version ? version : tablet.version);
     world.note(this.name, `${tablet.name} signs in with ${JSON.stringify(claims)}`);
     await this.checkScreen(tablet, () => true);
+  }
+
+  /** Two users may have equal scopes. The second is then sent no records, but only told that the first one's copy is right for her. */
+  private async noteFoundRight(tablet: Tablet): Promise<void> {
+    if (!tablet.claims) return;
+    await tablet.client.disconnect();
+    if (!tablet.hasCaughtUp) return;
+    for (const value of valuesIn(JSON.stringify(await tablet.client.read(this.space))))
+      if (!this.owners.get(value)!.isPrice) this.known.get(tablet.claims.sub)?.add(value);
   }
 
   /** A user must not be shown what was sent for somebody else. */

@@ -20,6 +20,8 @@ export class Tablet {
   allowance = Infinity;
   /** The job that an open form shows. */
   form?: Row;
+  /** A node has told this launch that its copy is up to date. */
+  hasCaughtUp = false;
   private proxies: Proxy[] = [];
   private readonly tap = new Tap();
 
@@ -40,7 +42,11 @@ export class Tablet {
     const { world, spaces } = this;
     const faults = {
       allowance: () => this.allowance,
-      tap: () => this.tap.connection((sighting) => this.sightings.push({ ...sighting, claims })),
+      tap: () =>
+        this.tap.connection((sighting) => {
+          this.sightings.push({ ...sighting, claims });
+          this.hasCaughtUp ||= sighting.frame === "caughtUp" && claims === this.claims;
+        }),
     };
     const former = this.proxies;
     const nodes = this.random.shuffle(world.cluster.nodes);
@@ -48,7 +54,7 @@ export class Tablet {
     const [urls, token] = [this.proxies.map(({ url }) => url), world.tokenFor(claims, spaces)];
     await this.client.launch({ app: world.appOf(version), user: claims.sub, token, urls, spaces });
     for (const proxy of former) proxy.close();
-    [this.claims, this.version, this.form] = [claims, version, undefined];
+    [this.claims, this.version, this.form, this.hasCaughtUp] = [claims, version, undefined, false];
     this.users.set(claims.sub, claims);
     world.tablets.add(this);
   }
