@@ -24,8 +24,8 @@ Half the worlds make the server take its rare paths all the time, and a fifth le
 
 The judge filters what an admin reads over HTTP, and not an unfiltered device, so it also compares each client with the server. To know what was readable at a position, it folds the change feed at the rules' version.
 
-Three long runs, as the judge was corrected, passed COUNT worlds of 20 new histories. Eight more worlds failed, all by mistakes of the law itself, which are listed below. It has found no bug in the product.
-A world takes about 30 s and as much CPU.
+Four long runs, as the judge was corrected, passed 236 worlds of 20 new histories, or 4,720 histories. The last run, with the law as it now is, passed all of its 42 worlds.
+Eight worlds of the earlier runs failed. We read their stories, and put each down to a mistake of the law itself: see below. It has found no bug in the product. A world takes 30 to 60 s on a busy machine.
 
 ### Planted bugs
 
