@@ -11,7 +11,6 @@ const packingRatio = 8
 // A packingEntry is an entry that a transaction has appended without its results.
 type packingEntry struct {
 	index   int // in View.appended
-	change  wire.Change
 	results <-chan wire.Packed
 }
 
@@ -23,9 +22,9 @@ func (tx *Tx) AppendWhilePacking(change *wire.Change, results wire.Packing, note
 		return
 	}
 	index := len(tx.appended)
-	change.Edits, change.Results = PackLarge(change.Edits), wire.Packed{}
+	change.Results = wire.Packed{}
 	if tx.appendEntry(change, tx.facts.Revision(), results.Size, notes); len(tx.appended) > index {
-		tx.size, tx.packing = tx.size+results.Size/packingRatio, append(tx.packing, packingEntry{index, *change, results.Done})
+		tx.size, tx.packing = tx.size+results.Size/packingRatio, append(tx.packing, packingEntry{index, results.Done})
 	}
 }
 
@@ -33,9 +32,12 @@ func (tx *Tx) AppendWhilePacking(change *wire.Change, results wire.Packing, note
 func (v *View) awaitPacking() {
 	for _, p := range v.packing {
 		e := &v.appended[p.index]
-		p.change.Results = <-p.results
+		var change wire.Change
+		_, err := wire.DecodeChange(e.Frame, &change)
+		v.Fail(err)
+		change.Results = <-p.results
 		v.layout.LogBytes -= storedSize(e)
-		e.Frame = frameOf(p.change)
+		e.Frame = frameOf(change)
 		v.layout.LogBytes += storedSize(e)
 	}
 	v.packing = nil
