@@ -49,6 +49,8 @@ These are single runs on a busy machine, against the plain return of 2,000 edits
 | `spaces-2-two-shards` | 5.0 | 1.5, 1.5 | 1.4, on the same path |
 | `spaces-50`, on 16 shards | 3.5 | 2.0, 1.6 | 1.4 |
 
+With it on, the mean of all 35 shapes was 1.43 in one run, and 1.24 in another whose plain return was disturbed, against 1.56 before.
+
 In order, each push of `spaces-50` spent 160 ms on its 16 shards.
 
 ## What went wrong

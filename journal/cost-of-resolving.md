@@ -88,7 +88,7 @@ After that the profile is flat: no function of ours has more than 2% of the time
 That code also lacked the other changes of the same time, to commits and to reading records. When the machine's load was 160, the crew took 20 s without this work and 26 s with it, on mostly idle cores. We took that for the disk, but did not prove it.
 
 In an earlier run of 8.3 s, the one goroutine that decides the space was busy for 3.4 s. In the replay it also waits about 1 s for the busiest texts, and 0.8 s for results to be packed. It rests while each transaction commits.
-Even without merging the crew took 3.7 s, so a quicker merge alone cannot reach the target. The next transaction must be decided while the last commits.
+Even without merging the crew took 3.7 s, so a quicker merge alone cannot reach the target. The next transaction must be decided while the last commits, as [it now is](deciding-ahead.md).
 
 **Arrays** are over half of the time in heads. Their items are Go maps, which every lens copies. To get near the floor, the resolver must work on encoded items, and touch only those that a write changes. [It now does](packed-items.md), which gained less than we expected.
 

@@ -42,4 +42,27 @@ The simulator itself cannot: each of its leaders has one job at a time.
 | Before | 6.8 s | 4.05 s |
 | Deciding ahead | 7.5 s, which shows only the noise | |
 | Fewer yields, and a forecast that goes on through adjacent runs | 6.05 s | 2.65 s |
-| A forecast for the whole push, and packing beside it | 5.4 s | |
+| A forecast for the whole push, and packing beside it | 5.4 and 5.1 s | |
+| With [the cheaper resolver](cost-of-resolving.md) of the same day, and without our timers | 4.7 s | |
+
+**The merging crew still misses its target.** The servers and the generator use 36 CPU seconds, of which about 5 are later folds. So eight cores cannot go much under 4 s, however the work is shared out.
+The deciding goroutine itself takes 14 µs an edit, or 3.1 s in all, which is a p99 of 2.1 s if it never waits. A quarter of that sorts writes for the other goroutines.
+To split a space by record would need positions, rules and quotas to span the parts, and would save no CPU, so we did not build it. The larger cure is still a result that does not repeat its whole text: each device downloads 15 MB.
+
+## 2,000 followers
+
+The generator had been a minute late. Each of its followers decoded every short change again, under one lock. It now compares a digest of the packed bytes with the one that was checked at that position, with no lock, and checks in full whatever differs.
+
+| `hot-followers.yaml`, stopped during its checks | p99 | The generator's CPU | Its lateness at p99 | The servers' CPU |
+|---|---|---|---|---|
+| With that digest | 14.5 s | 92 s | 0.8 s | 97 s |
+| And the three changes below | 5.7 s | 58 s | 0.24 s | 84 s |
+
+- The Go client copied each part of a large frame twice, grew its buffer by steps, and made three allocations for each header. That was an eighth of the generator's time, without the collector's.
+- The generator now paces its collector as a node does. That had been a seventh.
+- A gateway decoded every change for every follower, to see whether its header could be left out. In a crowd it never can, so after 64 misses the next 960 go unread. That was a tenth of the servers' time.
+
+## A tenth of the edits to a depot
+
+With deciding ahead, `small-storm.yaml` had a p99 of 123 ms with such edits and 74 ms without, which is 1.7 times against a target of 1.5.
+The profiles differ by two things: writing to 300 followers, and packing the joined runs, which took about 4 ms of each push before it was decided. An idle core now packs them meanwhile.
