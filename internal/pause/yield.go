@@ -49,7 +49,7 @@ func (y *Yielder) Yield() {
 	if y.woke.IsZero() {
 		y.woke, y.rank, y.stretch = time.Now(), Arrival(), minStretch
 	} else if worked := time.Since(y.woke); worked > y.stretch && !y.isBetterFinished(worked) {
-		if IsACoreIdle() { // that one watches the network, so a yield would help nobody
+		if isACoreIdle() {
 			y.woke = time.Now()
 			return
 		}
@@ -72,8 +72,8 @@ func (y *Yielder) isBetterFinished(worked time.Duration) bool {
 	return y.Waited == 0 && y.Line == nil && worked < briefComputation && yielders.waiting() > crowdPerCore*runtime.GOMAXPROCS(0)
 }
 
-// IsACoreIdle reports whether Go has a core with nothing to run.
-func IsACoreIdle() bool {
+// isACoreIdle reports whether Go has a core with nothing to run. That one watches the network, so a yield would help nobody.
+func isACoreIdle() bool {
 	cores := runtime.GOMAXPROCS(0)
 	if cores == 1 {
 		return false

@@ -3,7 +3,6 @@ package decide
 import (
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -95,7 +94,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 	for i := range p.tracks {
 		if t := &p.tracks[i]; t.isJoined() {
 			t.bodies = wire.EditsOf(t.Count(), strings.Join(t.rows, ""))
-			t.pack()
+			t.Edits = space.PackLarge(t.bodies) // which would otherwise be done in the transaction
 		}
 	}
 	if len(p.steps) == 0 {
@@ -126,18 +125,6 @@ func (t *track) appendRows(rows []string) []string {
 		rows = append(rows, t.bodies.Joined())
 	}
 	return rows
-}
-
-// pack packs the edits of a joined track, which would otherwise be done in the transaction. That takes a third as long as to decide
-// them, so an idle core does it meanwhile.
-func (t *track) pack() {
-	if bodies := t.bodies; bodies.Size() > maxJoinedBytes && pause.IsACoreIdle() {
-		packed := sync.OnceValue(func() wire.Edits { return space.PackLarge(bodies) })
-		t.Edits, t.packed = bodies, packed
-		go packed()
-	} else {
-		t.Edits = space.PackLarge(bodies)
-	}
 }
 
 func (t *track) isJoined() bool { return len(t.rows) > 0 }

@@ -51,7 +51,6 @@ func TestRunsThatGoToAndFroTakeOneCommitAndMakeOneChangeInEachSpace(t *testing.T
 	r.expect([]any{*proposals, r.changeSizes(crew), r.changeSizes(billing)}, []any{1, []int{4}, []int{3}})
 }
 
-// Another core packs them, if one is idle.
 func TestLongJoinedRunsAreLoggedPacked(t *testing.T) {
 	r := newRig(t, quota.Default).stopClock()
 	r.tablet("ana").sendRuns(r.toAndFro(1000)...)

@@ -39,17 +39,6 @@ type Run struct {
 	Carried []wire.Verdict
 	// Visits is empty unless the run is late: see late.go. It then has one for each edit.
 	Visits []Visit
-
-	// packed is nil unless the leader is still packing Edits.
-	packed func() wire.Edits
-}
-
-// logged returns the edits as the log is to have them.
-func (run *Run) logged() wire.Edits {
-	if run.packed != nil {
-		return run.packed()
-	}
-	return run.Edits
 }
 
 // A Redo says which kept edit a run decides again.

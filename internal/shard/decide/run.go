@@ -318,7 +318,7 @@ func (w *work) addToLog(e *edit, code lens.Code, effects []lens.Effect, notes []
 
 // flushIfLong cuts a run that is too long to be stored and sent in one piece. A device's never is.
 func (w *work) flushIfLong(next int) {
-	if s := &w.log; s.bytes+next > wire.MaxRunBytes-s.count*2 && !(s.isAsCame && s.run.logged().Bounded()) {
+	if s := &w.log; s.bytes+next > wire.MaxRunBytes-s.count*2 && !(s.isAsCame && s.run.Edits.Bounded()) {
 		w.flush()
 	}
 }
@@ -331,7 +331,7 @@ func (w *work) flush() {
 	}
 	change := wire.Change{
 		Time: w.now, Subject: w.request.Subject, Author: w.request.Author, Writer: s.run.Writer, Seq: s.run.Seq + uint64(s.first),
-		Version: s.run.Version, Edits: s.run.logged(), Via: s.via,
+		Version: s.run.Version, Edits: s.run.Edits, Via: s.via,
 	}
 	if s.run.Space != w.tx.Name() && s.via == "" {
 		change.Via = s.run.Space
