@@ -1,6 +1,6 @@
 # A hot space decides while it commits
 
-All figures are single runs of `lab/bench/storm.sh`, with three nodes and the generator on eight cores of a machine that was busy otherwise. Equal runs differed by a tenth and more.
+All figures are single runs of `lab/bench/storm.sh`, with three nodes and the generator on eight cores of a machine that was busy otherwise, and most without the judge of histories. Equal runs differed by a tenth and more.
 
 ## The problem, and where the time went
 
@@ -43,9 +43,11 @@ The simulator itself cannot: each of its leaders has one job at a time.
 | Deciding ahead | 7.5 s, which shows only the noise | |
 | Fewer yields, and a forecast that goes on through adjacent runs | 6.05 s | 2.65 s |
 | A forecast for the whole push, and packing beside it | 5.4 and 5.1 s | |
-| With [the cheaper resolver](cost-of-resolving.md) of the same day, and without our timers | 4.7 s | |
+| With [the cheaper resolver](cost-of-resolving.md) of the same day, and without our timers | 4.7, 4.4 and 4.55 s | |
+| Writes resolved in the order of the edits, and not a field at a time | 4.7 s, with the timers | 1.6 s |
+| And on half of the cores, so that one is idle and nothing yields | 4.5 and 4.1 s | |
 
-**The merging crew still misses its target.** The servers and the generator use 36 CPU seconds, of which about 5 are later folds. So eight cores cannot go much under 4 s, however the work is shared out.
+**The merging crew still misses its target.** The servers and the generator use 35 CPU seconds, of which about 5 are later folds. So on eight cores its p99 could at best be about 3 s.
 The deciding goroutine itself takes 14 µs an edit, or 3.1 s in all, which is a p99 of 2.1 s if it never waits. A quarter of that sorts writes for the other goroutines.
 To split a space by record would need positions, rules and quotas to span the parts, and would save no CPU, so we did not build it. The larger cure is still a result that does not repeat its whole text: each device downloads 15 MB.
 
@@ -53,10 +55,11 @@ To split a space by record would need positions, rules and quotas to span the pa
 
 The generator had been a minute late. Each of its followers decoded every short change again, under one lock. It now compares a digest of the packed bytes with the one that was checked at that position, with no lock, and checks in full whatever differs.
 
-| `hot-followers.yaml`, stopped during its checks | p99 | The generator's CPU | Its lateness at p99 | The servers' CPU |
+| `hot-followers.yaml`; only the last run finished its checks | p99 | The generator's CPU | Its lateness at p99 | The servers' CPU |
 |---|---|---|---|---|
 | With that digest | 14.5 s | 92 s | 0.8 s | 97 s |
 | And the three changes below | 5.7 s | 58 s | 0.24 s | 84 s |
+| The same, a little later | 3.7 s | 51 s | 0.18 s | 74 s |
 
 - The Go client copied each part of a large frame twice, grew its buffer by steps, and made three allocations for each header. That was an eighth of the generator's time, without the collector's.
 - The generator now paces its collector as a node does. That had been a seventh.
@@ -65,4 +68,5 @@ The generator had been a minute late. Each of its followers decoded every short 
 ## A tenth of the edits to a depot
 
 With deciding ahead, `small-storm.yaml` had a p99 of 123 ms with such edits and 74 ms without, which is 1.7 times against a target of 1.5.
-The profiles differ by two things: writing to 300 followers, and packing the joined runs, which took about 4 ms of each push before it was decided. An idle core now packs them meanwhile.
+The profiles differ by two things: writing to 300 followers, and packing the joined runs, which took about 4 ms of each push before it was decided.
+We had an idle core pack them meanwhile, in the commit "Pack a push's joined runs on an idle core, while they are decided". That gave 146 ms against 78, so we removed it. **The target is missed.**

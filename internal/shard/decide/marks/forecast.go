@@ -85,7 +85,7 @@ func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) 
 	}
 	work.tail = tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
 	work.ownTail = work.tail
-	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)-1, 1), len(s.forecasts)) {
+	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)/2, 1), len(s.forecasts)) { // they never yield, so half of the cores stay free
 		go work.run()
 	}
 }
