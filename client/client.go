@@ -14,6 +14,8 @@
 // the app is never shown something that would be gone after a crash.
 // From its first edit on, a device keeps 1 MiB of its storage in reserve, so that one which is full can still sync.
 //
+// Records stay in storage, and are read as they are needed: see packing.go. So are the indexes that queries use: see [Space.Find].
+//
 // Package session speaks the protocol, package replica installs what it brings, and package pending lays the queue on top.
 package client
 
@@ -26,6 +28,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/query"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
@@ -79,6 +82,7 @@ type Client struct {
 	identity   identity
 	catalog    *schema.Catalog          // the server's entries
 	translator *lens.Translator         // those, and the bundles
+	indexer    *query.Indexer           // likewise
 	bundles    map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
 	spaces     map[string]*Space
 	shown      *pending.Device    // what the user sees
@@ -121,6 +125,7 @@ type Client struct {
 	decided        []*Edit   // verdicts that the app has not been told
 	forgotten      []*Edit   // edits that the present event has forgotten, which come back if it cannot be saved
 	changed        chan struct{}
+	packing
 }
 
 // Open loads a device from its storage, and connects unless config.Offline is set.
@@ -198,7 +203,11 @@ func (c *Client) Close() error {
 	c.Disconnect()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.commit()
+	err := c.commit()
+	if err == nil {
+		c.packLast()
+	}
+	return err
 }
 
 // Sync waits until every edit made so far has its verdict, and the device holds what they have done, and everything that
@@ -220,6 +229,7 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 	go c.cancelIfRefused(ctx, cancel)
 	for {
 		requeues := locked(c, &c.requeues)
+		c.refollow()
 		unplaced, err := c.awaitExchange(ctx, c.Pending())
 		if err == nil && locked(c, &c.arrivals) != nil { // the barrier covers the catalog too
 			err = c.awaitNoEntry()
@@ -384,6 +394,7 @@ func (c *Client) settle() error {
 		for _, s := range c.spaces {
 			s.download = s.replica.Download
 		}
+		c.packSoon()
 		return nil
 	}
 	return errors.Join(err, c.rewind())
@@ -408,7 +419,7 @@ func (c *Client) setCatalog(catalog *schema.Catalog) error {
 	if err != nil {
 		return err
 	}
-	c.catalog, c.translator = catalog, translator
+	c.catalog, c.translator, c.indexer = catalog, translator, query.NewIndexer(translator, c.config.Bundle.Version)
 	for _, s := range c.spaces {
 		s.replica.SetTranslator(translator)
 		s.showCopy()

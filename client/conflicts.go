@@ -125,7 +125,7 @@ func (c *Client) trimDismissed() {
 	}
 	open := map[string]bool{}
 	for _, s := range c.spaces {
-		for key, record := range s.replica.All {
+		for key, record := range s.replica.Notable {
 			for i := range record.Conflicts {
 				open[conflictName(key, record.Conflicts[i].ID())] = true
 			}

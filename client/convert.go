@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/internal/upgrade"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // loadConverted returns all that the storage holds. If that is of an earlier release, it first converts it.
@@ -22,7 +23,7 @@ func (c *Client) loadConverted() (map[string][]byte, error) {
 		}
 	}
 	maps.DeleteFunc(stored, func(key string, _ []byte) bool { return strings.HasPrefix(key, kindReserve) })
-	c.unsaved, c.identity.Format = stored, format
+	c.unsaved, c.identity.Format = stored, unpagedFormat
 	c.saveIdentity()
 	_ = c.config.Storage.Commit(sealed(c.unsaved)) // with no room it must still send its edits, so it goes on as it is until the next launch
 	c.unsaved = map[string][]byte{}
@@ -56,7 +57,10 @@ func (c *Client) saveConverted(old *upgrade.Store) {
 			at.Former = &former{s.Cursor, s.Former}
 		}
 		c.saveJSON(kindSpace+"/"+name, at)
-		c.saveState(name, s.Records, true)
+		c.saveConflicts(name, s.Records, true)
+		for key, record := range s.Records.All {
+			writer{c, name}.Loose(key, wire.AppendRecord(nil, record))
+		}
 	}
 	for _, e := range old.Edits {
 		kept := notes{User: e.User, Fingerprint: e.Fingerprint, Aside: e.Aside, InCopy: e.InCopy}

@@ -48,7 +48,7 @@ func unseal(key string, data []byte) (value []byte, isSound bool) {
 
 // readStorage returns the sound values that are stored, and has the next commit delete the others.
 func (c *Client) readStorage() (map[string][]byte, error) {
-	stored, err := c.config.Storage.Load()
+	stored, err := c.loadUnpaged()
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (c *Client) readStorage() (map[string][]byte, error) {
 		if key == kindIdentity || strings.HasPrefix(key, kindReserve) {
 			sound[key] = data
 		} else if value, ok := unseal(key, data); ok {
-			sound[key], c.isSealed = value, c.isSealed || said.Format == format
+			sound[key], c.isSealed = value, c.isSealed || said.Format >= unpagedFormat
 		} else {
 			damaged = append(damaged, key)
 		}
@@ -99,7 +99,7 @@ func (c *Client) dropDamaged(stored map[string][]byte, keys ...string) {
 	for key := range stored {
 		kind, rest, _ := strings.Cut(key, "/")
 		space, _, _ := strings.Cut(rest, "/")
-		isOfSpace := kind == kindRecord || kind == kindConflict || kind == kindStaged
+		isOfSpace := kind == kindRecord || kind == kindHead || kind == kindConflict || kind == kindStaged
 		if isOfSpace && stored[kindSpace+"/"+space] == nil || kind == kindEntry && key > entryKey(gap) {
 			drop(key)
 		}
@@ -126,6 +126,7 @@ func (c *Client) loadSound(stored map[string][]byte, known map[uint64]*Edit) err
 				c.saveSpace(s)
 			}
 			c.distrustsCopies = false
+			c.dropStrayPages()
 		}
 		return err
 	}

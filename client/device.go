@@ -181,7 +181,7 @@ func advancing(change *wire.Change) func(*Client, *Space) error {
 		if hasForgotten := c.recognise(s, news.Applied); hasForgotten || change.Author == "" {
 			c.findReapplied(s)
 		}
-		if s.shown().Copy().Records == s.replica.State {
+		if s.showsReplica() {
 			s.shown().Advance(s.cursor(), news.Touched...)
 		} else {
 			s.showCopy()
@@ -243,7 +243,7 @@ func taking(step *wire.Snapshot) func(*Client, *Space) error {
 		}
 		old := *s.replica
 		news, err := s.replica.Install(step)
-		if err == nil && c.admitDownload(s.replica.State) != nil {
+		if err == nil && c.admitDownload(s.records()) != nil {
 			old.Download = unfinished
 			*s.replica = old
 			return errFullList
@@ -253,14 +253,14 @@ func taking(step *wire.Snapshot) func(*Client, *Space) error {
 		}
 		if err != nil {
 			return err
-		} else if s.former != nil && s.shown().HasOvertaken(s.replica.State, step.Cursor) {
+		} else if s.former != nil && s.shown().HasOvertaken(s.replica, step.Cursor) {
 			old.Download = replica.Download{}
 			*s.replica, s.download = old, old.Download
 			return errors.New("the download must be made again, since it lacks a record that has come back after a restore")
 		}
 		c.shown.NotePlaces(func(key lens.Key, in string) bool { return in == s.name || s.replica.Record(key.Table, key.ID) != nil }) // the old records are still on show
-		c.saveState(s.name, old.State, false)
-		c.saveState(s.name, s.replica.State, true)
+		c.saveConflicts(s.name, old.Store, false)
+		c.saveConflicts(s.name, s.replica, true)
 		s.former = nil
 		s.admit()
 		c.takeNotices(s.name, &news)

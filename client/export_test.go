@@ -10,3 +10,15 @@ func (c *Client) DownloadAgain() error {
 		return nil
 	})
 }
+
+// So that the few records of a test are packed and indexed, as thousands would be.
+func init() { manyRecords = 2 }
+
+// Pack packs every loose record now.
+func (c *Client) Pack() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.spaces {
+		c.rearrange(func() { s.pack(packedAtOnce) })
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -23,7 +24,14 @@ const lockTimeout = time.Second
 // maxLockTries is how many files it waits for in turn.
 const maxLockTries = 5
 
-var bucket = []byte("shapeshift")
+// The pages have a bucket of their own, so that the rest can be read and counted without them.
+var bucket, pagesBucket = []byte("shapeshift"), []byte("pages")
+
+// unmapAfterBytes is how much is read between two calls of unmap.
+const unmapAfterBytes = 1 << 20
+
+// compactionBytes is how much Compact copies in one transaction.
+const compactionBytes = 8 << 20
 
 // File is storage in one bbolt file, which is locked while it is open.
 type File struct {
@@ -31,6 +39,7 @@ type File struct {
 	path string
 	// lacksCommit says that bbolt may have gone back by one commit, which it does without a word if that one's header is damaged.
 	lacksCommit bool
+	readBytes   int // since the last call of unmap
 }
 
 // OpenFile opens the file at path, or creates it.
@@ -112,8 +121,38 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Load implements [Storage]. If the file has lost some values, it adds a key that the client takes for damage.
+// Load implements [Storage].
 func (f *File) Load() (map[string][]byte, error) {
+	values, err := f.LoadUnpaged()
+	read := func(tx *bbolt.Tx) error {
+		if b := tx.Bucket(pagesBucket); b != nil {
+			for key, value := range entries(b) {
+				values[string(key)] = bytes.Clone(value)
+			}
+		}
+		return nil
+	}
+	return values, errors.Join(err, catchingDamage(func() error { return f.db.View(read) }))
+}
+
+// Page implements [Pager].
+func (f *File) Page(key string) (value []byte, err error) {
+	read := func(tx *bbolt.Tx) error {
+		if b := tx.Bucket(pagesBucket); b != nil {
+			value = bytes.Clone(b.Get([]byte(key)))
+		}
+		if f.readBytes += len(value); f.readBytes > unmapAfterBytes {
+			f.readBytes = 0
+			unmap(tx)
+		}
+		return nil
+	}
+	err = catchingDamage(func() error { return f.db.View(read) })
+	return value, err
+}
+
+// LoadUnpaged implements [Pager]. If the file has lost some values, it adds a key that the client takes for damage.
+func (f *File) LoadUnpaged() (map[string][]byte, error) {
 	values, isWhole := map[string][]byte{}, !f.lacksCommit
 	read := func(tx *bbolt.Tx) error {
 		b := tx.Bucket(bucket)
@@ -125,6 +164,7 @@ func (f *File) Load() (map[string][]byte, error) {
 		for key, value := range entries(b) {
 			values[string(key)], isWhole = bytes.Clone(value), isWhole && b.Get(key) != nil
 		}
+		unmap(tx)
 		isWhole = isWhole && (b.Sequence() == 0 || b.Sequence() == uint64(len(values)))
 		return nil
 	}
@@ -157,7 +197,12 @@ func (f *File) Commit(writes map[string][]byte) error {
 		}
 		// Out of order, bbolt takes quadratic time over a large transaction.
 		for _, key := range slices.Sorted(maps.Keys(writes)) {
-			if b.Get([]byte(key)) != nil {
+			if strings.HasPrefix(key, PagePrefix) {
+				if err := writePage(tx, key, writes[key]); err != nil {
+					return err
+				}
+				continue
+			} else if b.Get([]byte(key)) != nil {
 				count--
 			}
 			if value := writes[key]; value == nil {
@@ -174,6 +219,16 @@ func (f *File) Commit(writes map[string][]byte) error {
 	err := catchingDamage(func() error { return f.db.Update(write) })
 	f.lacksCommit = f.lacksCommit && (err != nil || !repairs)
 	return err
+}
+
+func writePage(tx *bbolt.Tx, key string, value []byte) error {
+	b, err := tx.CreateBucketIfNotExists(pagesBucket)
+	if err != nil {
+		return err
+	} else if value == nil {
+		return b.Delete([]byte(key))
+	}
+	return b.Put([]byte(key), value)
 }
 
 func entries(b *bbolt.Bucket) iter.Seq2[[]byte, []byte] {
@@ -195,7 +250,7 @@ func (f *File) Compact() error {
 	if err != nil {
 		return err
 	}
-	if err = catchingDamage(func() error { return bbolt.Compact(fresh, f.db, 0) }); err == nil {
+	if err = catchingDamage(func() error { return bbolt.Compact(fresh, f.db, compactionBytes) }); err == nil {
 		err = os.Rename(draft, f.path)
 	}
 	if err != nil {

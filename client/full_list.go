@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/stored"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -27,8 +28,11 @@ func (c *Client) admit(r *lens.Record) error {
 	return errFullList
 }
 
-func (c *Client) admitDownload(records *lens.State) (err error) {
-	for _, r := range records.All {
+func (c *Client) admitDownload(records *stored.Records) (err error) {
+	if !c.awaitsBacklog() {
+		return nil
+	}
+	for r := range records.Unsaved {
 		if err = c.admit(r); err != nil {
 			break
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/client/query"
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -28,6 +29,10 @@ type Space struct {
 	forbidden []*Edit
 	// download is that of the replica, without its last step. It outlasts an event that cannot be saved: see staging.go.
 	download replica.Download
+	// isRefollowing says that its feed must start again, since damage has been found in its pages.
+	isRefollowing bool
+	reader        query.Reader
+	watchers      map[*watcher]bool
 	held
 }
 
@@ -60,7 +65,7 @@ func (c *Client) Space(name string) *Space {
 
 func (c *Client) space(name string) *Space {
 	if c.spaces[name] == nil {
-		c.spaces[name] = &Space{client: c, name: name, writer: session.NewWriter(), held: held{replica: replica.New(c.translator, c.identity.Author)}}
+		c.spaces[name] = &Space{client: c, name: name, writer: session.NewWriter(), held: held{replica: c.newReplica(name)}}
 	}
 	return c.spaces[name]
 }
@@ -172,8 +177,8 @@ func (s *Space) dropCopy() {
 	c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
 	c.dropStaged(s)
 	c.dropNotices(s.name)
-	c.saveState(s.name, s.replica.State, false)
-	s.replica, s.readers, s.isScope, s.former, s.converted = replica.New(c.translator, c.identity.Author), nil, false, nil, lens.Cursor{}
+	c.saveConflicts(s.name, s.replica, false)
+	s.replica, s.readers, s.isScope, s.former, s.converted = &replica.Replica{Store: s.replica.Draft(nil), Author: c.identity.Author}, nil, false, nil, lens.Cursor{}
 }
 
 func (c *Client) hasEditsTo(space string) bool {
@@ -201,7 +206,7 @@ func (s *Space) showCopy() {
 
 // readableCells returns the replica's records, without the cells of a version that has the number
 // of one that the app reads through but another fingerprint, or of any later one. Their slots mean other things.
-func (s *Space) readableCells() *lens.State {
+func (s *Space) readableCells() pending.Records {
 	c := s.client
 	for _, read := range c.translator.Catalog().Versions() {
 		var written string
@@ -226,7 +231,7 @@ func (s *Space) readableCells() *lens.State {
 		}
 		return state
 	}
-	return s.replica.State
+	return s.replica.Store
 }
 
 func slotsFrom(r *lens.Record, least schema.Slot) (slots []schema.Slot) {

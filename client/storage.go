@@ -14,6 +14,17 @@ type Storage interface {
 	Commit(writes map[string][]byte) error
 }
 
+// A Pager is storage that need not be loaded whole. Nearly all that a large device holds is under keys that begin with [PagePrefix].
+type Pager interface {
+	// LoadUnpaged is Load without those keys.
+	LoadUnpaged() (map[string][]byte, error)
+	// Page returns the value of one of them, or nil.
+	Page(key string) ([]byte, error)
+}
+
+// PagePrefix begins the keys of pages.
+const PagePrefix = kindPage + "/"
+
 // A Compactor is storage that keeps old copies of values until it is told not to, as it is after an erasure.
 type Compactor interface{ Compact() error }
 

@@ -119,15 +119,15 @@ func (d *Download) pageOf(key lens.Key) *page {
 // Install replaces the records with those of a download that has taken its last step. Its news has only notices, what is erased and
 // the device's own edits, since any record may have changed. After an error only the download is gone.
 func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
-	d, fresh := r.Download, New(r.Translator(), r.Author)
+	d := r.Download
 	r.Download = Download{}
-	for key, record := range r.All {
-		if d.keep && d.pageOf(key) == nil {
-			fresh.Put(key, record.Clone())
-		}
+	var keeps func(lens.Key) bool
+	if d.keep || r.Cursor > 0 { // or else the old records may be damaged, and even those that come again unchanged are replaced
+		keeps = func(key lens.Key) bool { return d.keep && d.pageOf(key) == nil }
 	}
+	fresh := &Replica{Store: r.Draft(keeps), Author: r.Author}
 	for _, s := range d.ranges {
-		if err := s.unpackInto(fresh.State); err != nil {
+		if err := s.unpackInto(fresh.Store); err != nil {
 			return News{}, err
 		}
 	}
@@ -145,24 +145,22 @@ func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
 			return News{}, err
 		}
 	}
-	r.State, r.Cursor, r.Time = fresh.State, last.Cursor, last.Time
+	r.Store, r.Cursor, r.Time = fresh.Store, last.Cursor, last.Time
 	return News{Applied: news.Applied, Erased: news.Erased, Notices: news.Notices, Ended: news.Ended}, nil
 }
 
 func (s span) has(key lens.Key) bool { return s.after.Compare(key) < 0 && key.Compare(s.through) <= 0 }
 
-func (s span) unpackInto(state *lens.State) error {
+func (s span) unpackInto(state Store) error {
 	records, err := s.page.Unpack()
 	if err != nil {
 		return err
 	}
 	for _, keyed := range records {
 		if s.has(keyed.Key) {
-			record := new(lens.Record)
-			if err := wire.DecodeRecord(keyed.Body, record); err != nil {
+			if err := state.PutBody(keyed.Key, keyed.Body); err != nil {
 				return fmt.Errorf("record %q: %w", keyed.ID, err)
 			}
-			state.Put(keyed.Key, record)
 		}
 	}
 	for _, packed := range s.page.conflicts {
@@ -173,6 +171,7 @@ func (s span) unpackInto(state *lens.State) error {
 		for _, c := range conflicts {
 			if record := state.Record(c.Record.Table, c.Record.ID); record != nil && s.has(c.Record) {
 				record.Conflicts = append(record.Conflicts, c.Conflict)
+				state.Put(c.Record, record)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 // A Replica is one space.
 type Replica struct {
-	*lens.State
+	Store
 	// Author is the device's id. The replica keeps only the conflicts in which that made a side, or all if it is empty.
 	Author string
 	Cursor uint64
@@ -62,9 +62,9 @@ type Applied struct {
 	Via   string // as in a [wire.Change]
 }
 
-// New returns an empty replica for a device.
+// New returns an empty replica for a device, in memory.
 func New(t *lens.Translator, author string) *Replica {
-	return &Replica{State: lens.NewState(t), Author: author}
+	return &Replica{Store: memory{lens.NewState(t)}, Author: author}
 }
 
 // Advance installs a change that directly follows the cursor, and keeps none of its memory. After an error nothing has changed.
@@ -142,7 +142,7 @@ func (r *Replica) install(step *lens.Step, news *News) {
 	key, e := step.Key, step.Effect
 	news.Touched = append(news.Touched, key)
 	if e == nil {
-		r.State.Install(step)
+		r.Store.Install(step)
 		return
 	}
 	kept := 0
@@ -154,7 +154,7 @@ func (r *Replica) install(step *lens.Step, news *News) {
 			}
 		}
 	}
-	record := r.State.Install(step)
+	record := r.Store.Install(step)
 	if record == nil {
 		return
 	}
@@ -194,8 +194,12 @@ func (r *Replica) Forget(space string, erased []lens.Address, isOutranked func(l
 
 // Redact takes the erased fields of items out of every record.
 func (r *Replica) Redact(x *lens.Redactor) (touched []lens.Key) {
+	if len(x.Fields) == 0 {
+		return nil
+	}
 	for key, record := range r.All {
 		if x.Record(record) {
+			r.Put(key, record)
 			touched = append(touched, key)
 		}
 	}
@@ -215,7 +219,8 @@ func (r *Replica) erase(erased lens.Address, news *News) {
 		for _, id := range closed {
 			news.Conflicts = append(news.Conflicts, ConflictNews{Record: key, ID: id})
 		}
-		if isChanged {
+		if isChanged || len(closed) > 0 {
+			r.Put(key, record)
 			news.Touched = append(news.Touched, key)
 		}
 	}

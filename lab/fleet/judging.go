@@ -62,8 +62,8 @@ func (r *run) judgeSpace(ctx context.Context, nextAPI func() *admin.Client, s *s
 		copied, err := r.download(ctx, s, author)
 		if err != nil {
 			return err
-		} else if s.judge.Told(author, copied.State); author == loaderAuthor {
-			records = copied.State
+		} else if s.judge.Told(author, copied.State()); author == loaderAuthor {
+			records = copied.State()
 		}
 		return nil
 	})

@@ -65,7 +65,7 @@ func (r *run) remember(ctx context.Context, s *space) error {
 	}
 	copied, err := r.download(ctx, s, loaderAuthor)
 	if err == nil {
-		s.memory = workload.NewMemory(s.model, s.name, copied.Cursor, copied.State)
+		s.memory = workload.NewMemory(s.model, s.name, copied.Cursor, copied.State())
 	}
 	return err
 }

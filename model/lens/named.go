@@ -25,6 +25,8 @@ type NamedOp struct {
 	// Recount has, by path, the figures that were counted for such fields. Each replaces its sum. A program gives no base instead.
 	Recount map[string]float64 `json:"-"`
 	// To is the space to which a queued move takes the record. It only describes an op, and cannot ask for one.
+	// View is the token with which a device gave out the record that is the Base, or "".
+	View string `json:"-"`
 	To string `json:"to,omitempty"`
 	// Exact says that each item in Set which was on show has its hidden id, so any other is new.
 	Exact bool `json:"-"`

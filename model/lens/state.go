@@ -125,6 +125,15 @@ func (s *State) All(yield func(Key, *Record) bool) {
 	}
 }
 
+// Notable ranges, in no order, over the records that have moved or have conflicts.
+func (s *State) Notable(yield func(Key, *Record) bool) {
+	for key, r := range s.All {
+		if (r.Arrived != 0 || r.Home != "" || len(r.Conflicts) > 0) && !yield(key, r) {
+			return
+		}
+	}
+}
+
 // Records ranges over the records of a table, deleted ones included, in no order.
 func (s *State) Records(table schema.Slot) iter.Seq2[string, *Record] {
 	return maps.All(s.tables[table])

@@ -16,7 +16,7 @@ func (w *world) moveJob(from, to *pending.Space, position uint64) {
 	key := w.key("j")
 	arrived := from.Copy().Records.Record(key.Table, key.ID).Clone()
 	arrived.Home, arrived.Arrived = "a", position
-	to.Copy().Records.Put(key, arrived)
+	to.Copy().Records.(*lens.State).Put(key, arrived)
 	to.Advance(at(position), key)
 }
 
@@ -65,11 +65,11 @@ func TestACopyThatArrivesAfterANewerOneHasLeftStaysHidden(t *testing.T) {
 	w.moveJob(w.a, c, 30)
 	for _, s := range []*pending.Space{w.a, c} {
 		w.NotePlaces(func(_ lens.Key, in string) bool { return w.Space(in) == s })
-		s.Copy().Records.Put(key, nil)
+		s.Copy().Records.(*lens.State).Put(key, nil)
 		s.Advance(at(31), key)
 	}
 	older.Home, older.Arrived = "a", 20
-	lagging.Copy().Records.Put(key, older)
+	lagging.Copy().Records.(*lens.State).Put(key, older)
 	lagging.Advance(at(20), key)
 	w.shows(lagging.List(1, "jobs"), `[]`)
 }
@@ -91,12 +91,12 @@ func TestAnEntryKeepsItsHomeInAFormThatIsSavedAfterItHasLeft(t *testing.T) {
 	for _, key := range keys {
 		r := w.a.Copy().Records.Record(key.Table, key.ID).Clone()
 		r.Home, r.Arrived = "office", 10
-		w.a.Copy().Records.Put(key, r)
+		w.a.Copy().Records.(*lens.State).Put(key, r)
 	}
 	w.a.Advance(at(10), keys...)
 	w.a.List(1, "jobs")
 	for _, key := range keys {
-		w.a.Copy().Records.Put(key, nil)
+		w.a.Copy().Records.(*lens.State).Put(key, nil)
 	}
 	w.a.Advance(at(11), keys...)
 	e := w.save(`{"op": "update", "collection": "jobs.visits", "id": "v", "base": {"who": "Bo"}, "set": {"who": "Cy"}}`)

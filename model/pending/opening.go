@@ -2,9 +2,7 @@ package pending
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
-	"weak"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -24,11 +22,9 @@ type opening struct {
 
 // A handout is a map that the app has been given. It dates a form exactly.
 type handout struct {
-	identity weak.Pointer[byte]
+	form formID
 	opening
 }
-
-func identityOf(doc map[string]any) *byte { return (*byte)(reflect.ValueOf(doc).UnsafePointer()) }
 
 // remember keeps a view that has just been read, from which the app is given doc.
 func (s *Space) remember(v *View, doc map[string]any) {
@@ -40,7 +36,7 @@ func (s *Space) remember(v *View, doc map[string]any) {
 		}
 	}
 	slices.SortFunc(v.opened.Mine, func(a, b lens.Numbered) int { return cmp.Compare(a.Writer, b.Writer) })
-	v.handouts = []handout{{weak.Make(identityOf(doc)), v.opened}}
+	v.handouts = []handout{{addressOf(doc), v.opened}}
 	s.views.add(v)
 }
 
@@ -57,10 +53,8 @@ func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
 			if !v.isSaved && (oldest == nil || v.opened.serial < oldest.opened.serial) {
 				oldest = v
 			}
-			for _, h := range v.handouts {
-				if h.identity.Value() == identityOf(n.Base) {
-					return h.opening
-				}
+			if h, ok := s.handoutOf(version, n, v); ok {
+				return h.opening
 			}
 			isSaved = isSaved || v.isSaved && s.agrees(version, n, v)
 			if (earliest == nil || v.opened.serial < earliest.opened.serial) && s.agrees(version, n, v) {
@@ -78,8 +72,10 @@ func (s *Space) agrees(version uint32, n *lens.NamedOp, v *View) bool {
 	return v.version == version && s.device.t.Agrees(version, n, v)
 }
 
-// hasHandedOut reports whether an op's Base is the very map that the app was given.
-func (s *Space) hasHandedOut(n *lens.NamedOp) bool {
-	isBase := func(h handout) bool { return h.identity.Value() == identityOf(n.Base) }
-	return slices.ContainsFunc(s.views.of(lens.Name{Collection: n.Collection, ID: n.ID}), func(v *View) bool { return slices.ContainsFunc(v.handouts, isBase) })
+// hasHandedOut reports whether an op's Base is the very one that the app was given.
+func (s *Space) hasHandedOut(version uint32, n *lens.NamedOp) bool {
+	return slices.ContainsFunc(s.views.of(lens.Name{Collection: n.Collection, ID: n.ID}), func(v *View) bool {
+		_, ok := s.handoutOf(version, n, v)
+		return ok
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
-	"weak"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -23,7 +22,7 @@ import (
 //	has other changes, and none of that    its own changes         all else in which the record differs from it
 //	has other changes, and part of that    nothing: the call fails
 //
-// A change to a sum that is left out as a repeat is withheld too, unless a save from the very same map has made it.
+// A change to a sum that is left out as a repeat is withheld too, unless a save of the very same form has made it.
 // Lowering never hears of an earlier save. It is given the Base that this file chooses.
 
 const savedBefore = "a save from this Base has changed the record, so pass the values that were saved in its place"
@@ -40,7 +39,7 @@ const recentSaves = 256
 
 // A remembered is a save of this launch.
 type remembered struct {
-	base weak.Pointer[byte]
+	form formID
 	from uint32
 	// changed has the values of its noted fields, until an erasure.
 	changed map[string]value.Raw
@@ -184,7 +183,7 @@ func (f *form) findEarlier(present map[string]any, last map[string]value.Raw, ha
 			stale = append(stale, field)
 		}
 	}
-	isFirstSave := !hasSaved && f.hasHandedOut(&f.op)
+	isFirstSave := !hasSaved && f.hasHandedOut(f.version, &f.op)
 	if isFirstSave || f.device.Past == nil || len(stale) == 0 && f.isFromSavedValues() {
 		return nil
 	}
@@ -262,14 +261,17 @@ func (f *form) setOwn(field lens.Saved, saved, present any) {
 	}
 }
 
-// lastValues returns, by path, what the saves from the very map that is the Base have last given the fields that they changed.
+// lastValues returns, by path, what the saves of the very same form from its Base have last given the fields that they changed.
 func (f *form) lastValues() (last map[string]value.Raw, hasSaved bool) {
 	last = map[string]value.Raw{}
 	for _, r := range f.saved {
-		if r.from == f.from && r.base.Value() == identityOf(f.op.Base) && (r.by.stands() || r.by.isHeld()) {
+		if r.from == f.from && r.form == formOf(&f.op) && (r.by.stands() || r.by.isHeld()) {
 			hasSaved = true
 			maps.Copy(last, r.changed)
 		}
+	}
+	if isShared(f.op.View) { // they may have been another's
+		clear(last)
 	}
 	return last, hasSaved
 }
@@ -363,7 +365,7 @@ func (f *form) note(e *Edit, made []queued) {
 	f.device.layNew(shown, made...)
 	left, _ := t.Get(f.version, f.op.Collection, f.op.ID, shown)
 	note, saved := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, f.op.Base
-	r := remembered{weak.Make(identityOf(f.op.Base)), f.from, map[string]value.Raw{}, e}
+	r := remembered{formOf(&f.op), f.from, map[string]value.Raw{}, e}
 	for _, field := range f.fields {
 		saved = lens.WithValue(saved, field.Path, field.Value.Decode())
 		if _, wasChanged := f.earlier[field.Path]; wasChanged || field.Value != field.Base {

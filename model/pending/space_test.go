@@ -25,7 +25,7 @@ func TestSumsSetsAndArraysShowAsDifferences(t *testing.T) {
 func (w *world) download(position uint64, count string, held ...*pending.Edit) {
 	for _, e := range held {
 		for step := range lens.Steps(e.Ops, nil, lens.Stamp{Epoch: epoch, Position: w.position, Version: e.Version, Op: e.Key(0)}) {
-			w.a.Copy().Records.Install(step)
+			w.a.Copy().Records.(*lens.State).Install(step)
 		}
 	}
 	w.colleague(1, update(`{"count": `+count+`}`))
@@ -120,7 +120,7 @@ func TestOnlyTheNewestCopyOfAMovedRecordShows(t *testing.T) {
 	w.expect(w.job()["count"], 5.0) // the frozen copy has not reached the verdict, although its space has
 
 	b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
-	b.Copy().Records.Put(key, arrived)
+	b.Copy().Records.(*lens.State).Put(key, arrived)
 	b.Advance(at(20), key)
 	job, _, _ := b.Get(1, "jobs", "j")
 	w.shows([]any{w.a.List(1, "jobs"), job["count"], job["note"], job["visits"]}, `[[], 5, "x", [{"id": "w", "who": null}]]`)
@@ -146,7 +146,7 @@ func TestAnOpClaimsNoCursorThatItsRecordMayNotShare(t *testing.T) {
 
 	b, key := w.Space("b"), child.Ops[0].Key // the child is born where its parent has gone
 	b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
-	b.Copy().Records.Put(key, &lens.Record{Home: "a", Born: 1})
+	b.Copy().Records.(*lens.State).Put(key, &lens.Record{Home: "a", Born: 1})
 	b.Advance(at(4), key)
 	w.expect([]any{w.a.Record(key.Table, key.ID).Exists(), b.Record(key.Table, key.ID).Text(child.Ops[0].Writes[0].Slot)}, []any{false, "j"})
 }
@@ -154,7 +154,7 @@ func TestAnOpClaimsNoCursorThatItsRecordMayNotShare(t *testing.T) {
 func TestAnOpDoesNotShowOnAnotherRecordWithItsID(t *testing.T) {
 	w := newWorld(t)
 	w.save(`{"op": "create", "collection": "jobs", "id": "k", "set": {"note": "mine"}}`)
-	w.a.Copy().Records.Put(w.key("k"), &lens.Record{Home: "b", Born: 1, Arrived: 2})
+	w.a.Copy().Records.(*lens.State).Put(w.key("k"), &lens.Record{Home: "b", Born: 1, Arrived: 2})
 	w.a.Advance(at(2), w.key("k"))
 	k, _, _ := w.a.Get(1, "jobs", "k")
 	w.expect(k["note"], nil)
@@ -162,7 +162,7 @@ func TestAnOpDoesNotShowOnAnotherRecordWithItsID(t *testing.T) {
 
 func TestACreateIsNotOfTheRecordOfAHiddenCopy(t *testing.T) {
 	w := newWorld(t)
-	w.a.Copy().Records.Put(w.key("k"), &lens.Record{Home: "b", Born: 1, Arrived: 2})
+	w.a.Copy().Records.(*lens.State).Put(w.key("k"), &lens.Record{Home: "b", Born: 1, Arrived: 2})
 	w.a.Advance(at(2), w.key("k"))
 	w.SetEpoch(epoch + 1) // a restore has undone the move
 	restored := lens.NewState(w.t)

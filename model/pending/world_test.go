@@ -91,7 +91,7 @@ func (w *world) log(e *pending.Edit, effects ...lens.Effect) {
 	w.position++
 	var touched []lens.Key
 	for step := range lens.Steps(e.Ops, effects, lens.Stamp{Epoch: epoch, Position: w.position, Version: e.Version, Op: e.Key(0)}) {
-		w.a.Copy().Records.Install(step)
+		w.a.Copy().Records.(*lens.State).Install(step)
 		touched = append(touched, step.Key)
 	}
 	w.Decide(e, wire.Verdict{At: at(w.position)})

@@ -161,7 +161,7 @@ func catch(t *testing.T, play func(*trial), bugs ...plantedBug) {
 // needBareCopy checks a judge's belief that no pending edit hides anything in a record.
 func needBareCopy(d *story.Device, version uint32, collection, id string) {
 	shown, _, _ := d.Get(version, collection, id)
-	stored, _ := d.Copy().Records.Get(version, collection, id)
+	stored, _ := d.Copy().Records.(*lens.State).Get(version, collection, id)
 	for name, v := range stored {
 		law(shown == nil || name == "parts" || reflect.DeepEqual(shown[name], v), "an edit that the copy has passed does not show", d.Name, id, shown, stored)
 	}

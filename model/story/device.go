@@ -40,7 +40,7 @@ func (d *Device) Translator() *lens.Translator { return d.device.Translator() }
 // PullCatalog gives the device the server's catalog, and no records.
 func (d *Device) PullCatalog() {
 	if t := d.server.Translator(); t != d.Translator() {
-		d.Copy().Records.SetTranslator(t)
+		d.Copy().Records.(*lens.State).SetTranslator(t)
 		d.device.SetTranslator(t)
 	}
 }
@@ -64,7 +64,7 @@ func (d *Device) Pull() {
 	for i := range d.server.Log {
 		if e := &d.server.Log[i]; e.Position > old.Cursor.Position {
 			for step := range e.Read().Steps() {
-				old.Records.Install(step)
+				old.Records.(*lens.State).Install(step)
 				touched = append(touched, step.Key)
 			}
 		}
