@@ -22,3 +22,10 @@ func (c *Client) Pack() {
 		c.rearrange(func() { s.pack(packedAtOnce) })
 	}
 }
+
+// NeverPack has clients store records as release 0.3 did, until its result is called. No other test may run meanwhile.
+func NeverPack() (restore func()) {
+	before := manyRecords
+	manyRecords = 1 << 30
+	return func() { manyRecords = before }
+}

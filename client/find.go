@@ -77,11 +77,11 @@ func ask[T any](s *Space, plan planner, run func(*query.Plan) T) (none T, _ erro
 	if err != nil {
 		return none, err
 	}
-	return answer(s, p, run), nil
+	return runPlan(s, p, run), nil
 }
 
-// answer runs a plan with the index that it needs.
-func answer[T any](s *Space, p *query.Plan, run func(*query.Plan) T) T {
+// runPlan runs a plan with the index that it needs.
+func runPlan[T any](s *Space, p *query.Plan, run func(*query.Plan) T) T {
 	s.buildIndex(p.Index())
 	s.client.shown.Refresh()
 	wasDamaged := s.records().IsDamaged()

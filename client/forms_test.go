@@ -55,8 +55,6 @@ func (c *crew) form(collection, id string) func(changes fields) {
 	shown, _ := c.hers.Get(collection, id)
 	return func(changes fields) {
 		values := maps.Clone(shown)
-		delete(values, "tags") // version 1 cannot write these whole
-		delete(values, "steps")
 		maps.Copy(values, changes)
 		must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: collection, ID: id, Set: values, Base: shown}))
 	}

@@ -66,7 +66,7 @@ func (s *Space) Watch(collection string, q query.Query) (*Live[Update], error) {
 			before[r.ID()] = r
 		}
 		isUntouched := func(id string) bool { return before[id].Fields != nil && !w.isAll && !w.ids[id] }
-		update := Update{Records: answer(s, p, func(p *query.Plan) []Record {
+		update := Update{Records: runPlan(s, p, func(p *query.Plan) []Record {
 			return s.find(collection, p, q.Deleted, func(id string) (Record, bool) { return before[id], isUntouched(id) })
 		})}
 		for i, r := range update.Records {
@@ -123,7 +123,7 @@ func comparing[T any](s *Space, run func(*query.Plan) T) func(*query.Plan, *watc
 	var last T
 	return func(p *query.Plan, _ *watcher) (T, bool) {
 		before := last
-		last = answer(s, p, run)
+		last = runPlan(s, p, run)
 		return last, !reflect.DeepEqual(before, last)
 	}
 }

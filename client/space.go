@@ -81,7 +81,7 @@ func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 // taken to have seen what the device shows now. If such an op also repeats a value that is on show, it may be an old copy of
 // the record, so to undo a colleague's change is then a conflict.
 //
-// Pass the very map that [Space.Get] or [Space.List] returned, if you can. A copy may be from an earlier launch, so it can have a
+// Give the op the View of that [Record] too, or else pass the very map that [Space.Get] or [Space.List] returned. Any other copy may be from an earlier launch, so it can have a
 // conflict with any value that the app's version cannot show. For a form's next save, the Base is the values that it has saved.
 // Another save from the same Base may be that of a second form, so it repeats nothing and takes nothing back, even after a relaunch.
 // What it may have meant besides is listed in [Client.Rejected], for [Client.Retry] to write. It is an error if it has nothing else

@@ -43,7 +43,7 @@ func (b *builder) entries() (ops []entryOp, err error) {
 	for _, list := range b.lists {
 		path := list.List.Path
 		said, isSaid := lookUp(b.name.Base, path)
-		if b.kind != Create && !b.name.inCreate && list.List.Form == "" && !(b.Program && isSaid) {
+		if b.kind != Create && !b.name.inCreate && list.List.Form == "" && !isSaid && b.saw == nil {
 			return nil, fmt.Errorf("%s is a list, and replacing it could remove items that you have not seen: "+
 				"create, update or delete each item, with collection %q and parent %s", path, list.Name, quote(b.op.ID))
 		}

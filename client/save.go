@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"reflect"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Draft returns a copy of the record's fields that the app may change, at any depth.
+func (r Record) Draft() map[string]any {
+	raw, _ := value.Encode(r.Fields) // they have been decoded from the same form
+	draft, _ := raw.Decode().(map[string]any)
+	return draft
+}
+
+// Save saves a form that was opened on a record. It is given all of the form's fields or only some, and writes those that differ from
+// the ones that were shown. In a list it writes the items that were added, removed, changed or moved. So whatever has come from colleagues
+// since stays, or merges with the save, or is a conflict.
+//
+// The form's next save starts from the record that Save returns. Another from the same one is judged as [Space.Edit] says.
+func (s *Space) Save(collection string, shown Record, fields map[string]any) (edit *Edit, next Record, err error) {
+	if shown.ID() == "" {
+		return nil, shown, errors.New("the record that was shown has no id")
+	} else if reflect.ValueOf(fields).UnsafePointer() == reflect.ValueOf(shown.Fields).UnsafePointer() {
+		return nil, shown, errors.New("the record that was shown must stay as it was, so change the result of its Draft")
+	}
+	named := []lens.NamedOp{{Op: lens.Update.String(), Collection: collection, ID: shown.ID(), Set: fields, Base: shown.Fields, View: shown.View}}
+	edit, err = s.write(func(e *pending.Edit) error {
+		next = Record{Fields: shown.Fields, View: s.client.shown.NewToken()}
+		fields := s.client.translator.SavedBy(e.Version, &named[0], s.shown())
+		if _, err := s.shown().Save(e, named); err != nil {
+			return err
+		}
+		for _, field := range fields {
+			next.Fields = lens.WithValue(next.Fields, field.Path, field.Value.Decode())
+		}
+		return nil
+	}, named...)
+	if err != nil {
+		return nil, shown, err
+	}
+	return edit, next, nil
+}
