@@ -110,7 +110,7 @@ func flipIf(holds bool) byte {
 }
 
 func TestAStoreWithoutChecksumsGetsThemOnceItHasRoom(t *testing.T) {
-	t.Parallel()
+	restore := client.NeverPack()
 	w, storage := &world{t, t.Context(), startNode(t), "north:crew"}, &limited{client.NewMemory(), 0}
 	bodies, old := w.withPendingEdits(storage.Memory), map[string][]byte{}
 	for key, value := range must.Get(storage.Load()) {
@@ -119,6 +119,7 @@ func TestAStoreWithoutChecksumsGetsThemOnceItHasRoom(t *testing.T) {
 		}
 	}
 	old["identity/copy"] = nil
+	restore()
 	must.Do(t, storage.Memory.Commit(old))
 	for _, storage.room = range []int{0, 1 << 30} {
 		c, s := w.open(w.config(1, storage))

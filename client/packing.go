@@ -221,7 +221,9 @@ func (c *Client) packAfter(wait time.Duration) {
 	c.packTimer = time.AfterFunc(wait, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if s, _ := c.dueForPacking(); c.closed.Err() == nil && s != nil && c.rearrange(func() { s.pack(packedAtOnce) }) {
+		if c.closed.Err() != nil {
+			return
+		} else if s, _ := c.dueForPacking(); s != nil && c.rearrange(func() { s.pack(packedAtOnce) }) {
 			c.packAfter(time.Millisecond)
 		}
 	})

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -11,7 +10,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/query"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // hasAll reports whether a value has all that another has, and arrays that are as long.
@@ -54,7 +52,6 @@ func TestSaveVectors(t *testing.T) {
 			Saves            []struct {
 				Set   fields
 				Stale bool
-				Fails lens.Code
 			}
 			Conflicts, Rejected int
 		}
@@ -63,9 +60,6 @@ func TestSaveVectors(t *testing.T) {
 	node, spaces := file.Migrations.world(t), 0
 	for name, v := range file.Vectors {
 		for _, hasHeard := range []bool{true, false} {
-			if !hasHeard && v.Saves[0].Fails != "" {
-				continue
-			}
 			spaces++
 			t.Run(fmt.Sprint(name, ", heard: ", hasHeard), func(t *testing.T) {
 				w := ownWorld{&world{t, t.Context(), node.url, fmt.Sprint("north:", spaces)}, node.catalog}
@@ -83,11 +77,7 @@ func TestSaveVectors(t *testing.T) {
 					if save.Stale {
 						shown = first
 					}
-					next, err := saveWhole(hers, shown, save.Set)
-					if problem, _ := errors.AsType[*lens.Error](err); (err != nil) != (save.Fails != "") || problem != nil && problem.Code != save.Fails {
-						t.Fatalf("the error is %v, want %q", err, save.Fails)
-					}
-					shown = next
+					shown = must.Get(saveWhole(hers, shown, save.Set))
 				}
 				w.sync(ana, bo)
 				if got := job(his).Fields; !hasAll(got, v.Gives) || len(ana.Conflicts()) != v.Conflicts || len(ana.Rejected()) != v.Rejected {

@@ -26,7 +26,7 @@ const copy = (value: unknown) => JSON.parse(JSON.stringify(value));
 let spaces = 0;
 
 describe.each([true, false])("heard: %s", (hasHeard) => {
-  const cases = Object.entries<any>(vectors).filter(([, v]) => hasHeard || !v.saves[0].fails);
+  const cases = Object.entries<any>(vectors).filter(([, v]) => !hasHeard || !v.offline);
   test.each(cases)("%s", async (_, vector) => {
     const options = { schema, spaces: [`${SPACE}-${++spaces}`], url: cluster.url };
     const [ana, bo] = [
@@ -43,12 +43,10 @@ describe.each([true, false])("heard: %s", (hasHeard) => {
     if (hasHeard) await ana.db.synced();
 
     let shown = first;
-    for (const { set, stale, fails } of vector.saves) {
+    for (const { set, stale } of vector.saves) {
       if (stale) shown = first;
       const values = copy({ ...shown, ...set });
-      const saving = ana.jobs.update(shown, values);
-      if (fails) await expect(saving).rejects.toMatchObject({ code: fails });
-      else await saving;
+      await ana.jobs.update(shown, values);
       shown = values;
     }
     if (!hasHeard) ana.db.connect();

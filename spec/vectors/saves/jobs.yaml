@@ -55,10 +55,12 @@ vectors:
     colleague: {steps: [{id: a, what: Drain, done: false, checks: [{id: x, text: Valve}, {text: Tap}]}, *seal, *test]}
     saves: [{set: {steps: [{id: a, what: Drain, done: false, checks: [{id: x, text: Main valve}]}, *seal, *test]}}]
     gives: {steps: [{checks: [{text: Main valve}, {text: Tap}]}, {what: Seal}, {what: Test}]}
-  a change to an item that a colleague has removed fails:
+  a change to an item that a colleague has removed is a conflict:
+    offline: true
     colleague: {steps: [*drain, *test]}
-    saves: [{set: {steps: [*drain, {id: b, what: Seal, done: true, checks: []}, *test]}, fails: record_deleted}]
+    saves: [{set: {steps: [*drain, {id: b, what: Seal, done: true, checks: []}, *test]}}]
     gives: {steps: [{what: Drain}, {what: Test}]}
+    conflicts: 1
   plain values are matched by their content:
     colleague: {tags: [gas, night, urgent]}
     saves: [{set: {tags: [night]}}]
