@@ -27,9 +27,6 @@ const maxLockTries = 5
 // The pages have a bucket of their own, so that the rest can be read and counted without them.
 var bucket, pagesBucket = []byte("shapeshift"), []byte("pages")
 
-// unmapAfterBytes is how much is read between two calls of unmap.
-const unmapAfterBytes = 1 << 20
-
 // compactionBytes is how much Compact copies in one transaction.
 const compactionBytes = 8 << 20
 
@@ -39,7 +36,7 @@ type File struct {
 	path string
 	// lacksCommit says that bbolt may have gone back by one commit, which it does without a word if that one's header is damaged.
 	lacksCommit bool
-	readBytes   int // since the last call of unmap
+	pageFinder
 }
 
 // OpenFile opens the file at path, or creates it.
@@ -65,6 +62,7 @@ func (f *File) open() error {
 	} else if f.path, err = filepath.EvalSymlinks(f.path); err != nil {
 		return err
 	}
+	f.pageFinder = pageFinder{file: file}
 	f.lacksCommit = !isSoundHeader(file, 0) || !isSoundHeader(file, f.db.Info().PageSize)
 	return syncDir(filepath.Dir(f.path))
 }
@@ -135,22 +133,6 @@ func (f *File) Load() (map[string][]byte, error) {
 	return values, errors.Join(err, catchingDamage(func() error { return f.db.View(read) }))
 }
 
-// Page implements [Pager].
-func (f *File) Page(key string) (value []byte, err error) {
-	read := func(tx *bbolt.Tx) error {
-		if b := tx.Bucket(pagesBucket); b != nil {
-			value = bytes.Clone(b.Get([]byte(key)))
-		}
-		if f.readBytes += len(value); f.readBytes > unmapAfterBytes {
-			f.readBytes = 0
-			unmap(tx)
-		}
-		return nil
-	}
-	err = catchingDamage(func() error { return f.db.View(read) })
-	return value, err
-}
-
 // LoadUnpaged implements [Pager]. If the file has lost some values, it adds a key that the client takes for damage.
 func (f *File) LoadUnpaged() (map[string][]byte, error) {
 	values, isWhole := map[string][]byte{}, !f.lacksCommit
@@ -198,6 +180,7 @@ func (f *File) Commit(writes map[string][]byte) error {
 		// Out of order, bbolt takes quadratic time over a large transaction.
 		for _, key := range slices.Sorted(maps.Keys(writes)) {
 			if strings.HasPrefix(key, PagePrefix) {
+				f.places = nil
 				if err := writePage(tx, key, writes[key]); err != nil {
 					return err
 				}
@@ -221,16 +204,6 @@ func (f *File) Commit(writes map[string][]byte) error {
 	return err
 }
 
-func writePage(tx *bbolt.Tx, key string, value []byte) error {
-	b, err := tx.CreateBucketIfNotExists(pagesBucket)
-	if err != nil {
-		return err
-	} else if value == nil {
-		return b.Delete([]byte(key))
-	}
-	return b.Put([]byte(key), value)
-}
-
 func entries(b *bbolt.Bucket) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		cursor := b.Cursor()
@@ -246,7 +219,12 @@ func (f *File) Compact() error {
 	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
-	fresh, err := bbolt.Open(draft, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	var file *os.File
+	open := func(path string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(path, flag, mode)
+		return file, err
+	}
+	fresh, err := bbolt.Open(draft, 0o600, &bbolt.Options{Timeout: lockTimeout, OpenFile: open})
 	if err != nil {
 		return err
 	}
@@ -257,7 +235,7 @@ func (f *File) Compact() error {
 		return errors.Join(err, fresh.Close(), os.Remove(draft))
 	}
 	old := f.db
-	f.db = fresh
+	f.db, f.pageFinder = fresh, pageFinder{file: file}
 	return errors.Join(syncDir(filepath.Dir(f.path)), old.Close())
 }
 

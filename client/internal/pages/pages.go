@@ -90,7 +90,10 @@ func (m *Map) entries(index int) []Entry {
 	}
 	data, ok := m.read(number)
 	r := wire.NewReader(data)
-	entries := wire.ReadList(&r, func(e *Entry, r *wire.Reader) { e.Key, e.Value = r.Text(), r.Text() })
+	entries := make([]Entry, r.Count())
+	for i := range entries {
+		entries[i] = Entry{r.Text(), r.Text()}
+	}
 	if !ok || r.Done() != nil {
 		m.isDamaged = true
 		return nil
