@@ -27,7 +27,7 @@ type NamedOp struct {
 	// To is the space to which a queued move takes the record. It only describes an op, and cannot ask for one.
 	// View is the token with which a device gave out the record that is the Base, or "".
 	View string `json:"-"`
-	To string `json:"to,omitempty"`
+	To   string `json:"to,omitempty"`
 	// Exact says that each item in Set which was on show has its hidden id, so any other is new.
 	Exact bool `json:"-"`
 
