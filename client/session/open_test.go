@@ -25,6 +25,9 @@ type row struct {
 
 	mu    sync.Mutex
 	dials []time.Time
+	nodes string // a digit for each dial
+	// The first few refuse connections.
+	refusing int
 }
 
 func inRow(t *testing.T, silent int, test func(r *row, network Network)) {
@@ -51,8 +54,12 @@ func (r *row) dial(ctx context.Context, kind, address string) (net.Conn, error) 
 	r.mu.Lock()
 	r.dials = append(r.dials, time.Now())
 	isSilent := int(address[0]-'0') < r.silent
+	isRefused := int(address[0]-'0') < r.refusing
+	r.nodes += address[:1]
 	r.mu.Unlock()
-	if isSilent {
+	if isRefused {
+		return nil, errors.New("refused")
+	} else if isSilent {
 		<-ctx.Done()
 		return nil, errors.New("no answer")
 	}
@@ -64,6 +71,19 @@ func (r *row) dialled() []time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.dials)
+}
+
+func (r *row) nodesDialled() string {
+	synctest.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.nodes
+}
+
+func (r *row) refuse(nodes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refusing = nodes
 }
 
 func (r *row) silence(nodes int) {

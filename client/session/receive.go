@@ -378,6 +378,7 @@ func (c *connection) welcome(f *wire.Welcome) error {
 	c.mu.Unlock()
 	if first {
 		c.device.Status(Status{State: Online})
+		c.keepWelcomingNode()
 	}
 	c.Wake()
 	return nil

@@ -2,7 +2,6 @@ package session
 
 import (
 	"testing"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -14,7 +13,7 @@ func TestAMoveNeverGivesUpTLS(t *testing.T) {
 		{"http://front", "http://node", "http://node"},
 	} {
 		r := route{Network: Network{URLs: c[:1], Home: "north:crew-12"}}
-		r.ended(true, true, &wire.Close{Cause: wire.Moved, URL: c[1]})
+		r.ended(ending{true, true, true, &wire.Close{Cause: wire.Moved, URL: c[1]}})
 		if r.url() != c[2] || r.home() != "" {
 			t.Errorf("sent from %s to %s, it goes to %s with the home %q", c[0], c[1], r.url(), r.home())
 		}
@@ -36,22 +35,8 @@ func TestADeviceIsMovedOnAndOnlyIfItWouldOffer(t *testing.T) {
 		{false, new(wire.Close), "http://own", ""},
 		{true, to("http://a"), "http://own", ""},
 	} {
-		if r.ended(step.welcomed, false, step.closed); r.url() != step.url || r.home() != step.home {
+		if r.ended(ending{true, step.welcomed, false, step.closed}); r.url() != step.url || r.home() != step.home {
 			t.Errorf("after step %d it goes to %s with the home %q", i, r.url(), r.home())
-		}
-	}
-}
-
-func TestADeviceWhoseLinkKeepsDroppingDoesNotOfferToMove(t *testing.T) {
-	r := route{Network: Network{URLs: []string{"http://own"}, Home: space}}
-	for i, step := range []struct {
-		lasted time.Duration
-		home   string
-	}{{0, space}, {0, ""}, {0, ""}, {steadyTime, space}, {0, space}} {
-		r.opened("http://own", 0)
-		r.openedAt = r.openedAt.Add(-step.lasted)
-		if r.ended(true, true, new(wire.Close)); r.home() != step.home {
-			t.Errorf("after step %d its home is %q", i, r.home())
 		}
 	}
 }

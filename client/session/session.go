@@ -128,6 +128,7 @@ type Session struct {
 	device Device
 	route  route
 	wake   chan struct{}
+	kept   string // what a [NodeKeeper] has in its store
 	// savesSingly lasts from a failure to save changes together until the next barrier. A storage that is nearly full may take some of them.
 	savesSingly bool
 

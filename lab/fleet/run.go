@@ -229,6 +229,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.passAbsences(ctx); err != nil {
 		return err
 	}
+	if err := r.steerBeforehand(ctx, r.devices[:r.staying]); err != nil {
+		return err
+	}
 	r.say("connecting %d devices", r.staying)
 	err := each(ctx, r.devices[:r.staying], connectingDevices, func(step context.Context, d *device) error {
 		return d.stay(ctx, step)

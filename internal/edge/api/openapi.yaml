@@ -2121,6 +2121,7 @@ components:
         first_shards: { type: integer, description: How many there were before any was split. }
         replicas: { type: integer }
         settled: { type: boolean }
+        steered: { type: boolean, description: Devices are redirected to the leaders of their shards. }
         directory: { $ref: "#/components/schemas/Shard" }
         placement: { type: array, items: { $ref: "#/components/schemas/Shard" } }
         nodes:

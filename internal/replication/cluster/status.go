@@ -36,6 +36,8 @@ type Status struct {
 	// Settled says that every replica is current and has its vote, none is moving or about to, no shard is being split,
 	// and each group has the leader that it should.
 	Settled bool `json:"settled"`
+	// Steered says that the node which answered sends devices to the leaders of their shards.
+	Steered bool `json:"steered"`
 }
 
 // NodeStatus is one node's part of a Status. Its counts are of shards, without the directory.
@@ -138,7 +140,7 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 		}
 	}
 	m := n.layout.Load()
-	status := Status{Identity: n.Identity(), Protocol: m.Protocol, Settled: !m.Splitting()}
+	status := Status{Identity: n.Identity(), Protocol: m.Protocol, Settled: !m.Splitting(), Steered: n.config.Steered}
 	replicas, leaders, deputies := map[string]int{}, map[string]int{}, m.Deputies()
 	for i, g := range m.Groups {
 		shard, settled := describeGroup(uint64(i), g, states)

@@ -59,7 +59,8 @@ type Fleet struct {
 	Nearby float64 `yaml:"nearby"`
 	// Away is what goes offline as a whole: "devices", "crews" or "depots".
 	Away      string        `yaml:"away"`
-	Move      bool          `yaml:"move"` // offer to move to a node that holds the crew's space
+	Move      bool          `yaml:"move"`     // offer to move to a node that holds the crew's space
+	Remember  bool          `yaml:"remember"` // with Move, start with a note of that node, and keep it across launches
 	TokenLife time.Duration `yaml:"token_life"`
 	Link      link.Link     `yaml:"link"`
 	// Links, if set, replaces Link by a mix.
@@ -215,7 +216,7 @@ func defaults() *Scenario {
 	return &Scenario{
 		Seed:    1,
 		Nodes:   1,
-		Fleet:   Fleet{Depots: 1, CrewSize: 10, Away: "devices", TokenLife: time.Hour},
+		Fleet:   Fleet{Depots: 1, CrewSize: 10, Away: "devices", Remember: true, TokenLife: time.Hour},
 		Data:    Data{Name: "fleet", CrewRecords: 500},
 		Edits:   Edits{Visit: 20, Zipf: 1, Fields: 1, Lensed: 1.0 / 3, Corrections: 0.5, Daily: 150},
 		Photos:  Photos{Bytes: 200_000, Spread: 0.5},
