@@ -23,15 +23,13 @@ const retriesPerCommit = 1024
 
 // network returns the configured one, with a source of tokens that notes what each may write.
 func (c *Client) network() session.Network {
-	network := c.config.Network
-	if source := network.Token; source != nil {
-		network.Token = func(ctx context.Context) (string, error) {
-			token, err := source(ctx)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.writable = writable(token)
-			return token, err
-		}
+	network := locked(c, &c.config.Network)
+	network.Token = func(ctx context.Context) (string, error) {
+		token, err := c.token(ctx)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.writable = writable(token)
+		return token, err
 	}
 	return network
 }

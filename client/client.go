@@ -24,6 +24,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type Config struct {
 	// Edits that were made with no user belong to the next one, unless the device has connected with none. They then go to a user with the same subject.
 	// So do spaces that were downloaded with no user. Until a user has connected, their name stands for their subject.
 	User string
+	// FileCacheBytes is how much the device keeps of files that the server has too. Zero means 256 MiB.
+	FileCacheBytes int64
 	// Offline puts off connecting until [Client.Connect].
 	Offline bool
 	// OnVerdict, if it is set, is told of each verdict, on edits of earlier launches too. Syncing
@@ -72,6 +75,9 @@ type Client struct {
 
 	control sync.Mutex // orders Connect and Disconnect, which wait and so cannot hold mu
 	stop    func()     // ends the session's run; nil while offline
+	// The client is connected while the app has asked for that, or while it has calls of SyncOnce under way.
+	staysConnected bool
+	borrowers      int
 
 	following sync.Mutex // orders Follow and Leave, which call the session and so cannot hold mu
 
@@ -125,7 +131,9 @@ type Client struct {
 	decided        []*Edit   // verdicts that the app has not been told
 	forgotten      []*Edit   // edits that the present event has forgotten, which come back if it cannot be saved
 	changed        chan struct{}
+	stopped        bool // the app has disconnected during a call of SyncOnce
 	packing
+	files
 }
 
 // Open loads a device from its storage, and connects unless config.Offline is set.
@@ -133,7 +141,11 @@ func Open(config Config) (*Client, error) {
 	if config.Storage == nil || len(config.Network.URLs) == 0 {
 		return nil, errors.New("a client needs storage and at least one URL")
 	}
+	if config.Network.Fallback = new(session.Fallback); config.Network.Proxy == nil && config.Network.Dial == nil {
+		config.Network.Proxy = http.ProxyFromEnvironment
+	}
 	c := &Client{
+		files:          files{writing: map[string]bool{}},
 		config:         config,
 		spaces:         map[string]*Space{},
 		wantsSync:      make(chan struct{}, 1),
@@ -174,23 +186,39 @@ func Open(config Config) (*Client, error) {
 func (c *Client) Connect() {
 	c.control.Lock()
 	defer c.control.Unlock()
-	if c.stop == nil {
-		ctx, cancel := context.WithCancel(c.closed)
-		var barriers sync.WaitGroup
-		barriers.Go(func() { c.syncWhenWanted(ctx) })
-		stop := c.session.Start(c.closed)
-		c.stop = func() {
-			stop()
-			cancel()
-			barriers.Wait()
-		}
-	}
+	c.staysConnected = true
+	c.connect()
 }
 
-// Disconnect works offline until the next Connect.
+// Disconnect works offline until the next Connect. It ends any call of [Client.SyncOnce].
 func (c *Client) Disconnect() {
 	c.control.Lock()
 	defer c.control.Unlock()
+	if c.staysConnected = false; c.borrowers > 0 {
+		c.setStopped(true)
+	}
+	c.disconnect()
+}
+
+// connect needs c.control, as does disconnect.
+func (c *Client) connect() {
+	if c.stop != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(c.closed)
+	var workers sync.WaitGroup
+	c.forgetRefusals()
+	workers.Go(func() { c.syncWhenWanted(ctx) })
+	workers.Go(func() { c.uploadAll(ctx) })
+	stop := c.session.Start(c.closed)
+	c.stop = func() {
+		stop()
+		cancel()
+		workers.Wait()
+	}
+}
+
+func (c *Client) disconnect() {
 	if c.stop != nil {
 		c.stop()
 		c.stop = nil
@@ -400,10 +428,10 @@ func (c *Client) settle() error {
 	return errors.Join(err, c.rewind())
 }
 
-// makingRoom makes a commit that syncing needs. If that fails, it gives up the history, and then the staged steps of downloads.
+// makingRoom makes a commit that syncing needs. If that fails, it gives up the cached files, the history, and then the staged steps of downloads.
 func (c *Client) makingRoom(commit func() error) error {
 	err := commit()
-	if err == nil || c.dropHistory() && commit() == nil || c.unstage() && commit() == nil {
+	if err == nil || c.trimCache(0) && commit() == nil || c.dropHistory() && commit() == nil || c.unstage() && commit() == nil {
 		return nil
 	}
 	return err

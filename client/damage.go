@@ -53,6 +53,11 @@ func (c *Client) readStorage() (map[string][]byte, error) {
 		return nil, err
 	}
 	var said identity
+	for key := range stored {
+		if strings.HasPrefix(key, hashedPrefix) { // whatever has become of its identity
+			return nil, ErrWrongKey
+		}
+	}
 	if json.Unmarshal(stored[kindIdentity], &said) == nil && said.Format > format {
 		return nil, fmt.Errorf("it has format %d, from a later release, and this client reads format %d", said.Format, format)
 	}

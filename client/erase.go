@@ -18,10 +18,10 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 	var erased, held []lens.Address
 	isHeld := map[lens.Key]bool{}
 	for _, a := range announced {
-		if a.Home = cmp.Or(a.Home, space); a.Table != 0 { // this client holds no files
-			if erased = append(erased, a); a.ID == "" || had(a.Key) {
-				held, isHeld[a.Key] = append(held, a), true
-			}
+		if a.Home = cmp.Or(a.Home, space); a.Table == 0 {
+			c.eraseFile(space, a.ID)
+		} else if erased = append(erased, a); a.ID == "" || had(a.Key) {
+			held, isHeld[a.Key] = append(held, a), true
 		}
 	}
 	if len(erased) == 0 {

@@ -16,7 +16,7 @@ import (
 const maxAnswerBytes = 64 << 20
 
 func (c *Client) httpClient(timeout time.Duration) *http.Client {
-	return &http.Client{Transport: &http.Transport{DialContext: c.config.Network.Dial, TLSClientConfig: c.config.Network.TLS}, Timeout: timeout}
+	return &http.Client{Transport: c.config.Network.Transport(), Timeout: timeout}
 }
 
 func httpURL(node string) string {
@@ -30,23 +30,32 @@ func (s *Space) pathOf(collection, id string) string {
 	return fmt.Sprintf("/v1/spaces/%s/records/%s/%s", url.PathEscape(s.name), url.PathEscape(collection), strings.ReplaceAll(url.PathEscape(id), ".", "%2E"))
 }
 
-// request returns the body of a good answer, or else a node's refusal. Its error is a delay.
-func (c *Client) request(ctx context.Context, client *http.Client, method, target string, body []byte) ([]byte, *MoveError, error) {
+func (c *Client) newRequest(ctx context.Context, method, target string, body []byte) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if source := c.config.Network.Token; source != nil {
-		token, err := source(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
+	token, err := c.token(ctx)
+	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	return request, err
+}
+
+// request returns the body of a good answer, or else a node's refusal. Its error is a delay.
+func (c *Client) request(ctx context.Context, client *http.Client, method, target string, body []byte) ([]byte, *MoveError, error) {
+	request, err := c.newRequest(ctx, method, target, body)
+	if err != nil {
+		return nil, nil, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, nil, err
 	}
+	return answerOf(response)
+}
+
+func answerOf(response *http.Response) ([]byte, *MoveError, error) {
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil || response.StatusCode == http.StatusOK {

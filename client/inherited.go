@@ -1,12 +1,19 @@
 package client
 
+import (
+	"maps"
+	"slices"
+)
+
 // An edit that was made with no user is inherited by the next one. If the storage is a backup, the device may have sent that edit
 // under another name since. The server then repeats its verdict.
 
 // inherit gives the user what the device has from launches with none.
 func (c *Client) inherit() error {
-	c.adoptCopies()
-	c.adoptEdits()
+	if c.config.User != nobody {
+		c.adoptCopies()
+		c.adoptEdits()
+	}
 	return nil
 }
 
@@ -21,8 +28,26 @@ func (c *Client) adoptEdits() {
 		e.notes.User = c.config.User
 		c.saveEdit(e)
 	}
+	c.adoptFiles()
 	if len(edits) > 0 {
 		c.requeues++
 		c.showEdits()
+	}
+}
+
+func (c *Client) adoptFiles() {
+	for _, u := range slices.Collect(maps.Values(c.uploads)) {
+		if u.User == "" {
+			c.dropUploads(func(other *Upload) bool { return other == u })
+			u.User = c.config.User
+			c.uploads[u.key()] = u
+			c.saveJSON(u.key(), u)
+		}
+	}
+	for _, f := range c.kept {
+		if slices.Contains(f.Adders, "") {
+			f.Adders = withName(withoutName(f.Adders, ""), c.config.User)
+			c.saveFile(f)
+		}
 	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"reflect"
 	"slices"
 
@@ -112,10 +111,7 @@ func (s *Space) WatchAggregate(collection string, a query.Aggregation) (*Live[[]
 
 // copyOf returns a query that the app cannot change.
 func copyOf[T any](q T) (copied T, err error) {
-	text, err := json.Marshal(q)
-	if err == nil {
-		err = json.Unmarshal(text, &copied)
-	}
+	err = convert(q, &copied)
 	return copied, err
 }
 

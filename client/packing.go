@@ -59,9 +59,16 @@ func (w writer) Loose(key lens.Key, body []byte) {
 func (w writer) Page(number uint32, data []byte) { w.unsaved[pageKey(w.space, number)] = data }
 
 func (w writer) Head(data []byte) {
-	if w.unsaved[kindHead+"/"+w.space] = data; data != nil && w.identity.Format < format {
-		w.identity.Format = format
-		w.saveIdentity()
+	if w.unsaved[kindHead+"/"+w.space] = data; data != nil {
+		w.needFormat()
+	}
+}
+
+// needFormat comes with each write that an earlier release would misread.
+func (c *Client) needFormat() {
+	if c.identity.Format < format {
+		c.identity.Format = format
+		c.saveIdentity()
 	}
 }
 
@@ -110,14 +117,20 @@ func (c *Client) keepPages() {
 	}
 }
 
-func (c *Client) readPage(key string) (string, bool) {
-	data, ok := c.unsaved[key]
-	if pager, isPager := c.config.Storage.(Pager); !ok && isPager {
-		sealed, _ := pager.Page(key) // the server has the records, whatever has gone wrong
-		data, ok = unseal(key, sealed)
-	} else if !ok {
-		data, ok = c.pages[key]
+// page fails if one is lost or damaged, or cannot be read.
+func (c *Client) page(key string) (data []byte, ok bool) {
+	if data, ok = c.unsaved[key]; ok {
+		return data, data != nil
+	} else if pager, isPager := c.config.Storage.(Pager); isPager {
+		sealed, _ := pager.Page(key) // it then has no checksum
+		return unseal(key, sealed)
 	}
+	data, ok = c.pages[key]
+	return data, ok
+}
+
+func (c *Client) readPage(key string) (string, bool) {
+	data, ok := c.page(key)
 	if !ok {
 		c.damage = cmp.Or(c.damage, fmt.Errorf("%w: records may be missing until the next sync", ErrDamaged))
 		c.syncSoon()
@@ -182,6 +195,11 @@ func (c *Client) dropStrayPages() {
 	for _, s := range c.spaces {
 		for number := range s.records().Pages() {
 			delete(all, pageKey(s.name, number))
+		}
+	}
+	for _, f := range c.kept {
+		for key := range f.chunkKeys {
+			delete(all, key)
 		}
 	}
 	for key := range all {

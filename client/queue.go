@@ -149,12 +149,18 @@ func (c *Client) Dismiss(e *Edit) error {
 
 // enqueue commits and shows some new edits, perhaps in place of others.
 func (c *Client) enqueue(edits []*Edit, instead ...*Edit) error {
+	if c.config.User == nobody {
+		return ErrSignedOut
+	}
 	for _, e := range edits {
 		if e.body = e.edit.Body(); len(e.body) > wire.MaxEditBytes {
 			return &lens.Error{Code: lens.TooLarge, Reason: fmt.Sprintf("one edit can take at most %d bytes", wire.MaxEditBytes)}
 		}
 	}
 	err := c.commitEdits(edits, instead)
+	if err != nil && !c.takesNothing && c.trimCache(0) && c.commit() == nil {
+		err = c.commitEdits(edits, instead)
+	}
 	if err != nil && !c.takesNothing && c.dropHistory() {
 		if c.commit() == nil {
 			err = c.commitEdits(edits, instead)
@@ -192,7 +198,9 @@ func (c *Client) commitEdits(edits, instead []*Edit) error {
 	for _, e := range instead {
 		c.unsaveEdit(e)
 	}
+	unqueueUploads := c.queueUploads(edits)
 	if err := c.commitBesideReserve(); err != nil {
+		unqueueUploads()
 		for _, e := range edits {
 			c.unsaveEdit(e)
 		}

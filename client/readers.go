@@ -76,17 +76,23 @@ func (d *device) Denied(denied *wire.Denied) error {
 	c := (*Client)(d)
 	return c.update(func() error {
 		s := c.space(denied.Space)
-		if s.denied = denied.Reason; len(s.readers) == 0 || s.isHidden() {
-			c.dropStaged(s)
-			return nil
-		}
-		if s.readers = slices.DeleteFunc(s.readers, func(user string) bool { return user == c.config.User }); len(s.readers) == 0 {
-			s.dropCopy()
-		}
-		c.saveSpace(s)
-		s.showCopy()
+		s.denied = denied.Reason
+		s.removeReader()
 		return nil
 	})
+}
+
+func (s *Space) removeReader() {
+	c := s.client
+	if len(s.readers) == 0 || s.isHidden() {
+		c.dropStaged(s)
+		return
+	}
+	if s.readers = withoutName(s.readers, c.config.User); len(s.readers) == 0 {
+		s.dropCopy()
+	}
+	c.saveSpace(s)
+	s.showCopy()
 }
 
 // firstUsers returns the readers of a copy that has none noted: all who had used the device before readers were.

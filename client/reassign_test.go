@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
@@ -46,6 +47,7 @@ func depotWith(t *testing.T, rules string) *depot {
 	must.Do(t, auth.GenerateKey(key))
 	url := nodetest.Start(t, 1, func(config *node.Config) {
 		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load(dir))
+		config.Files.Store = filestore.Dir{Path: t.TempDir()}
 		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"}))
 	})[0].URL
 	d := &depot{world: &world{t, t.Context(), url, crewA}, catalog: must.Get(migration.Catalog(dir)), signer: must.Get(auth.NewSigner(key))}

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -43,4 +45,29 @@ func (s *Space) Save(collection string, shown Record, fields map[string]any) (ed
 		return nil, shown, err
 	}
 	return edit, next, nil
+}
+
+// Decode returns some records as structs, such as those that `shapeshift gen` writes.
+func Decode[T any](records ...Record) ([]T, error) {
+	all := make([]T, len(records))
+	for i, r := range records {
+		if err := convert(r.Fields, &all[i]); err != nil {
+			return nil, fmt.Errorf("record %q: %w", r.ID(), err)
+		}
+	}
+	return all, nil
+}
+
+// Encode returns the fields of such a struct, for [Space.Save] or [Space.Create].
+func Encode(record any) (fields map[string]any, err error) {
+	err = convert(record, &fields)
+	return fields, err
+}
+
+func convert(from, to any) error {
+	text, err := json.Marshal(from)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, to)
 }

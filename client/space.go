@@ -177,6 +177,7 @@ func (s *Space) dropCopy() {
 	c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
 	c.dropStaged(s)
 	c.dropNotices(s.name)
+	c.dropFilesOf(s.name)
 	c.saveConflicts(s.name, s.replica, false)
 	s.replica, s.readers, s.isScope, s.former, s.converted = &replica.Replica{Store: s.replica.Draft(nil), Author: c.identity.Author}, nil, false, nil, lens.Cursor{}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
@@ -39,6 +40,7 @@ func startNode(t *testing.T) string {
 
 func startWith(t *testing.T, migrations string) string {
 	return nodetest.Start(t, 1, func(config *node.Config) {
+		config.Files.Store = filestore.Dir{Path: t.TempDir()}
 		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load(migrations))
 	})[0].URL
 }

@@ -143,16 +143,22 @@ func (c *collection) index(d definition) (*Index, error) {
 	isProjected := c.table != nil
 	for _, term := range slices.Concat(d.Order, d.Columns) {
 		path := strings.TrimPrefix(term, "-")
-		if _, err := c.typeAt(path); err != nil {
-			return nil, err
-		}
 		x.paths = append(x.paths, path)
-		switch {
-		case !isProjected || c.isID(path) || path == parentPath:
-		case c.table.Field(path) == nil:
-			isProjected = false
-		default:
-			slots = append(slots, c.table.Field(path).Slot)
+		fields := searchedBy(path)
+		if fields == nil {
+			fields = []string{path}
+		}
+		for _, path := range fields {
+			if _, err := c.typeAt(path); err != nil {
+				return nil, err
+			}
+			switch {
+			case !isProjected || c.isID(path) || path == parentPath:
+			case c.table.Field(path) == nil:
+				isProjected = false
+			default:
+				slots = append(slots, c.table.Field(path).Slot)
+			}
 		}
 	}
 	if isProjected {
@@ -197,14 +203,22 @@ func (x *Index) Entry(id string, r *lens.Record) (key, value string) {
 func (x *Index) row(id string, r *lens.Record, field func(path string) any) row {
 	var room [2][128]byte
 	sorted, value := room[0][:0], wire.AppendString(room[1][:0], id)
-	for i, path := range x.paths {
-		var v any = id
+	read := func(path string) any {
 		if path == parentPath {
-			v = r.Text(x.table.Link.Slot)
-		} else if !x.isID(path) {
-			v = field(path)
+			return r.Text(x.table.Link.Slot)
+		} else if x.isID(path) {
+			return id
 		}
-		key, err := keyOf(x.types[path], v)
+		return field(path)
+	}
+	for i, path := range x.paths {
+		var key string
+		var err error
+		if fields := searchedBy(path); fields != nil {
+			key = textKey(tagText, x.termsOf(fields, read))
+		} else {
+			key, err = keyOf(x.types[path], read(path))
+		}
 		if err != nil { // only a stand-in for a missing value can fail
 			key = nullKey
 		}

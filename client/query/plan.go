@@ -66,7 +66,7 @@ func (x *Indexer) plan(name string, q Query, by, sum []string) (*Plan, error) {
 	eachTest(p.conditions, func(test *condition) { d.Columns = append(d.Columns, test.path) })
 	d.Columns = slices.Compact(slices.Sorted(slices.Values(d.Columns)))
 	eachTest(p.conditions, func(test *condition) { test.column = slices.Index(d.Columns, test.path) })
-	for _, path := range d.Columns { // there a minus is no order
+	for _, path := range slices.Concat(by, sum) { // there a minus is no order
 		if _, err := c.typeAt(path); err != nil {
 			return nil, err
 		}
@@ -107,7 +107,11 @@ func (c *collection) conditionsOf(q Query) ([]*condition, error) {
 		return nil, fmt.Errorf("where: %w", err)
 	}
 	all, err := c.conditions(where, "")
-	if err != nil || q.Parent == "" {
+	if err != nil {
+		return nil, err
+	}
+	words, err := c.search(q.Search, q.SearchIn)
+	if all = append(all, words...); err != nil || q.Parent == "" {
 		return all, err
 	}
 	below, err := c.comparisons(c.parent, Is{"eq": q.Parent})

@@ -18,6 +18,10 @@ import (
 // A Query chooses records of one collection. Its zero value chooses them all, in order of id.
 type Query struct {
 	Where Where `json:"where,omitempty"`
+	// Search has words, each of which must begin a word of the record, whatever its case and accents. docs/search.md says what matches.
+	Search string `json:"search,omitempty"`
+	// SearchIn are the fields in which to look. The default is all that hold text, but for lists, references and the id.
+	SearchIn Paths `json:"searchIn,omitempty"`
 	// OrderBy has paths, each perhaps after a minus for descending order. Nulls are lowest, and ties go by id.
 	OrderBy Paths `json:"orderBy,omitempty"`
 	// After is a record, or its id and the fields of the order. Only those that follow it are chosen, so pages neither repeat nor skip.

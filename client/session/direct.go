@@ -21,7 +21,7 @@ import (
 type hastyTransport struct{ *http.Transport }
 
 func (t hastyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Scheme != "https" {
+	if proxy, err := proxyOf(t.Transport, request); request.URL.Scheme != "https" || proxy != nil || err != nil {
 		return t.Transport.RoundTrip(request)
 	}
 	raw, err := t.DialContext(request.Context(), "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "443")))
@@ -53,11 +53,15 @@ func assumeUpgrade(conn net.Conn, request *http.Request) (*http.Response, error)
 		_ = conn.Close()
 		return nil, err
 	}
+	return switchingProtocols(request, &hastyStream{Conn: conn, request: unsent.Bytes()}), nil
+}
+
+func switchingProtocols(request *http.Request, stream net.Conn) *http.Response {
 	accept := sha1.Sum([]byte(request.Header.Get("Sec-WebSocket-Key") + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11")) // RFC 6455, section 4.2.2
 	return &http.Response{
-		StatusCode: http.StatusSwitchingProtocols, Body: &hastyStream{Conn: conn, request: unsent.Bytes()},
+		StatusCode: http.StatusSwitchingProtocols, Body: stream,
 		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Sec-Websocket-Accept": {base64.StdEncoding.EncodeToString(accept[:])}},
-	}, nil
+	}
 }
 
 // A hastyStream sends the request with its first write, and takes the answer off its first read.

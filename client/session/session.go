@@ -14,6 +14,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +39,10 @@ type Network struct {
 	// Dial opens connections, if it is set.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	TLS  *tls.Config
+	// Proxy, if it is set, chooses the proxy for a request. A client that has neither this nor Dial takes the system's: see [http.ProxyFromEnvironment].
+	Proxy func(*http.Request) (*url.URL, error)
+	// Fallback, if it is set, lets connections be made of ordinary requests where WebSockets are blocked. A client always has one.
+	Fallback *Fallback
 	// Patience, if it is set, is the least time for which a node that owes an answer may say nothing.
 	Patience time.Duration
 	// KeepPacked leaves it to the device to unpack the edits of a change, and to fail if they are damaged.
@@ -308,6 +314,16 @@ func (s *Session) reconnect(brief bool) []wire.Frame {
 	}
 	s.pushes.reconnect()
 	return s.inbox.Reconnect(brief)
+}
+
+// Forget drops all that is half sent or half received, as it must before another user connects. The session must be stopped.
+func (s *Session) Forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pushes, s.inbox, s.received = pushes{}, flow.Inbox{}, Amount{}
+	for _, f := range s.feeds {
+		f.goal, f.behind = nil, nil
+	}
 }
 
 // forgetPushes makes the next connection ask the device for its queue again.

@@ -27,7 +27,7 @@ var declarationExtensions = map[string]string{".mjs": ".d.mts", ".js": ".d.ts"}
 
 // Generate returns the module for an app at this version, which exports its [schema.Bundle] as
 // `schema`. The extension of path says which language: .ts or .mts gives one file, and .mjs or .js
-// gives two, the second with the types. With .yaml it returns no module, but a schema file.
+// gives two, the second with the types. With .go it is a Go package. With .yaml it returns no module, but a schema file.
 func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 	v := c.Version(version)
 	if v == nil {
@@ -41,6 +41,9 @@ func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 	switch extension := filepath.Ext(path); extension {
 	case ".ts", ".mts":
 		return []File{{path, []byte(types + "export const schema: Schema<Collections> = " + bundle)}}, nil
+	case ".go":
+		data, err := goFile(c, v, path)
+		return []File{{path, data}}, err
 	case ".yaml", ".yml":
 		return []File{{path, schemaFile(c, v)}}, nil
 	case ".mjs", ".js":
@@ -52,7 +55,7 @@ func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 			},
 		}, nil
 	}
-	return nil, fmt.Errorf("cannot tell what to write to %s: end its name with .ts or .mjs", path)
+	return nil, fmt.Errorf("cannot tell what to write to %s: end its name with .ts, .mjs or .go", path)
 }
 
 // bundleLiteral puts each version on a line of its own, so that a diff shows which one changed.

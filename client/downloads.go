@@ -1,0 +1,194 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// ErrNotArrived says that the space does not have a file, or not yet. It may still be on a colleague's device.
+var ErrNotArrived = errors.New("the file has not arrived")
+
+// downloadPatience is how long a download may bring nothing before it goes on at another node.
+const downloadPatience = 15 * time.Second
+
+// OpenFile returns a file of the space, from the device or else from the server. A file of a space that is followed then stays in the cache:
+// see [Config.FileCacheBytes]. A read fails rather than give other bytes than the reference names. ctx covers the reads too.
+//
+// An edit that copies a reference to another space uploads the file there only if the device has it, so open it first.
+func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error) {
+	file, err := parseRef(ref)
+	if err != nil {
+		return nil, err
+	} else if local := s.client.openLocal(file); local != nil {
+		return local, nil
+	}
+	d := s.startDownload(ctx, file)
+	if err := d.resume(); err != nil || !locked(s.client, &s.followed) {
+		return d.orError(err)
+	}
+	defer d.Close()
+	err = s.client.storeFile(d, func(f *keptFile) error {
+		if !s.followed {
+			return errors.New("the space has been left")
+		}
+		f.Spaces, f.MediaType = withName(f.Spaces, s.name), file.MediaType
+		return nil
+	})
+	if local := s.client.openLocal(file); err == nil && local != nil {
+		return local, nil
+	} else if d.failure != nil {
+		return nil, d.failure
+	}
+	again := s.startDownload(ctx, file) // there is no room to keep it
+	return again.orError(again.resume())
+}
+
+// mayRead reports whether the user has a right to the device's copy of a file.
+func (c *Client) mayRead(f *keptFile) bool {
+	isOwn := func(u *Upload) bool { return u.file().Hash == f.Hash }
+	return slices.Contains(f.Adders, c.config.User) || slices.ContainsFunc(c.ownUploads(), isOwn) ||
+		slices.ContainsFunc(f.Spaces, func(name string) bool { return c.space(name).followed && !c.space(name).isHidden() })
+}
+
+// openLocal returns nil unless the device has a sound copy.
+func (c *Client) openLocal(file schema.FileRef) io.ReadCloser {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.kept[file.Hash]
+	if f == nil || !c.mayRead(f) {
+		return nil
+	}
+	for key := range f.chunkKeys {
+		if _, ok := c.page(key); !ok {
+			return nil
+		}
+	}
+	f.Used = time.Now().UnixMilli()
+	return io.NopCloser(bufio.NewReaderSize(io.NewSectionReader(fileReader{c, *f}, 0, f.Size), chunkBytes))
+}
+
+// A fileDownload reads a file from the server. It goes on from where it was, until every node in turn has failed to bring any more.
+type fileDownload struct {
+	ctx   context.Context
+	space *Space
+	file  schema.FileRef
+	http  *http.Client
+
+	received int64
+	sum      hash.Hash
+	node     int
+	failures int // since the last bytes came
+	failure  error
+
+	body  io.ReadCloser
+	abort *time.Timer // ends the request if it stalls
+}
+
+func (s *Space) startDownload(ctx context.Context, file schema.FileRef) *fileDownload {
+	return &fileDownload{ctx: ctx, space: s, file: file, http: s.client.httpClient(0), sum: sha256.New()}
+}
+
+func (d *fileDownload) orError(err error) (io.ReadCloser, error) {
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// resume asks for the rest of the file.
+func (d *fileDownload) resume() error {
+	urls := d.space.client.config.Network.URLs
+	for {
+		isFinal, err := d.request(httpURL(urls[d.node%len(urls)]))
+		if err == nil || isFinal || d.hasGivenUp() {
+			return err
+		}
+	}
+}
+
+func (d *fileDownload) hasGivenUp() bool {
+	d.node, d.failures = d.node+1, d.failures+1
+	return d.ctx.Err() != nil || d.failures > len(d.space.client.config.Network.URLs)
+}
+
+func (d *fileDownload) request(node string) (isFinal bool, _ error) {
+	d.endRequest()
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.abort = time.AfterFunc(downloadPatience, cancel)
+	request, err := d.space.client.newRequest(ctx, http.MethodGet, node+"/v1/spaces/"+url.PathEscape(d.space.name)+"/files/"+d.file.Hash, nil)
+	if err != nil {
+		return true, err
+	}
+	wanted := http.StatusOK
+	if d.received > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.received))
+		wanted = http.StatusPartialContent
+	}
+	response, err := d.http.Do(request)
+	if err != nil {
+		return false, err
+	} else if d.body = response.Body; response.StatusCode == wanted {
+		return false, nil
+	}
+	_, refusal, err := answerOf(response)
+	if refusal != nil && refusal.Code == "not_arrived" {
+		return true, ErrNotArrived
+	} else if refusal != nil {
+		return true, fmt.Errorf("%s: %s", refusal.Code, refusal.Detail)
+	}
+	return false, cmp.Or(err, errors.New("the download cannot be resumed"))
+}
+
+// Read gives the last bytes only once the whole has the right hash.
+func (d *fileDownload) Read(b []byte) (int, error) {
+	for d.failure == nil && d.received < d.file.Size && len(b) > 0 {
+		d.abort.Reset(downloadPatience)
+		n, err := d.body.Read(b[:min(int64(len(b)), d.file.Size-d.received)])
+		d.abort.Stop()
+		d.sum.Write(b[:n])
+		if d.received += int64(n); d.received == d.file.Size && hex.EncodeToString(d.sum.Sum(nil)) != d.file.Hash {
+			d.failure = errors.New("the bytes that came do not have the file's hash")
+		} else if n > 0 {
+			d.failures = 0
+			return n, nil
+		} else if err != nil && d.hasGivenUp() {
+			d.failure = fmt.Errorf("the download was cut off: %v", err)
+		} else if err != nil {
+			d.failure = d.resume()
+		}
+	}
+	if d.failure == nil && d.received == d.file.Size {
+		return 0, io.EOF
+	}
+	return 0, d.failure
+}
+
+func (d *fileDownload) endRequest() {
+	if d.abort != nil {
+		d.abort.Reset(0)
+	}
+	if d.body != nil {
+		_ = d.body.Close() // it has only been read
+		d.body = nil
+	}
+}
+
+func (d *fileDownload) Close() error {
+	d.endRequest()
+	d.http.CloseIdleConnections()
+	d.failure = cmp.Or(d.failure, io.ErrClosedPipe)
+	return nil
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+)
+
+// ErrSignedOut refuses an edit or a connection between [Client.SignOut] and [Client.SetUser].
+var ErrSignedOut = errors.New("nobody is signed in")
+
+// nobody is the user meanwhile. It is never stored.
+const nobody = "\x00"
+
+// A TokenSource is called before each connection, and again before its token expires.
+type TokenSource = func(context.Context) (string, error)
+
+// User returns who is using the device: see [Config.User]. It is empty once they have signed out.
+func (c *Client) User() string {
+	if user := locked(c, &c.config.User); user != nobody {
+		return user
+	}
+	return ""
+}
+
+// SetUser hands the device to a user, as if the app had been opened with their name and their source of tokens. Live queries go on, with
+// what that user may see. Other users' edits and files wait, unseen, until they are back. It works offline, and cannot check who it is given.
+func (c *Client) SetUser(user string, token TokenSource) error {
+	if user == "" || user == nobody {
+		return errors.New("a user needs a name")
+	}
+	return c.changeUser(user, token, func() {})
+}
+
+// SignOut hides the user's spaces and work until [Client.SetUser], or the next launch. With remove it also deletes the spaces that no
+// other user of the device may read. Edits and files that are not sent yet are always kept, and it returns how many of the user's those are.
+func (c *Client) SignOut(remove bool) (unsent int, err error) {
+	refuse := func(context.Context) (string, error) { return "", ErrSignedOut }
+	err = c.changeUser(nobody, refuse, func() {
+		unsent = c.unsent()[c.config.User]
+		for _, s := range c.spaces {
+			if remove {
+				s.trimOwnHistory()
+				s.removeReader()
+			}
+		}
+	})
+	return unsent, err
+}
+
+// Unsent counts, for each user who has any, the edits that have no verdict and the files that the server lacks.
+func (c *Client) Unsent() map[string]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unsent()
+}
+
+func (c *Client) unsent() map[string]int {
+	counts := map[string]int{}
+	for _, e := range c.queue {
+		counts[e.notes.User]++
+	}
+	for _, u := range c.uploads {
+		counts[u.User]++
+	}
+	return counts
+}
+
+// trimOwnHistory forgets the applied edits of a space that is about to leave the device with its last reader.
+func (s *Space) trimOwnHistory() {
+	if slices.Equal(s.readers, []string{s.client.config.User}) {
+		s.trimHistory(0)
+	}
+}
+
+// changeUser first does some last work for the present one. The user changes even if that cannot be saved.
+func (c *Client) changeUser(user string, token TokenSource, last func()) error {
+	c.control.Lock()
+	defer c.control.Unlock()
+	if c.stop != nil {
+		c.disconnect()
+		defer c.connect()
+	}
+	c.session.Forget()
+	err := c.update(func() error {
+		last()
+		return nil
+	})
+	return errors.Join(err, c.update(func() error {
+		c.config.User, c.config.Network.Token, c.shown.Subject = user, token, c.identity.Subjects[user]
+		c.writable, c.held, c.pushed, c.subjectIsSure, c.requeues = nil, nil, false, false, c.requeues+1
+		c.shown.ForgetViews()
+		for _, e := range c.edits { // first, or those that are applied would count as shown by a copy that is only hidden
+			c.hide(e)
+		}
+		for _, s := range c.spaces {
+			s.writer, s.seq, s.denied = session.NewWriter(), 0, ""
+			s.showCopy()
+		}
+		c.showEdits()
+		if len(c.editsWhere(func(e *Edit) bool { return e.isShown && e.isApplied() })) > 0 {
+			c.placeSoon()
+		}
+		return c.inherit()
+	}))
+}
+
+// token returns the user's token, or "" if the app gives none.
+func (c *Client) token(ctx context.Context) (string, error) {
+	if source := locked(c, &c.config.Network.Token); source != nil {
+		return source(ctx)
+	}
+	return "", nil
+}
