@@ -32,7 +32,7 @@ serve)
 	host=${servers[$2]}
 	[ "$2" != 0 ] || [ -d "$state" ] || "$bin" cluster found --data "$state"
 	echo "https://$host:7400" >"$results/url"
-	GOMEMLIMIT=$((share * 3300))MiB exec taskset -c 0-$((cores - 1)) "$bin" serve --data "$state" --pid-file "$results/pid" \
+	GOMEMLIMIT=${GOMEMLIMIT:-$((share * 3300))MiB} exec taskset -c 0-$((cores - 1)) "$bin" serve --data "$state" --pid-file "$results/pid" \
 		--public-url "https://$host:7400" --advertise "$host:7500" --seeds "$(list %s:7500)" --zone $(($2 % 3)) --auth-key "$key.pub" \
 		--peer-ca "$SHAPESHIFT_CA" --{peer,tls}-cert="$kit/keys/$host.crt" --{peer,tls}-key="$kit/keys/$host.key" \
 		--cache-bytes $((share << 25)) --indexed-ids $(((share << 30) / 60)) --history-bytes $((share << 28)) ${SERVE_FLAGS:-} >>"$results/server.log" 2>&1
