@@ -50,7 +50,7 @@ load)
 	;;
 run)
 	"$bin" fleet run "${scenario[@]}" --worker "$2" --meet "$3" --report "$results/$3.json" --timelines "$results/$3.timelines" \
-		--set waves.1.absence="${ABSENCE:-48h}" --set waves.1.empty="${EMPTY:-0.5}" --set fleet.lift_links=20s --set timeout=4m \
+		--set waves.1.absence="${ABSENCE:-48h}" --set waves.1.empty="${EMPTY:-0.5}" --set fleet.lift_links=20s --set timeout=6m \
 		--set checks.riders=0 --set checks.history_records=5000 --set checks.replicas=0.002 "${@:4}" >"$results/$3.log" 2>&1 &
 	echo $! >"$results/pid"
 	wait $!
