@@ -41,3 +41,64 @@ That reverses [an earlier choice](slow-nodes.md#ask-the-kernel), which cut a qui
 
 The same nine nodes had 12,600 devices, of which a third returned with their backlogs. One node lost power, then two in different zones together, and then all nine, twice. Writes that had not been synced were dropped each time.
 Every acknowledged edit was in the log once, and no check found a violation. The longest stall that one generator saw was 12 s, of which the machines were off for 5 to 8.
+
+## The whole fleet
+
+All 600,000 devices and 301 million records were on 48 nodes in three zones, with TLS, auth and fsync, and with 36 generators of 6 cores. Each node had a virtual machine of 5 cores, and 24 GB of disk. The network's shortest round trip was 3 ms.
+`lab/bench/machines.sh` made both runs, one after the other on the same data. Two weeks away was two days of colleagues' edits in the first and one in the second, and half of those devices downloaded everything.
+The second had the fixes for overload, 4 cores a node in place of 3, and leaders that moved only at 60% of steal. **Neither was going to drain within its limit, so we stopped each after about 195 s, and their edits were not checked.** No edit was rejected, and no node died.
+
+**The limit** is 120.4 s: the two minutes in which devices arrive, and then one return, which needs four round trips of 60 ms and about 0.1 s to upload. The 196 million edits at their floor of 26 µs are 35 s of 144 cores, so computing need not add to that.
+
+| | The limit | First run | Second run |
+|---|---|---|---|
+| **The storm's length** | 120.4 s | Unfinished; about 20 minutes at its pace | Unfinished; about 10 minutes at its pace |
+| Devices that had synced when it was stopped, of 200,000 | All | 40,500 | 81,300 |
+| Verdicts a second, of 1,630,000 offered | All | 282,000 | 478,000 |
+| CPU for an edit: in the storm; with live edits alone | 26; 132 µs | 322; 944 µs | 261; 664 µs |
+| Loading the records: one generator | | 275 s | |
+| When half of the servers, 90% and the last had drained, and had folded | | None had | None had |
+| A return from the outage on a good link, of those that ended: typical; slowest 1% | 0.35 s | 34 s; 158 s | 29 s; 162 s |
+| The typical one waited for: a socket; its turn; verdicts; changes | | 2.3; 16.1; 11.7; 3.9 s | 0.5; 7.3; 19.5; 1.5 s |
+| A return with nothing stored: typical; slowest 1% | | 4.5 s; 40 s | 1.8 s; 13 s |
+| **All 48 machines in the storm, in cores of their 240** | | | |
+| Nodes computing | | 76 | 93 |
+| Nodes in the kernel, mostly sending and receiving | | 23 | 27 |
+| The tunnels, and whatever else ran beside the nodes | | 58 | 58 |
+| Taken by the hosts | | 27 | 25 |
+| Idle, and waiting for a disk | | 2 | 3 |
+| Idle otherwise | | 54 | 34 |
+| Threads of nodes that were ready and had no core | | 51 | 78 |
+| MB a second: sent; written; read | | 1,513; 1,520; 384 | 1,948; 1,878; 252 |
+| Changes of leader a minute, with no fault | 0 | 96 | 47 |
+| Reconnections and failed attempts | | 2.1 million | 2.0 million |
+
+**The machines were busy, and not waiting for each other or for disks.** So the cure is to give each less to do. The nodes got 99 and 120 cores, and not 144.
+
+**Why the last were last.** There is no tail yet, since every node was overloaded. In the second run all used 2.3 to 2.7 cores, but the best gave 16,900 verdicts a second and the worst 5,600. Steal explains some of the worst, and not all: one lost only 0.36 cores.
+The hosts' processors differ, and a node's own verdicts leave out what it decides for others, so we cannot yet tell a slower machine from more work.
+
+### Where the CPU went
+
+These are µs on all replicas, from profiles of the second run.
+
+| Stage | A live edit | An edit of the storm, of which 27% were live |
+|---|---|---|
+| Resolving, rules and decoding | 55 | 42 |
+| Reading records, and keeping deputies warm | 102 | 39 |
+| Marks, the log and receipts | 73 | 23 |
+| Transactions, routing and the gateway | 96 | 29 |
+| Handshakes | 25 | 19 |
+| Feeds, downloads and devices' sockets | 98 | 33 |
+| Links between nodes | 46 | 22 |
+| Raft, its log, applying and compactions | 93 | 27 |
+| The collector, the scheduler and the rest | 77 | 27 |
+
+### What we got wrong
+
+- **We had spent most of our effort on deciding a backlog's edit, which is a sixth of the cost here.** The day's live edits alone took 94 cores, and they go first. So the backlogs got what was left, which was about a quarter.
+- **Three nodes hide steering.** On the slice a device's first node has every shard, and leads a third. On 48 it almost never has the device's shard, so a return is forwarded, and then the device shakes hands again.
+- **Three nodes hide thin batches.** A shard here has 500 live edits a second, and a node has 47 peers.
+- **Our first mend of steal was not enough.** In the first run 29% of the nodes were marked slow at any time. Replaying their samples showed that a marked node went on to lose 37% of its time in the next minute, against 22% for all, and that a longer window predicted no better.
+  That gain does not repay a handover, so the limit is now 60%. It halved the changes of leader. We have not traced the rest.
+- **We took one machine's µs for a real one's.** The same stages cost about 1.6 times as much here, on hosts that our own 84 machines may have crowded.

@@ -122,7 +122,7 @@ func (f *fleet) config(i int) cluster.Config {
 	c.Cores = func() cluster.CoreTimes {
 		times.Busy, times.Idle = times.Busy+1, times.Idle+1
 		if _, starved := f.starved.Load(address(i)); starved {
-			times.Stolen += 2
+			times.Stolen, times.Idle = times.Stolen+3, times.Idle+1
 		}
 		if _, crowded := f.crowded.Load(address(i)); crowded {
 			times.Busy += 100

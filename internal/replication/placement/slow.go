@@ -14,9 +14,10 @@ const (
 	// the median node's in its worst second. It is well again when no second's took half of that.
 	slowSync      = 5 * time.Millisecond
 	slowSyncRatio = 4
-	// Its host is slow when that steals slowSteal of its time, and well again under calmSteal.
-	slowSteal = 0.3
-	calmSteal = 0.2
+	// Its host is slow when that steals slowSteal of its time, and well again under calmSteal. Lesser steal comes and goes
+	// in a minute, which is too soon to repay a handover.
+	slowSteal = 0.6
+	calmSteal = 0.35
 	// A node is handed a shard for the sake of steal only if spareIdle of its time is idle, and idleMargin more than
 	// the slow node's. With under crowdedIdle it is worse off than a slow host with time to spare, and hands one back.
 	spareIdle   = 0.25

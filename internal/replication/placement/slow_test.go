@@ -10,7 +10,7 @@ import (
 var (
 	well     = Strain{LeastSync: time.Millisecond / 2, MostSync: time.Millisecond, Stolen: 0.02, Idle: 0.5}
 	sickDisk = Strain{LeastSync: 10 * time.Millisecond, MostSync: 12 * time.Millisecond, Idle: 0.5}
-	starved  = Strain{LeastSync: well.LeastSync, MostSync: well.MostSync, Stolen: 0.4, Idle: 0.4}
+	starved  = Strain{LeastSync: well.LeastSync, MostSync: well.MostSync, Stolen: 0.6, Idle: 0.3}
 )
 
 // review shows the planner one node in one state and the others in another, so many times. It returns how many
@@ -36,8 +36,8 @@ func TestASlowNodeLosesOneShardAtATimeAndGetsThemBackOnceItIsWell(t *testing.T) 
 		keeps        int
 	}{
 		{sickDisk, Strain{LeastSync: 3 * time.Millisecond, MostSync: 4 * time.Millisecond, Idle: 0.5}, 0},
-		{starved, Strain{Stolen: 0.25, Idle: 0.5}, 3},
-		{Strain{Stolen: 0.8, Idle: 0.1}, Strain{Stolen: 0.25, Idle: 0.5}, 1},
+		{starved, Strain{Stolen: 0.5, Idle: 0.5}, 2},
+		{Strain{Stolen: 0.8, Idle: 0.1}, Strain{Stolen: 0.5, Idle: 0.5}, 1},
 	} {
 		w := found(t, 3, 12, 3)
 		got := []int{
@@ -74,7 +74,7 @@ func TestNodesThatHaveSyncedNothingAreNotTakenForQuickOnes(t *testing.T) {
 
 func TestOnlyCalmNodesWithTimeToSpareTakeFromOneWithCPUSteal(t *testing.T) {
 	for name, others := range map[string]Strain{
-		"CPU steal too": {Stolen: 0.2, Idle: 0.6},
+		"CPU steal too": {Stolen: calmSteal, Idle: 0.6},
 		"busy":          {Idle: 0.22},
 		"no idler":      {Idle: starved.Idle},
 		"unmeasured":    {},
@@ -87,7 +87,7 @@ func TestOnlyCalmNodesWithTimeToSpareTakeFromOneWithCPUSteal(t *testing.T) {
 
 func TestCrowdedNodesHandShardsBackToOneWithCPUStealButNotToASickDisk(t *testing.T) {
 	crowded := Strain{LeastSync: well.LeastSync, MostSync: well.MostSync, Idle: 0.1}
-	for slow, want := range map[Strain]int{starved: 5, sickDisk: 0} {
+	for slow, want := range map[Strain]int{starved: 4, sickDisk: 0} {
 		w := found(t, 3, 12, 3)
 		if w.review(5, slow, well); w.review(1, slow, crowded) != want {
 			t.Errorf("with %+v, it does not lead %d shards", slow, want)
@@ -150,7 +150,7 @@ func TestNoNodeIsGivenMoreThanItsShareOfTheTimeThatHostsLeave(t *testing.T) {
 		}
 	}
 	for address, led := range byCount(w.Next()).led {
-		if burden := strains[address].burden(len(led)); burden < 6 || burden > 10.5 {
+		if burden := strains[address].burden(len(led)); burden < 7 || burden > 12.5 {
 			t.Errorf("%s leads %d shards with %+v", address, len(led), strains[address])
 		}
 	}
