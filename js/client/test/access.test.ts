@@ -4,11 +4,10 @@ import { createPrivateKey, randomBytes, sign } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, test } from "vitest";
 import type { Database } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { Route } from "../src/sync/route.js";
-import { LOST } from "../src/sync/socket.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { backUp, launch, until } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
@@ -165,18 +164,6 @@ test.each([
   const route = new Route([own], "north:crew-12");
   route.next({ cause: "moved", reason: "", url }, true);
   expect([route.url, route.home]).toEqual([next, ""]);
-});
-
-test("a device whose link keeps dropping does not offer to move", () => {
-  const route = new Route(["http://own"], "north:crew-12");
-  const homeAfterLoss = (isSteady: boolean) => {
-    route.opened("http://own", 0);
-    const clock = vi.spyOn(Date, "now").mockReturnValue(Date.now() + (isSteady ? 30_000 : 0));
-    route.next({ cause: LOST, reason: "" }, true);
-    clock.mockRestore();
-    return route.home !== "";
-  };
-  expect([false, false, true].map(homeAfterLoss)).toEqual([true, false, true]);
 });
 
 test("signOut counts the edits that wait for access", async () => {

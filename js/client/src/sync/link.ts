@@ -24,7 +24,7 @@ import type { Relay } from "./relay.js";
 import type { Retrier } from "./retries.js";
 import type { Route } from "./route.js";
 import { carry, Session, type Carried } from "./session.js";
-import { LOST, type Ending, type SocketClass } from "./socket.js";
+import { DOUBTED, LOST, type Ending, type SocketClass } from "./socket.js";
 
 /** How long a token callback may take before it is asked again. */
 const TOKEN_TIMEOUT_MS = 30_000;
@@ -248,6 +248,7 @@ export class Link {
   /** Connects again and again. Once it is refused, it returns how long to stay out of the way. */
   private async lead(user: string, signal: AbortSignal): Promise<number> {
     const { store, route, lenses } = this.options;
+    route.recall(device(store.rows).node);
     while (!signal.aborted) {
       this.leading = true;
       if (!isRefusal(this.report)) this.setReport({ state: "connecting" });
@@ -269,8 +270,9 @@ export class Link {
       if (signal.aborted) break;
       const { idleMs } = ending;
       const waitMs = route.next(ending, session.welcomed);
-      const state =
-        REFUSALS[ending.cause] ?? (ending.cause === "moved" || idleMs ? "connecting" : "offline");
+      if (!route.kept) this.keepNode();
+      const isPassing = ending.cause === "moved" || ending.cause === DOUBTED || idleMs;
+      const state = REFUSALS[ending.cause] ?? (isPassing ? "connecting" : "offline");
       this.setReport({ state, reason: ending.reason });
       if (isRefusal(this.report) || (!session.welcomed && this.peers.hasOtherRoute)) {
         this.leading = false;
@@ -282,6 +284,13 @@ export class Link {
       await this.sleep(waitMs, signal);
     }
     return 0;
+  }
+
+  private keepNode(): void {
+    const { store, route } = this.options;
+    const node = route.kept;
+    if (!equal(node, device(store.rows).node))
+      store.transact((tx) => updateDevice(tx, { node })).catch(() => {}); // that costs only time
   }
 
   /** A token that allows edits which were rejected gets a connection of its own, which begins with them. */
@@ -328,6 +337,7 @@ export class Link {
     instead?: Partial<ConnectionOptions>,
   ): Promise<Ending> {
     const { route, WebSocket } = this.options;
+    let hasKept = false;
     try {
       if (signal.aborted) throw signal.reason;
       this.connection = new Connection(store, session, {
@@ -337,7 +347,10 @@ export class Link {
         wants: () => this.peers.wants(),
         renew: () => this.renew(),
         onProgress: () => {
-          if (session.welcomed) this.setReport({ state: "online", ...session.progress });
+          if (!session.welcomed) return;
+          if (!hasKept) this.keepNode();
+          hasKept = true;
+          this.setReport({ state: "online", ...session.progress });
         },
         ...instead,
       });

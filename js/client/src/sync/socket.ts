@@ -18,7 +18,7 @@ export type SocketClass = new (url: string) => Socket;
 /** Returns the URL of a node's WebSocket, given its base URL. */
 export const socketUrl = (url: string) => url.replace(/^http/i, "ws").replace(/\/+$/, "") + PATH;
 
-/** Why a connection ended: a server's Close, or one of two causes of the device's own. After silence, `url` is a node that answered. */
+/** Why a connection ended: a server's Close, or one of three causes of the device's own. After silence, `url` is a node that answered. */
 export type Ending = Pick<Close, "cause" | "reason"> &
   Partial<Close> & {
     /** The server said more than Welcome, and the device failed at none of it. */
@@ -30,3 +30,5 @@ export type Ending = Pick<Close, "cause" | "reason"> &
   };
 export const LOST = "lost";
 export const SILENT = "silent";
+/** A remembered node has refused the device. Its address may belong to another cluster by now, so only the app's own URLs are believed. */
+export const DOUBTED = "doubted";
