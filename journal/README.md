@@ -151,6 +151,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
 | [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? *Partly replaced.* |
 | [Finding a live node, and sparing a busy one](dialling.md) | Why did a frozen zone cost 5 s, and who tells a device to wait? |
+| [Going back to the same node](homing.md) | Why did an edit cost twice as much on 48 nodes as on 9, and why did a return dial four times? |
 | [A replica that is away for an hour](long-absences.md) | How is the log kept for it, without slowing a start or keeping erased values? |
 | [Distant zones, and 100 nodes](distant-zones.md) | What does a round trip of 60 ms between zones cost, and does an edit cost more in a large cluster? |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |

@@ -74,3 +74,5 @@ Not built: loading the connection, the wire format and the compressors on demand
 and a browser never repeats an `import()` that has failed: a tablet that started underground would not sync until it was reloaded. That would meet the figure and harm users.
 
 An honest 90 needs a feature to go. The largest is to translate newer versions' edits on the server, so that a device needs only the expressions of its own bundle.
+
+[Going back to the same node](homing.md) took the core to 128,807 bytes, and the guard to 129,000. It is needed before the first connection, so it cannot be loaded on demand.

@@ -18,7 +18,7 @@ its backlog right behind its Hello, so it began each upload twice. The fleet's d
 
 | | |
 |---|---|
-| The device remembers its node | Reasoned: it saves the same four round trips. But a node that died during the outage then costs its devices a whole timeout, and the memory must outlast days of failed attempts |
+| The device remembers its node | Reasoned: it saves the same four round trips. But a node that died during the outage then costs its devices a whole timeout, and the memory must outlast days of failed attempts. It was [built later](homing.md) |
 | Move at once if the device is near, and later if it is far | Reasoned: it would keep our figure at 3 ms. No real device is near, so we would be measuring a path that nobody takes |
 | **Serve it where it arrives, and move it once it is idle** | Built. Any node could already forward, and a device already had to follow a leader that changed. The gateway lost a code path |
 
