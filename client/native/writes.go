@@ -1,0 +1,167 @@
+package native
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A written is an edit that is on disk, and for a save the record from which the next one starts.
+type written struct {
+	edit *client.Edit
+	next *client.Record
+}
+
+func wrote(e *client.Edit, err error) (written, error) { return written{edit: e}, err }
+
+// writing makes a verb that reports an edit, and then waits for its verdict.
+func writing(write func(*call) (written, error)) func(*call) (any, error) {
+	return func(c *call) (any, error) {
+		w, err := write(c)
+		if err != nil {
+			return nil, err
+		}
+		described := describe(w.edit)
+		described.Next, c.Ops, c.Set = w.next, nil, nil // the wait may last for weeks
+		if err := c.send(described); err != nil {
+			return nil, err
+		}
+		return w.edit.Wait(c.ctx)
+	}
+}
+
+func (c *call) edit() (written, error) {
+	named := make([]lens.NamedOp, len(c.Ops))
+	for i, o := range c.Ops {
+		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Set: o.fields(), Increment: o.Increment, Recount: o.Recount}
+		if o.Shown != nil {
+			named[i].Base, named[i].View = o.Shown.Fields, o.Shown.View
+		}
+	}
+	return wrote(c.space().Edit(named...))
+}
+
+func (c *call) save() (written, error) {
+	if len(c.Ops) != 1 || c.Ops[0].Shown == nil {
+		return written{}, &failure{badRequest, "a save has one op, with the record that was shown"}
+	}
+	o := c.Ops[0]
+	e, next, err := c.space().Save(o.Collection, *o.Shown, o.fields())
+	return written{e, &next}, err
+}
+
+// fields returns Set, with whatever the user has left alone spelled as it was shown.
+func (o *op) fields() map[string]any {
+	if o.Shown == nil || o.Unchanged == nil {
+		return o.Set
+	}
+	fields, _ := respell(o.Shown.Fields, o.Unchanged, o.Set).(map[string]any)
+	return maps.Clone(fields)
+}
+
+// respell undoes what a host's types do to a value, such as giving null for a field that is missing, which would be saved as a change.
+// The host was given shown, made before of it, and has changed that to after.
+func respell(shown, before, after any) any {
+	if reflect.DeepEqual(before, after) {
+		return shown
+	}
+	switch after := after.(type) {
+	case map[string]any:
+		shown, _ := shown.(map[string]any)
+		before, _ := before.(map[string]any)
+		result := make(map[string]any, len(after))
+		for name, value := range after {
+			_, wasShown := shown[name]
+			if old, wasThere := before[name]; !wasThere {
+				result[name] = value
+			} else if wasShown || !reflect.DeepEqual(old, value) {
+				result[name] = respell(shown[name], old, value)
+			}
+		}
+		for name, value := range shown {
+			_, wasThere := before[name]
+			if _, isThere := after[name]; !wasThere && !isThere {
+				result[name] = value
+			}
+		}
+		return result
+	case []any:
+		shown, _ := shown.([]any)
+		before, _ := before.([]any)
+		result := slices.Clone(after)
+		for i, item := range after {
+			if was := origin(before, item, i); was >= 0 && len(shown) == len(before) {
+				result[i] = respell(shown[was], before[was], item)
+			}
+		}
+		return result
+	}
+	return after
+}
+
+// origin returns the index that an object had, by its id or else by its value, or -1.
+func origin(before []any, item any, index int) int {
+	object, isObject := item.(map[string]any)
+	id, hasID := object["id"].(string)
+	isSame := func(old any) bool {
+		oldObject, _ := old.(map[string]any)
+		return hasID && oldObject["id"] == id || reflect.DeepEqual(old, item)
+	}
+	switch {
+	case index < len(before) && reflect.DeepEqual(before[index], item):
+		return index
+	case !isObject:
+		return -1
+	}
+	return slices.IndexFunc(before, isSame)
+}
+
+func (c *call) move() (written, error) {
+	return wrote(c.space().QueueMove(c.Collection, c.Record, c.To, c.Set))
+}
+
+func (c *call) retry() (w written, err error) {
+	err = c.withEdit(c.client.Rejected(), func(e *client.Edit) error {
+		w, err = wrote(c.client.Retry(e))
+		return err
+	})
+	return w, err
+}
+
+func (c *call) dismiss() (any, error) {
+	return nil, c.withEdit(append(c.client.Rejected(), c.client.Aside()...), c.client.Dismiss)
+}
+
+func (c *call) resend() (any, error)   { return nil, c.withEdit(c.client.Aside(), c.client.Resend) }
+func (c *call) setAside() (any, error) { return nil, c.withEdit(c.client.Pending(), c.client.SetAside) }
+
+func (c *call) withEdit(listed []*client.Edit, use func(*client.Edit) error) error {
+	for _, e := range listed {
+		if keyOf(e) == c.Key {
+			return use(e)
+		}
+	}
+	return &failure{notListed, "the edit is no longer listed"}
+}
+
+func (c *call) keep() (w written, err error) {
+	err = c.withConflict(func(found client.Conflict) error {
+		w, err = wrote(c.client.Keep(found, client.Side(c.Lost)))
+		return err
+	})
+	return w, err
+}
+
+func (c *call) dismissConflict() (any, error) { return nil, c.withConflict(c.client.DismissConflict) }
+
+func (c *call) withConflict(use func(client.Conflict) error) error {
+	for _, found := range c.client.Conflicts() {
+		if conflictKey(found) == c.Key {
+			return use(found)
+		}
+	}
+	return &failure{notListed, "the conflict has been settled, or has changed since it was listed"}
+}
