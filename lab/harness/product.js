@@ -1,4 +1,4 @@
-// The build that is under test. The harness knows it only by these three paths.
+// The build that is under test. The harness knows it only by these paths.
 
 import { execFile } from "node:child_process";
 import { resolve } from "node:path";
@@ -10,6 +10,7 @@ import { promisify } from "node:util";
  * @property {string} server The `shapeshift` binary.
  * @property {string} sdk The folder into which the TypeScript SDK was built.
  * @property {string} goDevice The binary that was built from `lab/harness/godevice`.
+ * @property {string} kotlinDevice The program that was built from `lab/kotlin/device`.
  */
 
 export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
@@ -25,6 +26,7 @@ export function findProduct(given = {}) {
     server: resolve(given.server ?? SHAPESHIFT_BIN ?? `${ROOT}bin/shapeshift`),
     sdk: resolve(given.sdk ?? SHAPESHIFT_SDK ?? `${ROOT}js/client/dist`),
     goDevice: resolve(given.goDevice ?? SHAPESHIFT_GO_DEVICE ?? `${ROOT}bin/lab-godevice`),
+    kotlinDevice: resolve(given.kotlinDevice ?? `${ROOT}bin/lab-kotlindevice`),
   };
 }
 

@@ -26,7 +26,7 @@ test("a crew's work survives releases, moves, deletes, restores and faults", asy
     seed: "test",
     saves: 320,
     nodes: 3,
-    without: [],
+    without: ["kotlin"], // `make test-kotlin` has a run with it.
   };
   for (const history of Object.values(await playSeason(season))) {
     assert.deepEqual(errors(history), []);

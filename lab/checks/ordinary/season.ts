@@ -6,6 +6,7 @@ import type { App } from "../../harness/devices/device.ts";
 import { GoDevice } from "../../harness/devices/go.ts";
 import { DeviceHost } from "../../harness/devices/host.ts";
 import { HttpDevice } from "../../harness/devices/http.ts";
+import { KotlinDevice } from "../../harness/devices/kotlin.ts";
 import { loadSdk } from "../../harness/devices/load-sdk.js";
 import { SdkDevice } from "../../harness/devices/sdk.ts";
 import { generateSchema, type Product } from "../../harness/product.js";
@@ -36,6 +37,7 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
   fs.mkdirSync(dir, { recursive: true });
   const cluster = await Cluster.start(season);
   const go = isOn("go") ? new DeviceHost(product.goDevice) : undefined;
+  const kotlin = isOn("kotlin") ? KotlinDevice.startHost(product) : undefined;
   try {
     const faults = new Faults(cluster, dir, new Random(`${seed}/faults`), isOn);
     await faults.publishFirstVersions();
@@ -49,6 +51,7 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
       async openDevice(client, options) {
         if (client === "http") return new HttpDevice(options);
         if (client === "go") return GoDevice.open(go!, options);
+        if (client === "kotlin") return KotlinDevice.open(kotlin!, options);
         options.blocksWebSockets = isOn("polling") && sdkDevices++ % 3 === 0;
         return SdkDevice.open(sdk!, options);
       },
@@ -59,6 +62,7 @@ export async function playSeason(season: Season): Promise<Record<string, Event[]
     return Object.fromEntries(crews.map((crew) => [crew.name, crew.history]));
   } finally {
     go?.close();
+    kotlin?.close();
     await cluster.close();
   }
 }

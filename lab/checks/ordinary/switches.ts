@@ -2,7 +2,7 @@
 
 import { LISTS, VERBS, type Verb } from "./history.ts";
 
-export const CLIENTS = ["sdk", "go", "http"] as const;
+export const CLIENTS = ["sdk", "go", "kotlin", "http"] as const;
 export const STYLES = ["draft", "spread", "copy", "form", "json-form"] as const;
 
 export const SWITCHES = {

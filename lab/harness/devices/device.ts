@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-export type Client = "sdk" | "go" | "http";
+export type Client = "sdk" | "go" | "kotlin" | "http";
 
 export interface Row {
   id: string;
@@ -99,7 +99,7 @@ export interface Device {
   dismiss(key: string): Promise<void>;
   conflicts(): Promise<Conflict[]>;
   dismissConflict(key: string): Promise<void>;
-  /** Only the TypeScript SDK has it. It may throw a `Refusal`. */
+  /** Only the TypeScript SDK and Kotlin have it. It may throw a `Refusal`. */
   keep?(key: string, side: "lost" | "won"): Promise<void>;
   /** Relaunches as another version of the app, on the same storage. */
   install(app: App): Promise<void>;

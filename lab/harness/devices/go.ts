@@ -2,21 +2,21 @@
 
 import { nudging } from "../wait.ts";
 import { keyedConflict, namedOp } from "./device.ts";
-import type { App, Device, DeviceOptions, Edit, JsonConflict, Op } from "./device.ts";
+import type { App, Client, Device, DeviceOptions, Edit, JsonConflict, Op } from "./device.ts";
 import type { Records, Rejection, Style } from "./device.ts";
 import type { DeviceHost } from "./host.ts";
 
 export class GoDevice implements Device {
-  readonly client = "go";
-  private app!: App;
+  readonly client: Client = "go";
+  protected app!: App;
 
-  private constructor(
+  protected constructor(
     private readonly host: DeviceHost,
-    private readonly options: DeviceOptions,
+    protected readonly options: DeviceOptions,
   ) {}
 
   static async open(host: DeviceHost, options: DeviceOptions): Promise<Device> {
-    const device = new GoDevice(host, options);
+    const device = new this(host, options);
     await device.install(options.app);
     return device;
   }
@@ -61,15 +61,19 @@ export class GoDevice implements Device {
   }
 
   async dismissConflict(key: string) {
-    const index = (await this.conflicts()).findIndex((conflict) => conflict.key === key);
-    if (index >= 0) await this.call("dismiss-conflict", { index });
+    await this.withConflict(key, "dismiss-conflict");
   }
 
   close() {
     return this.call<void>("close");
   }
 
-  private call<T>(verb: string, args: object = {}): Promise<T> {
+  protected async withConflict(key: string, verb: string, args: object = {}) {
+    const index = (await this.conflicts()).findIndex((conflict) => conflict.key === key);
+    if (index >= 0) await this.call(verb, { index, ...args });
+  }
+
+  protected call<T>(verb: string, args: object = {}): Promise<T> {
     return this.host.call({ do: verb, user: this.options.user, ...args });
   }
 }

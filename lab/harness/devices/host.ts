@@ -20,8 +20,9 @@ export class DeviceHost {
     file: string,
     args: string[] = [],
     private readonly log?: string,
+    env?: NodeJS.ProcessEnv,
   ) {
-    this.process = start(file, args, { log, channel: "pipes", holdsDevices: true });
+    this.process = start(file, args, { log, env, channel: "pipes", holdsDevices: true });
     const lines = createInterface(this.process.stdout!);
     lines.on("line", (line) => {
       const reply: Reply = JSON.parse(line);

@@ -27,7 +27,8 @@ var declarationExtensions = map[string]string{".mjs": ".d.mts", ".js": ".d.ts"}
 
 // Generate returns the module for an app at this version, which exports its [schema.Bundle] as
 // `schema`. The extension of path says which language: .ts or .mts gives one file, and .mjs or .js
-// gives two, the second with the types. With .go it is a Go package. With .yaml it returns no module, but a schema file.
+// gives two, the second with the types. With .go it is a Go package, with .kt a Kotlin file, and with .json the bundle alone.
+// With .yaml it returns no module, but a schema file.
 func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 	v := c.Version(version)
 	if v == nil {
@@ -44,6 +45,12 @@ func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 	case ".go":
 		data, err := goFile(c, v, path)
 		return []File{{path, data}}, err
+	case ".kt":
+		data, err := kotlinFile(c, v, path)
+		return []File{{path, data}}, err
+	case ".json":
+		data, err := json.Marshal(c.Bundle(version))
+		return []File{{path, append(data, '\n')}}, err
 	case ".yaml", ".yml":
 		return []File{{path, schemaFile(c, v)}}, nil
 	case ".mjs", ".js":
@@ -55,7 +62,7 @@ func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 			},
 		}, nil
 	}
-	return nil, fmt.Errorf("cannot tell what to write to %s: end its name with .ts, .mjs or .go", path)
+	return nil, fmt.Errorf("cannot tell what to write to %s: end its name with .ts, .mjs, .go or .kt", path)
 }
 
 // bundleLiteral puts each version on a line of its own, so that a diff shows which one changed.

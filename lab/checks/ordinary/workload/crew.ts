@@ -28,6 +28,7 @@ export interface Releases {
   current: number;
 }
 
+/** In every other crew, Cy has a Kotlin app. */
 const PEOPLE: [name: string, client: Client][] = [
   ["ana", "sdk"],
   ["bo", "sdk"],
@@ -91,7 +92,8 @@ export class Crew {
         spaces: this.spaces,
         token: cluster.token(user, this.spaces),
       };
-      const device = await openDevice(isOn(wanted) ? wanted : CLIENTS.find(isOn)!, options);
+      const client = name === "cy" && Number(this.name) % 2 === 1 ? "kotlin" : wanted;
+      const device = await openDevice(isOn(client) ? client : CLIENTS.find(isOn)!, options);
       this.members.push(new Member(this.site, user, device, app.version));
     }
     await this.syncAll();

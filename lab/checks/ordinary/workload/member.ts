@@ -24,6 +24,7 @@ export interface Site {
 const STYLES_OF: Record<Client, readonly Style[]> = {
   sdk: STYLES,
   go: ["spread", "copy", "form", "json-form"],
+  kotlin: ["spread", "copy", "form", "json-form"],
   http: ["form", "json-form"],
 };
 
