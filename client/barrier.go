@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 )
 
 // A barrier is a call of [session.Session.Sync] that is under way. The channel gives its result.
@@ -10,7 +12,10 @@ type barrier <-chan error
 
 func (c *Client) startBarrier(ctx context.Context) barrier {
 	result := make(chan error, 1)
-	go func() { result <- c.session.Sync(ctx) }()
+	go func() {
+		defer panics.Catch()
+		result <- c.session.Sync(ctx)
+	}()
 	return result
 }
 

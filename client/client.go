@@ -29,6 +29,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/client/query"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -208,8 +209,14 @@ func (c *Client) connect() {
 	ctx, cancel := context.WithCancel(c.closed)
 	var workers sync.WaitGroup
 	c.forgetRefusals()
-	workers.Go(func() { c.syncWhenWanted(ctx) })
-	workers.Go(func() { c.uploadAll(ctx) })
+	workers.Go(func() {
+		defer panics.Catch()
+		c.syncWhenWanted(ctx)
+	})
+	workers.Go(func() {
+		defer panics.Catch()
+		c.uploadAll(ctx)
+	})
 	stop := c.session.Start(c.closed)
 	c.stop = func() {
 		stop()
@@ -254,7 +261,10 @@ func (c *Client) syncAnd(ctx context.Context, finish func() error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
-	go c.cancelIfRefused(ctx, cancel)
+	go func() {
+		defer panics.Catch()
+		c.cancelIfRefused(ctx, cancel)
+	}()
 	for {
 		requeues := locked(c, &c.requeues)
 		c.refollow()

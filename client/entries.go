@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -51,7 +52,10 @@ func (c *Client) noteArrival(entry schema.Entry, text string) error {
 	if err != nil {
 		return err
 	} else if c.arrivals == nil { // if they cannot be taken in, the next connection brings them again
-		c.arrivals = &arrivals{texts: map[string][]byte{}, lull: time.AfterFunc(entriesLull, func() { _ = c.awaitNoEntry() })}
+		c.arrivals = &arrivals{texts: map[string][]byte{}, lull: time.AfterFunc(entriesLull, func() {
+			defer panics.Catch()
+			_ = c.awaitNoEntry()
+		})}
 	}
 	c.arrivals.catalog, c.arrivals.texts[entryKey(entry.Revision)] = catalog, []byte(text)
 	c.arrivals.lull.Reset(entriesLull)

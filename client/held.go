@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -22,6 +23,7 @@ func (c *Client) heldEdits() []*Edit {
 // askAboutHeld does so for as long as the catalog has a revision, and some edit is held or may yet be.
 func (c *Client) askAboutHeld(revision uint64, wait time.Duration) {
 	time.AfterFunc(wait, func() {
+		defer panics.Catch()
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.closed.Err() != nil || c.catalog.Revision() != revision {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/client/internal/stored"
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -237,6 +238,7 @@ func (c *Client) packAfter(wait time.Duration) {
 		return
 	}
 	c.packTimer = time.AfterFunc(wait, func() {
+		defer panics.Catch()
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.closed.Err() != nil {

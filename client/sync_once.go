@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 )
 
@@ -32,6 +33,7 @@ func (c *Client) SyncOnce(ctx context.Context) (Left, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
+		defer panics.Catch()
 		_ = c.await(ctx, func() bool { return c.stopped || slices.Contains(refusals, c.status.State) })
 		cancel()
 	}()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 )
 
 const (
@@ -74,6 +76,7 @@ func (n *Network) openByRequests(ctx context.Context, node, path string) (*webso
 	direct := *n
 	direct.Fallback = nil
 	go func() {
+		defer panics.Catch()
 		for wait := firstProbe; ; wait = probePause {
 			select {
 			case <-ended:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -48,6 +49,7 @@ func (n *Network) openPolling(ctx context.Context, url string) (*websocket.Conn,
 	p.name, p.pipe = string(name), far
 	ended := make(chan struct{})
 	go func() {
+		defer panics.Catch()
 		defer close(ended)
 		p.run()
 	}()
@@ -72,11 +74,13 @@ func (p *poller) run() {
 	defer p.client.CloseIdleConnections()
 	defer cancel()
 	go func() {
+		defer panics.Catch()
 		defer p.pipe.Close()
 		p.receiveAll(ctx)
 	}()
 	unsent := make(chan []byte, 32) // of at most 4 KiB each, so about one request's worth
 	go func() {
+		defer panics.Catch()
 		defer time.AfterFunc(closeTimeout, cancel) // what was written last may still go
 		defer close(unsent)
 		p.readAll(ctx, unsent)

@@ -10,10 +10,22 @@ import { findProduct } from "../harness/product.js";
 test("a Kotlin device's work survives releases, moves, restores and faults beside the other clients'", async (t) => {
   const dir = fs.mkdtempSync(`${tmpdir()}/ordinary-kotlin-`);
   t.after(() => fs.rmSync(dir, { recursive: true }));
-  const season = { product: findProduct(), dir, seed: "kotlin", saves: 160, nodes: 3, without: [] };
+  const season = {
+    product: findProduct(),
+    dir,
+    seed: "kotlin",
+    saves: 160,
+    nodes: 3,
+    without: [],
+  };
   const histories = await playSeason(season);
   const { findings } = judgeSeason(histories, "the short run");
-  assert.deepEqual(findings.filter(({ kind }) => kind in ERRORS), []);
-  const saves = Object.values(histories).flat().filter((event) => event.type === "save");
+  assert.deepEqual(
+    findings.filter(({ kind }) => kind in ERRORS),
+    [],
+  );
+  const saves = Object.values(histories)
+    .flat()
+    .filter((event) => event.type === "save");
   assert.ok(saves.some(({ how }) => how.startsWith("kotlin ")));
 });

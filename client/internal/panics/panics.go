@@ -10,10 +10,12 @@ var handler atomic.Pointer[func(cause any)]
 func Handle(handle func(cause any)) { handler.Store(&handle) }
 
 // Catch is deferred first by each goroutine and timer of the client.
+// After a panic it never returns, so that nobody who waits for the goroutine takes its work for done.
 func Catch() {
 	if handle := handler.Load(); handle != nil {
 		if cause := recover(); cause != nil {
 			(*handle)(cause)
+			select {}
 		}
 	}
 }

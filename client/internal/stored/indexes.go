@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/client/internal/pages"
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -123,7 +124,10 @@ func (d deriver) derive(changes []change) []pages.Entry {
 	results := make([][]pages.Entry, len(shares))
 	var workers sync.WaitGroup
 	for i, share := range shares {
-		workers.Go(func() { results[i] = d.deriveEach(share) })
+		workers.Go(func() {
+			defer panics.Catch()
+			results[i] = d.deriveEach(share)
+		})
 	}
 	workers.Wait()
 	return slices.Concat(results...)

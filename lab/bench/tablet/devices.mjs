@@ -7,10 +7,13 @@ import http from "node:http";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { buildApp } from "../../kotlin/app.js";
 import {
+  BINARY,
   children,
   dir,
   HERE,
+  MIGRATIONS,
   options,
   peer,
   require,
@@ -211,7 +214,24 @@ async function inChromium(client) {
   };
 }
 
+async function onJvm() {
+  const classPath = await buildApp(
+    BINARY,
+    `${dir}/kotlin`,
+    [`${HERE}/kotlinapp`],
+    [{ migrations: MIGRATIONS, version: 3, into: "" }],
+  );
+  return inProcess(
+    "java",
+    "-XX:+UseSerialGC",
+    "-Xmn8m",
+    ...classPath,
+    "TabletKt",
+  );
+}
+
 export function launcher(client) {
+  if (client === "kotlin") return onJvm();
   if (client in PAGES) return inChromium(client);
   if (client !== "go")
     return inProcess(process.execPath, "--expose-gc", `${HERE}/in-node.mjs`);

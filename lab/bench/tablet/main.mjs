@@ -57,9 +57,14 @@ for (const version of [3, 5]) {
 async function story(client, launch, size, slowdown) {
   const [records, own, missed] = size.split("/").map(Number),
     home = fs.mkdtempSync(`${dir}/device-`);
-  const isOurs = ["sqlite", "encrypted", "indexeddb", "worker", "go"].includes(
-    client,
-  );
+  const isOurs = [
+    "sqlite",
+    "encrypted",
+    "indexeddb",
+    "worker",
+    "go",
+    "kotlin",
+  ].includes(client);
   const server = isOurs
     ? await startNode()
     : await standIn(

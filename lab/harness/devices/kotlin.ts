@@ -19,7 +19,10 @@ export class KotlinDevice extends GoDevice {
 
   override async read() {
     const [{ spaces }, { collections }] = [this.options, this.app];
-    const shown = await this.call<Record<string, Record<string, Shown[]>>>("read-shown", { spaces, collections });
+    const shown = await this.call<Record<string, Record<string, Shown[]>>>("read-shown", {
+      spaces,
+      collections,
+    });
     const all: Record<string, Records> = {};
     for (const space of spaces) {
       all[space] = {};

@@ -10,7 +10,8 @@ steps:
       done: bool
       due-at: timestamp
       class: string
-      state: { type: enum, values: [open, 'said "no"', "2nd", OPEN], default: open }
+      state:
+        { type: enum, values: [open, 'said "no"', "2nd", OPEN], default: open }
       extra: { type: json, default: { a: [1] } }
       marks: { type: array, of: { type: enum, values: [a, b] } }
       points: { type: array, of: { x: number, y: number } }
@@ -18,6 +19,13 @@ steps:
       site: { city: { type: string, required: true }, geo: { lat: number } }
       tags: { type: list, of: string }
       visits:
-        { type: list, of: { who: { type: string, required: true }, psi: { type: list, of: number } } }
+        {
+          type: list,
+          of:
+            {
+              who: { type: string, required: true },
+              psi: { type: list, of: number },
+            },
+        }
   - create: string
   - create: name

@@ -1,0 +1,203 @@
+package native
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// A host uses a port as another language would. It reads a few bytes at a time.
+type host struct {
+	*testing.T
+	handle int64
+	events *json.Decoder
+}
+
+func (h *host) Read(buffer []byte) (int, error) {
+	if n := Read(h.handle, buffer[:min(len(buffer), 7)]); n > 0 {
+		return n, nil
+	}
+	return 0, io.EOF
+}
+
+func newHost(t *testing.T) *host {
+	h := &host{T: t, handle: New()}
+	h.events = json.NewDecoder(bufio.NewReader(h))
+	t.Cleanup(func() {
+		Write(h.handle, []byte(`{"id":999,"do":"close"}`))
+		_, _ = io.Copy(io.Discard, h)
+	})
+	return h
+}
+
+func (h *host) write(text string) {
+	h.Helper()
+	if result := Write(h.handle, []byte(text)); result != Accepted {
+		h.Fatalf("%s gave %d", text, result)
+	}
+}
+
+func (h *host) next() (e event) {
+	h.Helper()
+	if err := h.events.Decode(&e); err != nil {
+		h.Fatal(err)
+	}
+	return e
+}
+
+// expects checks that the next event has an item, a result or an error's code which begins so.
+func (h *host) expects(want string) {
+	h.Helper()
+	e := h.next()
+	got := string(e.Item) + string(e.Result)
+	if e.Error != nil {
+		got = e.Error.Code + ": " + e.Error.Message
+	}
+	if !strings.HasPrefix(got, want) {
+		h.Fatalf("got %s, and not %s", got, want)
+	}
+}
+
+func (h *host) ask(text, want string) {
+	h.Helper()
+	h.write(text)
+	h.expects(want)
+}
+
+func (h *host) hasEnded() {
+	h.Helper()
+	if err := h.events.Decode(new(event)); err != io.EOF || Write(h.handle, []byte(`{"id":1,"do":"status"}`)) != NoPort || Read(h.handle, make([]byte, 1)) != NoPort {
+		h.Fatalf("the port goes on: %v", err)
+	}
+}
+
+func opening(path string) string {
+	bundle := must.Get(json.Marshal(must.Get(migration.Catalog("../../examples/fernhollow/migrations")).Bundle(1)))
+	given := config{Level: level, Path: path, Bundle: string(bundle), URLs: []string{"http://127.0.0.1:0"}, Spaces: []string{"north:crew"}, Offline: true}
+	return `{"id":1,"do":"open","config":` + string(must.Get(json.Marshal(given))) + "}"
+}
+
+func opened(t *testing.T, path string) *host {
+	h := newHost(t)
+	h.ask(opening(path), "null")
+	return h
+}
+
+const (
+	inspections = `"space":"north:crew","collection":"inspections"`
+	creating    = `{"id":2,"do":"edit","space":"north:crew","ops":[{"op":"create","collection":"inspections","id":"i","set":{"title":"Pump"}}]}`
+	counting    = `{"id":3,"do":"count",` + inspections + `}`
+)
+
+func TestBadInputIsAnError(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "device")
+	h := newHost(t)
+	h.ask(counting, badRequest)
+	for _, text := range []string{"", "{", "[]", "null", `{"do":"status"}`, `{"id":-1,"do":"status"}`, `{"id":1,"do":"status"} 1`, strings.Repeat("[", 100_000)} {
+		if result := Write(h.handle, []byte(text)); result != Malformed {
+			t.Errorf("%.20s gave %d", text, result)
+		}
+	}
+	if Write(0, []byte(counting)) != NoPort || Read(h.handle+1, make([]byte, 1)) != NoPort || Read(h.handle, nil) != Malformed {
+		t.Error("a bad handle or an empty buffer was accepted")
+	}
+	h.ask(opening(path), "null")
+	h.ask(opening(path), badRequest)
+	for _, text := range []string{`"do":"fly"`, `"do":7`, `"do":"count","colour":1`, `"do":"save"`, `"do":"find","query":{"limt":1},` + inspections} {
+		h.ask(`{"id":1,`+text+"}", badRequest)
+	}
+	h.ask(strings.Replace(creating, `"Pump"`, "7", 1), "invalid")
+	h.ask(counting, "0")
+	for _, config := range []string{`null`, `{"level":9,"path":"x"}`, `{"level":1,"path":"x","bundle":"7"}`} {
+		newHost(t).ask(`{"id":1,"do":"open","config":`+config+"}", badRequest)
+	}
+}
+
+func TestNoVerbPanicsForWantOfItsFields(t *testing.T) {
+	for verb := range verbs {
+		for _, fields := range []string{"", `,"watch":true`, "," + inspections, `,"ops":[{"op":"update","shown":{},"unchanged":{}}],` + inspections} {
+			h := opened(t, filepath.Join(t.TempDir(), "device"))
+			h.write(`{"id":2,"do":"` + verb + `"` + fields + "}")
+			h.write(`{"id":3,"do":"close"}`)
+			for e := h.next(); e.ID != 3; e = h.next() {
+				if e.ID == 0 {
+					t.Fatalf("%s%s: %v", verb, fields, e.Error)
+				}
+			}
+		}
+	}
+}
+
+func TestAWatchSendsOnlyWhenAskedAndEndsWhenCancelled(t *testing.T) {
+	h := opened(t, filepath.Join(t.TempDir(), "device"))
+	h.ask(`{"id":9,"do":"count","watch":true,`+inspections+"}", "0")
+	if Write(h.handle, []byte(`{"id":9,"do":"status"}`)) != Malformed {
+		t.Error("two requests have one id")
+	}
+	h.ask(creating, `{"key"`)
+	h.ask(`{"id":4,"do":"status"}`, `{"state":"offline","pending":1}`)
+	h.ask(`{"id":9,"do":"more"}`, "1")
+	h.ask(`{"id":9,"do":"cancel"}`, cancelled)
+}
+
+func TestCloseAnswersEveryRequestAndFreesTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "device")
+	h := opened(t, path)
+	h.ask(creating, `{"key"`)
+	h.ask(`{"id":4,"do":"close"}`, closed) // the wait for the verdict
+	h.expects("null")
+	h.hasEnded()
+	opened(t, path).ask(counting, "1")
+}
+
+func TestAPanicEndsThePortAndKeepsItsEdits(t *testing.T) {
+	defer delete(verbs, "panic")
+	for name, panicking := range map[string]func(*call) (any, error){
+		"in a request": func(*call) (any, error) { panic("planted") },
+		"in a goroutine of the client": func(c *call) (any, error) {
+			go func() {
+				defer panics.Catch()
+				panic("planted")
+			}()
+			return nil, c.await(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			verbs["panic"] = panicking
+			path := filepath.Join(t.TempDir(), "device")
+			h := opened(t, path)
+			h.ask(creating, `{"key"`)
+			h.ask(`{"id":4,"do":"panic"}`, "internal: planted")
+			h.hasEnded()
+			opened(t, path).ask(counting, "1")
+		})
+	}
+}
+
+func TestRespellKeepsWhatTheUserLeftAlone(t *testing.T) {
+	parse := func(text string) (value any) {
+		_ = json.Unmarshal([]byte(text), &value)
+		return value
+	}
+	for _, c := range [][4]string{ // shown, before, after, and the result
+		{`{"a":{"x":null},"b":1}`, `{"a":{},"b":1}`, `{"a":{},"b":2}`, `{"a":{"x":null},"b":2}`},
+		{`{"b":1}`, `{"a":null,"b":1}`, `{"a":null,"b":null}`, `{"b":null}`},
+		{`{"b":1}`, `{"a":null,"b":1}`, `{"a":3,"b":1}`, `{"a":3,"b":1}`},
+		{`{"x":1,"y":null}`, `{"x":1}`, `{}`, `{"y":null}`},
+		{`[{"x":null},{"y":1}]`, `[{},{"y":1}]`, `[{"y":2},{}]`, `[{"y":2},{"x":null}]`},
+		{`[{"id":"a"},{"id":"b","x":null}]`, `[{"id":"a"},{"id":"b"}]`, `[{"id":"b","y":1}]`, `[{"id":"b","x":null,"y":1}]`},
+		{`[1,2]`, `[1,2]`, `[2,2,1]`, `[2,2,1]`},
+	} {
+		if got := respell(parse(c[0]), parse(c[1]), parse(c[2])); !reflect.DeepEqual(got, parse(c[3])) {
+			t.Errorf("%v gives %v", c, got)
+		}
+	}
+}
