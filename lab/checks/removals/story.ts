@@ -12,6 +12,7 @@ const JOBS = ["j", "k"];
 const STYLES: Record<Client, readonly Style[]> = {
   sdk: ["draft", "spread", "copy", "form", "json-form"],
   go: ["form", "json-form"],
+  kotlin: ["form", "json-form"],
   http: ["form", "json-form"],
 };
 /** To keep a side may bring another conflict, but a story has only so many. */
