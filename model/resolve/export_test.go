@@ -1,10 +1,49 @@
 package resolve
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import (
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
 
 // AllClaims returns the bytes of everything that a record derives from its history.
 func (res *Resolver) AllClaims(table schema.Slot, r *Record) string {
 	all := *res.claimsOf(table, r)
 	all.offset = 0 // it depends on when the record was pruned
 	return all.encode()
+}
+
+// ReunitedClaims is AllClaims for records whose fields may have been derived apart.
+func (res *Resolver) ReunitedClaims(table schema.Slot, r *Record) string {
+	all := *res.claimsOf(table, r)
+	all.offset = 0
+	return all.encodeWith(&field.Encoder{Reunites: true})
+}
+
+// RepairBothWays returns a record as the replay of its whole history leaves it, and as that of the amended fields and some others does.
+// isSplit says that the second was not left to the first.
+func (res *Resolver) RepairBothWays(key lens.Key, r *Record, others ...schema.Slot) (whole, split *Record, isSplit bool) {
+	fields := func() *part {
+		p := res.amendedPart(key.Table, r)
+		for _, slot := range others {
+			p.add(slot)
+		}
+		return p
+	}
+	stored := func(fresh *Record) *Record {
+		ledger := res.packRepaired(key.Table, fresh)
+		return must.Get(Open(fresh.Record, ledger))
+	}
+	return stored(res.repaired(key, r, nil)), stored(res.repaired(key, r, fields())), fields().repair(key) != nil
+}
+
+// Steps returns the bytes of the steps in a record's history.
+func (r *Record) Steps() (steps []string) {
+	for _, raw := range r.entries(0) {
+		if raw.kind() == stepEntry {
+			steps = append(steps, string(raw))
+		}
+	}
+	return steps
 }

@@ -138,12 +138,18 @@ func (raw rawEntry) head() (e entry, rest wire.Reader) {
 
 // peek returns the op of a step, or nil if that is on another record, and its note. The op is valid until the edit is next used.
 func (raw rawEntry) peek(into *wire.Edit) (_ *lens.Op, note string) {
+	op, note, _ := raw.peekAll(into)
+	return op, note
+}
+
+// peekAll is peek, and also reports whether the step has an effect.
+func (raw rawEntry) peekAll(into *wire.Edit) (op *lens.Op, note string, hasEffect bool) {
 	_, in := raw.head()
-	if note = in.Text(); !in.Bool() {
-		return nil, note
+	if note = in.Text(); in.Bool() {
+		mustBeSound(into.Read(&in, false))
+		op = &into.Ops[0]
 	}
-	mustBeSound(into.Read(&in, false))
-	return &into.Ops[0], note
+	return op, note, in.More()
 }
 
 func (raw rawEntry) decode() *entry {

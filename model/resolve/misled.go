@@ -25,7 +25,7 @@ func (s *step) wasMisled(f *compiledField, w *lens.Write) bool {
 		switch {
 		case slot == nil:
 		case s.repair != nil:
-			isShown = slices.ContainsFunc(s.repair.shown, shows)
+			isShown = slices.ContainsFunc(s.repair.shown, func(state shownState) bool { return shows(state.cells) })
 		case len(f.formulas) > 0:
 			isShown = encode(t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{w.Slot})[0]) == base
 		default:
@@ -39,10 +39,22 @@ func (s *step) wasMisled(f *compiledField, w *lens.Write) bool {
 	return false
 }
 
-// show adds the logged cells on top of which an entry was first decided.
-func (how *repairing) show(cells []lens.Cell, e *entry) {
+// A shownState is the logged cells on top of which a step was first decided, with the step's number in its record's history.
+type shownState struct {
+	cells   []lens.Cell
+	ordinal int
+}
+
+// show adds the state before an entry, which follows so many steps of the replay.
+func (how *repairing) show(cells []lens.Cell, e *entry, ordinal int) {
+	if how.ordinals != nil {
+		ordinal = how.ordinals[ordinal]
+	}
+	for len(how.shown) > 0 && how.shown[0].ordinal <= ordinal-maxShownStates {
+		how.shown = how.shown[1:]
+	}
 	for _, start := range decodeNote(e.note).starts {
 		cells = append([]lens.Cell{{Set: start}}, cells...)
 	}
-	how.shown = append(how.shown[max(len(how.shown)+1-maxShownStates, 0):], cells)
+	how.shown = append(how.shown, shownState{cells, ordinal})
 }

@@ -92,6 +92,10 @@ func (res *Resolver) PackIn(arena *wire.Arena, table schema.Slot, r *Record) str
 	} else {
 		res.prune(table, r)
 	}
+	return r.encodeLedger(arena)
+}
+
+func (r *Record) encodeLedger(arena *wire.Arena) string {
 	b := arena.Room(32 + r.LedgerBytes())
 	for _, n := range [...]uint64{ledgerFormat, uint64(r.originals), r.last, r.sound, uint64(r.unchecked)} {
 		b = wire.AppendUint(b, n)

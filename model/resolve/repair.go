@@ -3,6 +3,7 @@ package resolve
 import (
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -162,12 +163,12 @@ func (r *Repair) date(position uint64, before []lens.Conflict) {
 // It changes no record. Settled conflicts stay settled, except in amended fields if their digests change. Overwrites are found anew, and work that now stands under a delete
 // gains its conflict. position is where the repair is to be logged, and find gives the records above this one.
 func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(lens.Key) *Record) Repair {
-	replayed := r.steps()
-	fresh := res.repaired(key, r, replayed)
-	note := res.Pack(key.Table, fresh)
+	fresh := res.repaired(key, r, res.amendedPart(key.Table, r))
+	note := res.packRepaired(key.Table, fresh)
+	replayed := sync.OnceValue(r.steps)
 	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
 	for _, above := range res.deletedAncestors(key, &fresh.Record, find, new(kinship)) {
-		opened := slices.DeleteFunc(res.unreportedWork(key, fresh, above.Table, find(above)), func(c lens.Conflict) bool { return !replayed[c.Lost.Op] })
+		opened := slices.DeleteFunc(res.unreportedWork(key, fresh, above.Table, find(above)), func(c lens.Conflict) bool { return !replayed()[c.Lost.Op] })
 		if len(opened) > 0 {
 			effects = append(effects, lens.Effect{Op: len(effects), Record: lens.Address{Key: above}, Opened: opened})
 		}
@@ -189,10 +190,25 @@ func (r *Record) steps() map[lens.OpKey]bool {
 	return ops
 }
 
-func (res *Resolver) repaired(key lens.Key, r *Record, steps map[lens.OpKey]bool) *Record {
-	fresh := res.replaySparingly(key, r, steps)
-	fresh.sound, fresh.last = res.revision, r.last
+// repaired returns a record whose history has been decided again. It replays only a part of it if it can, unless that is nil.
+func (res *Resolver) repaired(key lens.Key, r *Record, amended *part) (fresh *Record) {
+	if amended != nil {
+		fresh = amended.repair(key)
+	}
+	if fresh == nil {
+		fresh = res.replaySparingly(key, r, r.steps())
+	}
+	fresh.sound, fresh.last, fresh.Writers = res.revision, r.last, r.Writers
 	return fresh
+}
+
+// packRepaired is [Resolver.Pack], but leaves it to the next fold to move on a checkpoint that has outlasted the repair.
+func (res *Resolver) packRepaired(table schema.Slot, r *Record) string {
+	if r.checkpoint == "" {
+		return res.Pack(table, r)
+	}
+	res.prune(table, r)
+	return r.encodeLedger(nil)
 }
 
 // unreportedWork returns the conflicts between a live record's work and the deletes of an ancestor, except those that the ancestor has had.

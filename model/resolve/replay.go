@@ -18,7 +18,12 @@ type repairing struct {
 	spared, restarted []schema.Slot
 	entry             *entry // the one that is being decided
 	// shown are the record's last states before that, as they were logged.
-	shown [][]lens.Cell
+	shown []shownState
+	// ordinals is nil unless the history is a part's. It then has each step's number in the whole history.
+	ordinals []int
+	// checkpoint is given the claims after so many steps, unless that is negative.
+	checkpointAfter int
+	checkpoint      string
 }
 
 // replaySparingly returns a record whose history has been decided again, in the fields to which an amendment makes a difference.
@@ -26,13 +31,16 @@ type repairing struct {
 // An earlier release may have decided the history by other rules. So a value may change only if it differs from what the present
 // rules make of it with the former lenses.
 func (res *Resolver) replaySparingly(key lens.Key, r *Record, ops map[lens.OpKey]bool) *Record {
-	how := &repairing{ops: ops, present: res, restarted: res.restarted(r)}
+	return res.replayWith(key, r, &repairing{ops: ops, present: res, restarted: res.restarted(r), checkpointAfter: -1})
+}
+
+func (res *Resolver) replayWith(key lens.Key, r *Record, how *repairing) *Record {
 	fresh := res.replayAll(key, r, how)
 	changed := res.differingFields(key.Table, r, fresh)
 	if len(changed) == 0 {
 		return fresh
 	}
-	former := res.replayAll(key, r, &repairing{ops: ops, present: res, isFormer: true})
+	former := res.replayAll(key, r, &repairing{ops: how.ops, present: res, isFormer: true, ordinals: how.ordinals, checkpointAfter: -1})
 	amended := res.differingFields(key.Table, former, fresh)
 	if how.spared = slices.DeleteFunc(changed, func(slot schema.Slot) bool { return slices.Contains(amended, slot) }); len(how.spared) == 0 {
 		return fresh
@@ -68,13 +76,21 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 	var buried []lens.Conflict
 	logged := r.start()
 	how.shown = nil
+	steps := 0
+	takeCheckpoint := func() {
+		if steps == how.checkpointAfter {
+			how.checkpoint = res.claimsOf(key.Table, fresh).encode()
+		}
+	}
 	for _, raw := range r.entries(0) {
 		if raw.kind() == stepEntry {
 			e, decider := raw.decode(), res
 			if how.isFormer {
 				decider = res.at(max(e.revision, r.sound))
 			}
-			how.show(logged, e)
+			takeCheckpoint()
+			how.show(logged, e, steps)
+			steps++
 			logged = res.t.Prune(key.Table, e.cellsAfter(logged))
 			buried = append(buried, decider.replay(key, fresh, e, how, isFoundAnew)...)
 			buried = slices.DeleteFunc(buried, func(c lens.Conflict) bool { return !fresh.Deleted() || slices.Contains(e.effect.Closed, c.ID()) })
@@ -82,6 +98,7 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 			fresh.history = append(fresh.history, raw...)
 		}
 	}
+	takeCheckpoint()
 	for _, c := range buried {
 		if !slices.ContainsFunc(stays, func(open lens.Conflict) bool { return open.ID() == c.ID() }) {
 			stays = append(stays, c)
@@ -89,8 +106,21 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 	}
 	fresh.Conflicts = append(stays, slices.DeleteFunc(fresh.Conflicts, func(c lens.Conflict) bool { return !isFoundAnew(c.ID()) })...)
 	res.keepSparedConflicts(fresh, r, how)
-	slices.SortStableFunc(fresh.Conflicts, func(a, b lens.Conflict) int { return cmp.Compare(openedAt(&a), openedAt(&b)) })
+	sortConflicts(fresh.Conflicts)
 	return fresh
+}
+
+// sortConflicts puts some in the order in which they were opened. They are large, so it moves each only once.
+func sortConflicts(conflicts []lens.Conflict) {
+	order := make([]*lens.Conflict, len(conflicts))
+	old := slices.Clone(conflicts)
+	for i := range old {
+		order[i] = &old[i]
+	}
+	slices.SortStableFunc(order, func(a, b *lens.Conflict) int { return cmp.Compare(openedAt(a), openedAt(b)) })
+	for i, c := range order {
+		conflicts[i] = *c
+	}
 }
 
 // keepSparedConflicts gives a replayed record what the open conflicts had in the spared fields.

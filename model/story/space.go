@@ -112,10 +112,16 @@ func (s *Space) Migrate(e schema.Entry) error {
 	return err
 }
 
+// BeforeRepair is shown each record that is about to be repaired, if a test has set it before any story begins.
+var BeforeRepair func(*resolve.Resolver, lens.Key, *resolve.Record)
+
 func (s *Space) setResolver(t *lens.Translator) {
 	s.resolver = resolve.New(t, s.lineage)
 	for _, key := range s.Keys() {
 		if s.resolver.NeedsRepair(key.Table, s.records[key]) {
+			if BeforeRepair != nil {
+				BeforeRepair(s.resolver, key, s.records[key])
+			}
 			repair := s.resolver.Repair(key, s.records[key], s.position+1, func(k lens.Key) *resolve.Record { return s.records[k] })
 			s.append(wire.OwnChange(repair.Effects...), []string{repair.Note}).Install(s.records)
 		}
