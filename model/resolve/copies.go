@@ -20,7 +20,7 @@ type Use struct {
 func (res *Resolver) Copy(key lens.Key, r *Record) (cells []lens.Cell, uses []Use) {
 	copied := r.fork()
 	if copied.index = nil; res.NeedsRepair(key.Table, copied) {
-		copied = res.repaired(key, copied, nil)
+		copied, _ = res.repaired(key, copied, nil)
 	}
 	res.dropHistory(key.Table, copied, math.MaxUint64)
 	for slot, revision := range copied.Outlived() {

@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
@@ -24,26 +26,25 @@ func (res *Resolver) ReunitedClaims(table schema.Slot, r *Record) string {
 // RepairBothWays returns a record as the replay of its whole history leaves it, and as that of the amended fields and some others does.
 // isSplit says that the second was not left to the first.
 func (res *Resolver) RepairBothWays(key lens.Key, r *Record, others ...schema.Slot) (whole, split *Record, isSplit bool) {
-	fields := func() *part {
-		p := res.amendedPart(key.Table, r)
-		for _, slot := range others {
-			p.add(slot)
-		}
-		return p
+	fields := res.amendedPart(key.Table, r)
+	for _, slot := range others {
+		fields.add(slot)
 	}
 	stored := func(fresh *Record) *Record {
 		ledger := res.packRepaired(key.Table, fresh)
 		return must.Get(Open(fresh.Record, ledger))
 	}
-	return stored(res.repaired(key, r, nil)), stored(res.repaired(key, r, fields())), fields().repair(key) != nil
+	whole, _ = res.repaired(key, r, nil)
+	split, isSplit = res.repaired(key, r, fields)
+	return stored(whole), stored(split), isSplit
 }
 
-// Steps returns the bytes of the steps in a record's history.
-func (r *Record) Steps() (steps []string) {
-	for _, raw := range r.entries(0) {
-		if raw.kind() == stepEntry {
-			steps = append(steps, string(raw))
-		}
-	}
-	return steps
+// HasStepsOf reports whether two records have the same steps in their histories.
+func (r *Record) HasStepsOf(other *Record) bool { return slices.Equal(r.rawSteps(), other.rawSteps()) }
+
+// WithoutClaims returns a copy of a record that has derived nothing.
+func (r *Record) WithoutClaims() *Record {
+	fork := r.fork()
+	fork.claims, fork.index, fork.history = nil, nil, slices.Clone(r.history)
+	return fork
 }

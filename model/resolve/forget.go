@@ -11,9 +11,9 @@ import (
 
 // Expire forgets a record's ops up to a position, as the retention passes, and reports whether there were any. No value changes.
 // Their claims give way to those that the cells imply, an amendment no longer repairs what they merged, and only the keys of
-// creates, retries and released ops stay. A record for which [Resolver.NeedsRepair] holds is left alone, since its repair needs them.
+// creates, retries and released ops stay. A record that a repair would change is left alone, since its repair needs them.
 func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool {
-	if min(r.oldest(stepEntry), r.oldest(trimmedEntry)) > position || res.NeedsRepair(table, r) {
+	if min(r.oldest(stepEntry), r.oldest(trimmedEntry)) > position || res.awaitsRepair(table, r) {
 		return false
 	}
 	res.dropHistory(table, r, position)
@@ -24,7 +24,7 @@ func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool 
 // on values until they expire, so a device that has not read them still finds its conflicts, and its figures are not doubted.
 func (res *Resolver) Trim(table schema.Slot, r *Record, position uint64) bool {
 	oldest := r.oldest(stepEntry)
-	if oldest > position || res.NeedsRepair(table, r) {
+	if oldest > position || res.awaitsRepair(table, r) {
 		return false
 	}
 	kept, trimmed := res.claimsOf(table, r).clone(), min(oldest, r.oldest(trimmedEntry))
@@ -54,12 +54,9 @@ func (res *Resolver) Shorten(table schema.Slot, r *Record) bool {
 	if !r.IsLong() {
 		return false
 	}
-	var steps []rawEntry
-	bytes, through := 0, uint64(0)
-	for _, raw := range r.entries(0) {
-		if raw.kind() == stepEntry {
-			steps, bytes = append(steps, raw), bytes+len(raw)
-		}
+	steps, bytes, through := r.rawSteps(), 0, uint64(0)
+	for _, raw := range steps {
+		bytes += len(raw)
 	}
 	for rest := bytes; rest > MaxHistoryBytes/2; steps = steps[1:] {
 		e, _ := steps[0].head()

@@ -128,6 +128,9 @@ type Repair struct {
 	Note    string
 	// Visible says that any cells or conflicts have changed. If not, devices need not hear of the repair.
 	Visible bool
+	// IsIdle says that the ledger has not changed either, and has no checkpoint that a former lens may have made.
+	// The record may then take more ops as it is, so the repair need not be logged.
+	IsIdle bool
 }
 
 // Conflicts ranges over the conflicts that the repair logs, with their records.
@@ -163,7 +166,7 @@ func (r *Repair) date(position uint64, before []lens.Conflict) {
 // It changes no record. Settled conflicts stay settled, except in amended fields if their digests change. Overwrites are found anew, and work that now stands under a delete
 // gains its conflict. position is where the repair is to be logged, and find gives the records above this one.
 func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(lens.Key) *Record) Repair {
-	fresh := res.repaired(key, r, res.amendedPart(key.Table, r))
+	fresh, isSplit := res.repaired(key, r, res.amendedPart(key.Table, r))
 	note := res.packRepaired(key.Table, fresh)
 	replayed := sync.OnceValue(r.steps)
 	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
@@ -175,8 +178,44 @@ func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(
 	}
 	repair := Repair{Effects: effects, Note: note}
 	repair.date(position, r.Conflicts)
-	repair.Visible = len(effects) > 1 || !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts)
+	repair.Visible = len(effects) > 1 || !res.showsAlike(key.Table, fresh, r)
+	repair.IsIdle = isSplit && !repair.Visible && r.checkpoint == "" && slices.Equal(fresh.rawSteps(), r.rawSteps())
 	return repair
+}
+
+// showsAlike reports whether a repaired record, which has been pruned, has the cells and conflicts that it had.
+func (res *Resolver) showsAlike(table schema.Slot, fresh, r *Record) bool {
+	isSame := func(a, b lens.Conflict) bool {
+		a.Repaired = b.Repaired
+		return reflect.DeepEqual(a, b)
+	}
+	return sameLists(fresh.Cells, res.t.Prune(table, slices.Clone(r.Cells))) && slices.EqualFunc(fresh.Conflicts, r.Conflicts, isSame)
+}
+
+// awaitsRepair is [Resolver.NeedsRepair] for a caller who stores the ledger. If a repair would change no step, it makes that repair.
+func (res *Resolver) awaitsRepair(table schema.Slot, r *Record) bool {
+	if !res.NeedsRepair(table, r) {
+		return false
+	}
+	fresh := res.amendedPart(table, r).repair(lens.Key{Table: table})
+	if fresh == nil {
+		return true
+	}
+	res.prune(table, fresh)
+	if res.showsAlike(table, fresh, r) && slices.Equal(fresh.rawSteps(), r.rawSteps()) {
+		r.sound, r.checkpoint, r.unchecked, r.claims = res.revision, "", len(r.rawSteps()), nil
+		return false
+	}
+	return true
+}
+
+func (r *Record) rawSteps() (steps []rawEntry) {
+	for _, raw := range r.entries(0) {
+		if raw.kind() == stepEntry {
+			steps = append(steps, raw)
+		}
+	}
+	return steps
 }
 
 // steps returns the ops that a repair of the record decides again.
@@ -191,15 +230,15 @@ func (r *Record) steps() map[lens.OpKey]bool {
 }
 
 // repaired returns a record whose history has been decided again. It replays only a part of it if it can, unless that is nil.
-func (res *Resolver) repaired(key lens.Key, r *Record, amended *part) (fresh *Record) {
+func (res *Resolver) repaired(key lens.Key, r *Record, amended *part) (fresh *Record, isSplit bool) {
 	if amended != nil {
 		fresh = amended.repair(key)
 	}
-	if fresh == nil {
+	if isSplit = fresh != nil; !isSplit {
 		fresh = res.replaySparingly(key, r, r.steps())
 	}
 	fresh.sound, fresh.last, fresh.Writers = res.revision, r.last, r.Writers
-	return fresh
+	return fresh, isSplit
 }
 
 // packRepaired is [Resolver.Pack], but leaves it to the next fold to move on a checkpoint that has outlasted the repair.

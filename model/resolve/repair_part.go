@@ -203,12 +203,7 @@ func (p *part) spliceConflicts(fresh, replayed *Record) (ok bool) {
 // spliceHistory gives a record the whole history, with the part's steps as they have been replayed. It returns how many
 // of its bytes stand for those that the old checkpoint covered.
 func (p *part) spliceHistory(fresh, replayed *Record) (checked int) {
-	var results []rawEntry
-	for _, raw := range replayed.entries(0) {
-		if raw.kind() == stepEntry {
-			results = append(results, raw)
-		}
-	}
+	results := replayed.rawSteps()
 	fresh.history = make([]byte, 0, len(p.whole.history)+len(replayed.history)/4)
 	next, wasChecked := 0, p.checkedBytes()
 	for offset, raw := range p.whole.entries(0) {
@@ -287,7 +282,7 @@ func (p *part) spliceCheckpoint(fresh *Record, replayed string, checked int) {
 		}
 	}
 	if !isAlike || len(own.fields) > 0 {
-		fresh.unchecked = len(fresh.steps())
+		fresh.unchecked = len(fresh.rawSteps())
 		return
 	}
 	c.offset, c.cells = checked, p.spliceCells(c.cells, own.cells)

@@ -16,7 +16,13 @@ import (
 
 // Every repair in this package's tests is also made both ways.
 func init() {
-	story.BeforeRepair = func(res *resolve.Resolver, key lens.Key, r *resolve.Record) { repairsAlike(res, key, r) }
+	story.BeforeRepair = func(res *resolve.Resolver, key lens.Key, r *resolve.Record) {
+		repairsAlike(res, key, r)
+		if repair := res.Repair(key, r, 0, func(lens.Key) *resolve.Record { return nil }); repair.IsIdle {
+			isAlike := res.ReunitedClaims(key.Table, reopen(res, key.Table, r.WithoutClaims())) == res.ReunitedClaims(key.Table, must.Get(resolve.Open(*repair.Effects[0].Whole, repair.Note)))
+			law(isAlike, "an idle repair leaves the claims as they are", key)
+		}
+	}
 }
 
 // repairsAlike reports whether a part of the record could be repaired by itself.
@@ -35,7 +41,7 @@ func repairsAlike(res *resolve.Resolver, key lens.Key, r *resolve.Record, others
 		law(story.Show(whole.Cells) == story.Show(split.Cells), "a part's repair gives the same cells", key, story.Show(whole.Cells), story.Show(split.Cells))
 		law(false, "a part's repair gives the same conflicts", key, story.Show(whole.Conflicts), story.Show(split.Conflicts))
 	}
-	law(slices.Equal(whole.Steps(), split.Steps()), "a part's repair gives the same history", key)
+	law(whole.HasStepsOf(split), "a part's repair gives the same history", key)
 	law(res.ReunitedClaims(key.Table, whole) == res.ReunitedClaims(key.Table, split), "a part's repair gives the same claims", key)
 	return isSplit
 }

@@ -33,6 +33,8 @@ const (
 	retryPause = 2 * time.Second
 	// stepRecords is how many records one transaction repairs. The space's writers wait for it.
 	stepRecords = 64
+	// stint is how long a sweep works between two rests, which it takes only if the node is short of CPU.
+	stint = 10 * time.Millisecond
 	// shardsAtOnce is how many shards a node sweeps at a time.
 	shardsAtOnce = 2
 )
@@ -48,16 +50,18 @@ var (
 type Sweeper struct {
 	leader *lead.Leader
 	shards func() int
-	logger *slog.Logger
-	swept  sync.Map // shard -> sweep, the last that this node has finished
+	// slowdown says how many times slower than usual background work should go.
+	slowdown func() float64
+	logger   *slog.Logger
+	swept    sync.Map // shard -> sweep, the last that this node has finished
 }
 
 // A sweep is of one amendment, on one replica's content.
 type sweep struct{ loading, amendment uint64 }
 
 // New returns a sweeper. It needs [Sweeper.Run].
-func New(leader *lead.Leader, shards func() int, logger *slog.Logger) *Sweeper {
-	s := &Sweeper{leader: leader, shards: shards, logger: logger}
+func New(leader *lead.Leader, shards func() int, slowdown func() float64, logger *slog.Logger) *Sweeper {
+	s := &Sweeper{leader: leader, shards: shards, slowdown: slowdown, logger: logger}
 	isSwept.Handle(leader, func(_ context.Context, shard uint32, revision uint64) (bool, error) {
 		facts := leader.Replica(shard).Facts()
 		return facts != nil && facts.Revision() >= revision && !s.isDue(shard, facts), nil
@@ -152,8 +156,9 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 	var keys []lens.Key
 	err := s.leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
 		v, resolver := r.Space(name), r.Facts().Resolver
+		pace := pacer{slowdown: s.slowdown, since: time.Now()}
 		for k := range v.Keys(lens.Key{}) {
-			if !resolver.Amends(k.Table) {
+			if pace.rest(ctx); !resolver.Amends(k.Table) {
 				continue
 			}
 			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record, v.Head()+1, v.Whole).Visible {
@@ -182,6 +187,20 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 		tx.Put(sweptRow, "", wire.Freeze(wire.AppendUint(nil, amendment)))
 		return nil
 	})
+}
+
+// A pacer keeps a sweep from taking the CPU from returning devices, whose edits repair their own records.
+type pacer struct {
+	slowdown func() float64
+	yielder  pause.Yielder
+	since    time.Time // the end of the last rest
+}
+
+func (p *pacer) rest(ctx context.Context) {
+	if p.yielder.Yield(); time.Since(p.since) >= stint {
+		pause.For(ctx, time.Duration(float64(stint)*(p.slowdown()-1)))
+		p.since = time.Now()
+	}
 }
 
 // repairAll passes over a frozen record, which its destination repairs unless the move is refused.

@@ -3,6 +3,7 @@ package decide
 import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 )
 
 // noteLosers keeps the notices of the edit that has just been logged, and notes where it has opened conflicts on records that have moved.
@@ -38,8 +39,20 @@ func (w *work) tellLosers() {
 	}
 }
 
-// repairRecord repairs a record after an amendment, and notes whether that has queued notices.
-func (w *work) repairRecord(key lens.Key) { w.hasNotices = notice.Repair(w.tx, key) || w.hasNotices }
+// repairRecord repairs a record after an amendment, if it needs that, and notes whether that has queued notices.
+func (w *work) repairRecord(key lens.Key) {
+	find := func(key lens.Key) *resolve.Record { return w.marks.Record(key.Table, key.ID) }
+	record := find(key)
+	if !w.resolver.NeedsRepair(key.Table, record) {
+		return
+	}
+	if repair := w.resolver.Repair(key, record, w.position(), find); !repair.IsIdle {
+		w.flush()
+		w.tx.AppendRepair(&repair)
+		w.hasNotices = notice.OfRepair(w.tx, &repair) || w.hasNotices
+		w.marks.CatchUp()
+	}
+}
 
 // TakeNotices reports whether a shard has queued notices for other spaces since the last call.
 func (d *Decider) TakeNotices(shard uint32) bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -50,8 +51,11 @@ func sentTo(v *space.View, record lens.Address, stamp *lens.Stamp) string {
 }
 
 // Repair repairs a record after an amendment, and sends a notice of each conflict that this opens. It reports whether it has queued any.
-func Repair(tx *lead.Tx, key lens.Key) (hasQueued bool) {
-	for on, c := range tx.Repair(key).Conflicts {
+func Repair(tx *lead.Tx, key lens.Key) (hasQueued bool) { return OfRepair(tx, tx.Repair(key)) }
+
+// OfRepair sends those notices for the repair that has just been logged.
+func OfRepair(tx *lead.Tx, repair *resolve.Repair) (hasQueued bool) {
+	for on, c := range repair.Conflicts {
 		if seats := seat.Read(tx.View, on); seats != nil && c.Repaired == tx.Head() {
 			owner, _ := seats.Owner()
 			hasQueued = Send(tx, lens.Address{Key: on, Home: owner.Home}, c.Notice(false)) || hasQueued

@@ -133,8 +133,13 @@ func frameOf(change wire.Change) string {
 // Repair decides a record's history again after an amendment, and logs the result. It tells no other space: see notice.Repair.
 func (tx *Tx) Repair(key lens.Key) *resolve.Repair {
 	repair := tx.facts.Resolver.Repair(key, tx.Whole(key), tx.head+1, tx.Whole)
-	tx.Append(new(wire.OwnChange(repair.Effects...)), Note{Text: repair.Note})
+	tx.AppendRepair(&repair)
 	return &repair
+}
+
+// AppendRepair logs a repair that was made for the next position.
+func (tx *Tx) AppendRepair(repair *resolve.Repair) {
+	tx.Append(new(wire.OwnChange(repair.Effects...)), Note{Text: repair.Note})
 }
 
 // Finish closes the transaction, and returns what to propose.

@@ -83,15 +83,34 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 	}
 	if !areOrdinary {
 		p := s.page(l.key)
-		l.record, h.sharesRecord = p.WithoutConflicts(l.key), true
 		l.places, areOrdinary = s.tail.onField(p.AsOf, last, l.field)
-		if h.steps += len(l.places) + s.tail.passed/passesPerStep + l.record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
-			s.install(l.record, l.places, &lens.Step{Key: l.key})
-			l.places = nil
+		h.steps += len(l.places) + s.tail.passed/passesPerStep
+		if len(l.places) > 0 && s.tail.filedUnder(l.places[0]) == wholeRecord {
+			l.record = new(resolve.Record)
+		} else {
+			l.record = p.WithoutConflicts(l.key)
 		}
+		if !areOrdinary {
+			s.installUpsets(&l)
+		}
+		h.steps, h.sharesRecord = h.steps+l.record.LedgerBytes()/ledgerBytesPerStep, true
 	}
 	h.through, h.lastUse = s.last, s.last
 	return h, l
+}
+
+// installUpsets makes a lag's steps on its record, through the last that is not ordinary. The head can follow the rest.
+func (s *Space) installUpsets(l *lag) {
+	ordinary := len(l.places)
+	for ordinary > 0 && isOrdinary(s.tail.filedUnder(l.places[ordinary-1])) {
+		ordinary--
+	}
+	step := lens.Step{Key: l.key}
+	for _, place := range l.places[:ordinary] {
+		revision, note, _ := s.tail.readWithoutConflicts(place, &step)
+		resolve.Install(l.record, &step, revision, note)
+	}
+	l.places = l.places[ordinary:]
 }
 
 // isCurrent reports whether a head surely lacks no step. It reads none of the tail.

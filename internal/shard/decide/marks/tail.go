@@ -56,11 +56,15 @@ const (
 	severalFields schema.Slot = 2
 	// anyField is for a step that is not ordinary: see [resolve.IsOrdinary].
 	anyField schema.Slot = 3
+	// wholeRecord is for a step that replaces its record, so that no earlier one matters.
+	wholeRecord schema.Slot = 4
 )
 
 // fieldOf returns what a step is filed under.
 func (l *Layout) fieldOf(step *lens.Step, note string) schema.Slot {
-	if !resolve.IsOrdinary(step.Op, note) {
+	if step.Effect != nil && step.Effect.Kind == lens.Put {
+		return wholeRecord
+	} else if !resolve.IsOrdinary(step.Op, note) {
 		return anyField
 	} else if len(step.Op.Writes) != 1 {
 		return severalFields
@@ -79,7 +83,7 @@ func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision
 		body = wire.Freeze(t.op)
 	}
 	if b = wire.AppendBool(wire.AppendString(wire.AppendWithoutKey(b, body), note), step.Effect != nil); step.Effect != nil {
-		b = wire.AppendEffect(step.Effect, b)
+		b = appendEffect(b, step.Effect)
 	}
 	t.step = b
 	last := len(t.chunks) - 1
@@ -93,6 +97,16 @@ func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision
 	return place
 }
 
+// appendEffect appends an effect, and then the conflicts of its whole record if it has one. Those may be thousands, and no head needs them.
+func appendEffect(b []byte, effect *lens.Effect) []byte {
+	if effect.Whole == nil {
+		return wire.AppendEffect(effect, b)
+	}
+	bare, whole := *effect, *effect.Whole
+	bare.Whole, whole.Conflicts = &whole, nil
+	return wire.AppendList(wire.AppendEffect(&bare, b), effect.Whole.Conflicts, wire.AppendConflict)
+}
+
 // chunkBytes leaves room for a seal in two blocks of the scratch file.
 const chunkBytes = 32<<10 - 64
 
@@ -100,7 +114,8 @@ func (t *tail) at(place uint32) wire.Reader {
 	return wire.NewReader(wire.Freeze(t.chunks[(place-1)/chunkBytes][(place-1)%chunkBytes:]))
 }
 
-// after returns the places of the steps after a position, oldest first, in a list that ends at a place. They are valid until the next call.
+// after returns the places of the steps after a position, oldest first, in a list that ends at a place. They begin with the last that replaces
+// the record, if any does, and are valid until the next call.
 func (t *tail) after(position uint64, last uint32) []uint32 {
 	places, _ := t.onField(position, last, anyField)
 	return places
@@ -116,12 +131,14 @@ func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uin
 			break
 		}
 		filed := schema.Slot(r.Uint())
-		if areOrdinary = areOrdinary && filed != anyField; !areOrdinary || filed == field || filed == severalFields {
+		if areOrdinary = areOrdinary && isOrdinary(filed); !areOrdinary || filed == field || filed == severalFields {
 			t.found = append(t.found, last)
 		} else {
 			t.passed++
 		}
-		last = previous
+		if last = previous; filed == wholeRecord {
+			break
+		}
 	}
 	slices.Reverse(t.found)
 	return t.found, areOrdinary
@@ -129,6 +146,15 @@ func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uin
 
 // read decodes the step at a place, into one that has its record's key. Its op is valid until the next call.
 func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string) {
+	revision, note, rest := t.readWithoutConflicts(place, step)
+	if step.Effect != nil && step.Effect.Whole != nil {
+		step.Effect.Whole.Conflicts = wire.ReadList(&rest, wire.ReadConflict)
+	}
+	return revision, note
+}
+
+// readWithoutConflicts is read, but leaves out the conflicts of a whole record. They are the rest.
+func (t *tail) readWithoutConflicts(place uint32, step *lens.Step) (revision uint64, note string, rest wire.Reader) {
 	r := t.at(place)
 	_, position, _, from := r.Uint(), r.Uint(), r.Uint(), &t.sources[r.Uint()]
 	key := lens.OpKey{Writer: from.writer, Seq: r.Uint(), Index: r.Uint32()}
@@ -142,8 +168,17 @@ func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string
 		step.Effect = new(lens.Effect)
 		wire.ReadEffect(step.Effect, &r)
 	}
-	return from.revision, note
+	return from.revision, note, r
 }
+
+// filedUnder returns what the step at a place is filed under.
+func (t *tail) filedUnder(place uint32) schema.Slot {
+	r := t.at(place)
+	_, _, filed := r.Uint(), r.Uint(), r.Uint()
+	return schema.Slot(filed)
+}
+
+func isOrdinary(filed schema.Slot) bool { return filed != anyField && filed != wholeRecord }
 
 // dropFolded drops the steps that every page holds.
 func (s *Space) dropFolded() {
