@@ -27,4 +27,4 @@ The sweep begins with an empty transaction. A replica's catalog can be a moment 
 ## What it costs
 
 In a profile of a small `bad-monday.yaml`, the sweep took 1.8 s of the servers' 48 s of CPU. Replays on the write path took 7.4 s, and were then [narrowed](marks.md) to the edits that could tell.
-An amendment after ten million edits has not been timed.
+A repair now [replays only the amended fields](repairing-a-part.md).

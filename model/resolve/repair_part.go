@@ -102,7 +102,7 @@ func (p *part) cutConflicts() (ok bool) {
 		}
 	}
 	for i := range p.whole.Conflicts {
-		if c := &p.whole.Conflicts[i]; c.Kind != lens.Overwrite && c.Item == "" || c.Lost.Omitted || c.Won.Omitted {
+		if c := &p.whole.Conflicts[i]; !isOverValues(c) {
 			return false
 		} else if isOwn(c) {
 			p.record.Conflicts = append(p.record.Conflicts, *c)
@@ -112,6 +112,12 @@ func (p *part) cutConflicts() (ok bool) {
 	}
 	// A formula reads other fields.
 	return !slices.ContainsFunc(p.slots, func(slot schema.Slot) bool { return p.t.Slot(slot).HasFormula() })
+}
+
+// isOverValues reports whether a conflict's sets tell which fields it depends on. That of a delete or of an orphan depends on more.
+func isOverValues(c *lens.Conflict) bool {
+	isOrphans := c.Lost.Op == c.Won.Op && slices.Equal(c.Lost.Sets, c.Won.Sets)
+	return (c.Kind == lens.Overwrite || c.Item != "") && !isOrphans && !c.Lost.Omitted && !c.Won.Omitted
 }
 
 // cutHistory gives the part its cells and its history. It reports false if a step is not independent of the other fields.
@@ -139,6 +145,9 @@ func (p *part) cutHistory() (ok bool) {
 		}
 		e := raw.decode()
 		closed = append(closed, e.effect.Closed...)
+		if op != nil && op.Settle != nil { // a repair may have left it with no effect
+			closed = append(closed, op.Settle.Conflict)
+		}
 		switch {
 		case isOwn && isUpdate(op, note) && op.Again == nil && len(e.effect.Closed) == 0:
 			p.takeStep(e, partStep{offset: offset, ordinal: ordinal})
