@@ -28,6 +28,9 @@ func warmthMetrics(unpacked *space.Unpacked, standbys *marks.Standbys) []prometh
 			prometheus.GaugeOpts{Name: "shapeshift_scratch_bytes", Help: "Disk taken by the scratch file, from which leaders read single records."},
 			func() float64 { return float64(unpacked.FileBytes()) }),
 		prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "shapeshift_scratch_written_bytes_total", Help: "Bytes written to the scratch file."},
+			func() float64 { return float64(unpacked.WrittenBytes()) }),
+		prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "shapeshift_scratch_misses_total", Help: "Reads of one record for which the scratch file lacked the page."},
 			func() float64 { return float64(unpacked.Misses()) }),
 	}

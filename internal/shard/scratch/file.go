@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -36,6 +37,7 @@ var ErrFull = errors.New("the scratch file is full")
 type File struct {
 	dir       string
 	available func() (bytes uint64, _ error) // on the disk
+	written   atomic.Int64
 
 	mu        sync.Mutex
 	volume    *volume // nil while the file is empty
@@ -94,6 +96,9 @@ func (f *File) Bytes() int64 {
 	}
 	return int64(f.volume.blocks) * blockBytes
 }
+
+// Written returns how many bytes have ever been written to the file.
+func (f *File) Written() int64 { return f.written.Load() }
 
 // Room returns how many bytes could be written now, and how many if nothing else were in the file.
 func (f *File) Room() (room, bound int64) {

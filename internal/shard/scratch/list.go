@@ -63,6 +63,7 @@ func (f *File) Write(key *Key, count int, appendString func(b []byte, index int)
 	if l.volume, l.blocks, err = f.allocate(blocksFor(len(b))); err != nil {
 		return nil, err
 	}
+	f.written.Add(int64(len(b)))
 	if err := l.transfer(b, 0, l.volume.WriteAt); err != nil {
 		l.Free()
 		f.refuseWrites()

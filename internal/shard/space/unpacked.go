@@ -94,6 +94,9 @@ func NewUnpacked(dir string, maxBytes int64) *Unpacked {
 // FileBytes returns the size of the scratch file.
 func (u *Unpacked) FileBytes() int64 { return u.file.Bytes() }
 
+// WrittenBytes returns how many have been written to it.
+func (u *Unpacked) WrittenBytes() int64 { return u.file.Written() }
+
 // Misses returns how many times a record has been asked for whose page the file lacked.
 func (u *Unpacked) Misses() uint64 { return u.misses.Load() }
 
