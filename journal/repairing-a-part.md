@@ -1,0 +1,52 @@
+# Repairing only the amended fields
+
+## The problem
+
+After a rollback with an amendment, returns had a p99 of 14 to 19 s in a small run of `lab/bench/rollback.sh`, and of 101 s at full size. The rollback itself was never slow: [its five seconds](rollback.md#the-five-seconds-that-were-not-the-rollbacks) were the command's wait.
+
+We played a 24th of that scenario on three nodes that shared three cores with the generator: 28 spaces, and 437,000 edits under the bad version in 20 s. Its spaces have histories as long as those of the whole.
+In the 20 s after the rollback, repairs took 10.2 of the nodes' 33 s of CPU, or 23 µs for each edit in the histories. Each repair decided its record's whole history again, up to three times, and the sweep and an edit often both did so.
+
+The floor is to decide once each write to an amended field, which is about one in ten, and to pass over the others. By reasoning that is under 1 µs for each edit in the histories.
+
+## The options
+
+| | |
+|---|---|
+| Replay the amended fields only to see whether anything changes, and replay everything if so | Not built. Busy records cost the most, and are the likeliest to change |
+| Decide the edit first, and repair afterwards | Not built. Its verdict and its conflicts would differ from those of a record that had been repaired |
+| **Cut the amended fields out as a record of their own, replay that with the same code, and splice the result back** | [Built](../model/resolve/repair_part.go) |
+
+The part takes in any field that shares an open conflict with it. A delete, a second create, a formula, or a settlement, retry or note on its own fields ties it to the rest, and the whole history is then replayed as before.
+The other fields keep their checkpoint of claims, so nothing of theirs is derived again.
+
+## What each change gained
+
+These are single runs on a busy machine. The same binary gave a p99 of 1.4 s and of 2.9 s, so trust the CPU.
+
+| | Repairs, in all | Leaders' deciding, repairs included | p99 of the returns that meet the rollback | p99 of those before it |
+|---|---|---|---|---|
+| Before | 10.2 s | 9.5 s | 3.3 s | 0.42 s |
+| Only the amended fields | 2.8 s | 6.0 s | 1.4 and 2.9 s | 0.35 and 0.61 s |
+| And the four below, which were not run apart | 2.6 s | 4.4 s | 0.63 s | 0.48 s |
+
+- An edit's repair reads the record from the marks. It had read it a second time, and indexed the whole tail again for that.
+- A repair that changes nothing is not logged. Each had cut a run in two, and had sent its record to every device.
+- A head starts from the last step that replaced its record, and does not decode that step's conflicts.
+- The sweep rests while the node is short of CPU.
+
+The backlogs before the rollback have 4,200 edits and those after it 600, so an edit that meets a repair still costs several times a plain one.
+
+## What the comparison found
+
+Every repair in the resolver's tests is now made both ways, and must give the same cells, conflicts, history and claims. `TestRepairingAnyFieldGivesWhatRepairingTheRecordDoes` does so for any field of hostile histories.
+
+- **The whole replay changed the digest of a conflict in a field that had gained a lens since,** although no amendment bore on it. A settlement that was on its way would have been refused. That is mended.
+- The whole replay also listed the record's writers a second time, on top of the first. Both ways now leave that list alone.
+- A record whose repair changed nothing was never swept, so its history could not expire until somebody edited it. Expiry now makes such a repair itself, if the part stands alone.
+- Our first version missed a settlement that an earlier repair had left with no effect. The vectors caught that, and the random histories did not.
+
+## What stands in the way
+
+A repair that changes anything logs the record's whole ledger and all its conflicts. For a busy record that is hundreds of kilobytes, which the leader packs, the deputy unpacks and a fold packs again: folds took 3.6 s of the remaining 21.
+To log only the changed steps needs a new kind of entry. The sweep's 2.5 s is mostly replays that it throws away, because they change nothing or an edit has come first.
