@@ -19,15 +19,21 @@ type Turnstile struct {
 	Slice time.Duration
 	// PerCore is how many pass in each round for each core, however long they take.
 	PerCore int
+	// PerSecond, if it is set, raises PerCore to so many for each second that the last round took, up to longRound. Without it, the
+	// work's share of the node falls as the rounds grow longer.
+	PerSecond int
 
 	mu      sync.Mutex
 	opened  time.Time
-	owed    int  // how many more may pass in this round, after its slice
-	inRound bool // the scheduler has yet to come round
+	round   time.Duration // how long the last one took
+	owed    int           // how many more may pass in this round, after its slice
+	inRound bool          // the scheduler has yet to come round
 	line    line
 	// isCalling says that a waiter has been woken, and has yet to run. Each wakes the next, so that the clock sees the work of those before.
 	isCalling bool
 }
+
+const longRound = 150 * time.Millisecond
 
 type waiter struct {
 	rank   int64
@@ -75,7 +81,8 @@ func (t *Turnstile) admit() bool {
 		if t.inRound {
 			return false
 		}
-		t.opened, t.owed, t.inRound = time.Now(), t.PerCore*runtime.GOMAXPROCS(0), true
+		perCore := max(t.PerCore, int(float64(t.PerSecond)*min(t.round, longRound).Seconds()))
+		t.opened, t.owed, t.inRound = time.Now(), perCore*runtime.GOMAXPROCS(0), true
 		go t.awaitRound()
 	}
 	t.owed--
@@ -86,7 +93,7 @@ func (t *Turnstile) awaitRound() {
 	Round()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.inRound = false
+	t.inRound, t.round = false, time.Since(t.opened)
 	t.callNext()
 }
 

@@ -59,3 +59,16 @@ func TestAShutTurnstileLetsWaitersLeaveAndCallsTheRestByRank(t *testing.T) {
 	gate.awaitRound()
 	all.Wait()
 }
+
+func TestMorePassAfterALongRoundButNotWithoutLimit(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for round, want := range map[time.Duration]int{time.Millisecond: 2, 100 * time.Millisecond: 20, time.Minute: 30} {
+		gate, passed := Turnstile{Slice: -1, PerCore: 2, PerSecond: 200, round: round}, 0
+		for gate.mu.Lock(); gate.admit(); {
+			passed++
+		}
+		if gate.mu.Unlock(); passed != want {
+			t.Errorf("after a round of %v, %d have passed", round, passed)
+		}
+	}
+}

@@ -18,7 +18,10 @@ const (
 
 // newcomers paces the work that new connections begin with, which is a TLS handshake above all. Thousands arrive together when another
 // node dies. The newest goes first: in a long queue, every other would be served just as its client gave up.
-var newcomers = pause.Turnstile{Slice: 3 * time.Millisecond, PerCore: 2}
+//
+// They may take about a seventh of a busy node. A device that is kept waiting dials other nodes, and is then served from afar,
+// which costs far more than its handshake. journal/homing.md has the measurements.
+var newcomers = pause.Turnstile{Slice: 3 * time.Millisecond, PerCore: 2, PerSecond: 300}
 
 // readFirst is the first read of a connection. It returns once the node has time for what has arrived.
 func (t *transport) readFirst(p []byte) (int, error) {
