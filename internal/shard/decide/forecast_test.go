@@ -33,7 +33,7 @@ func TestResolvingAheadGivesTheResultsOfTheFullSteps(t *testing.T) {
 }
 
 // raceBacklogs returns the result of each edit in the log.
-func (r *rig) raceBacklogs(seed uint64) (results []string) {
+func (r *rig) raceBacklogs(seed uint64) []string {
 	dice := rand.New(rand.NewPCG(seed, 3)).IntN
 	r.evolve(migration.Publish(r.t.Catalog(), must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, ", ")))))
 	r.evolve(migration.Rules(r.t.Catalog(), "rules.yaml", []byte(`{version: 1, rules: [{name: luck, collection: jobs, valid: "count == null || count % 7 != 0"}]}`)))
@@ -80,6 +80,11 @@ func (r *rig) raceBacklogs(seed uint64) (results []string) {
 			r.Fold(crew)
 		}
 	}
+	return r.results()
+}
+
+// results returns that of each edit in the log.
+func (r *rig) results() (results []string) {
 	for _, change := range r.changes() {
 		must.Do(r, change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
 			results = append(results, fmt.Sprintf("%d %s %q", e.Stamp.Position, e.Code, wire.AppendList(nil, e.Effects, wire.AppendEffect)))
