@@ -22,7 +22,12 @@ Bo sends the first edit, Ana the second from a backup, and Bo the second from an
 | Store, with a subject's first receipt, whether another user had the writer before | It was the plan. It misses the third way, in which the receipts are exactly those that a forger leaves |
 | A digest in each receipt | It is exact, and costs a stored hash for every edit |
 | The device says which edits were made with no user | A forger could then touch only those. It needs the wire and both clients, and leaves out released apps |
-| **Reject the edit whenever another subject's may have taken effect, and the log cannot tell** | Chosen, since the server cannot know. It is the rule that already held before a subject's first receipt |
+| Reject the edit whenever another subject's may have taken effect, and the log cannot tell | Built first, in "Never apply twice an inherited edit that has left the log". A forger could then have a running launch's edits rejected, once her own had left the log |
+| **That, and keep the time of each edit of a subject that uses a writer after another** | Chosen. It is as exact as a digest, and no ordinary writer pays |
 
-Only the last was built. Its cost is that a forger who may write to the space can have a running launch's edits rejected, once her own have been applied and have left the log. The device keeps them and is told.
-A forged rejection gives her nothing, since it cannot count twice.
+The receipts of an heir and of a forger are alike, but when either is written the server can see that the writer is another subject's. So [only those edits get a row](../../internal/shard/decide/shared_writers.go) with their time, which outlasts the log.
+An edit with no such row is from before the subject's first receipt, when a forger could already have it rejected. A forged rejection gives her nothing, since it cannot count twice.
+
+- The test is by writer, and not by the device's users. Otherwise a forger could join those, and then forge under another device's name.
+- A seat cannot see who else has used a writer. Its receipts are a row each anyway, so each now has the time, and a move takes that along.
+- Release 0.3 keeps no times. So a forgery from before the upgrade has finished can still have edits rejected, and none can make one count twice.

@@ -9,10 +9,11 @@ import (
 )
 
 // earlierWriters are those that had receipts when the memo was made. It finds the subjects that an earlier release has not noted as
-// users of their devices. This leader notes its own, so it need not be kept up to date.
+// users of their devices. This leader notes its own, so of later writers it needs only the numbers.
 type earlierWriters struct {
 	subjects []string
 	writers  []earlierWriter // in order
+	later    map[uint64]struct{}
 	bytes    int
 }
 
@@ -24,10 +25,21 @@ type earlierWriter struct {
 func (a earlierWriter) compare(b earlierWriter) int { return cmp.Compare(a.writer, b.writer) }
 
 // Bytes implements [lead.Sized].
-func (x *earlierWriters) Bytes() int { return x.bytes + 16*(cap(x.writers)+cap(x.subjects)) }
+func (x *earlierWriters) Bytes() int {
+	return x.bytes + 16*(cap(x.writers)+cap(x.subjects)+len(x.later))
+}
+
+// has reports whether any subject has receipts for a writer, an earlier one or a later.
+func (x *earlierWriters) has(writer uint64) bool {
+	_, isEarlier := slices.BinarySearchFunc(x.writers, earlierWriter{writer: writer}, earlierWriter.compare)
+	_, isLater := x.later[writer]
+	return isEarlier || isLater
+}
+
+func (x *earlierWriters) add(writer uint64) { x.later[writer] = struct{}{} }
 
 func (w *work) readEarlierWriters() *earlierWriters {
-	x := &earlierWriters{}
+	x := &earlierWriters{later: map[uint64]struct{}{}}
 	for row := range w.tx.Rows(WriterRows, "", "") {
 		w.core.Yield()
 		key := wire.NewReader(row)

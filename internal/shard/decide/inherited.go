@@ -55,12 +55,16 @@ func (w *work) inheritedVerdicts(bodies wire.Edits) (found []wire.Verdict) {
 	if from < w.firstOwn {
 		subjects = append(subjects, w.earlierSubjects()...)
 	}
-	var others [][]wire.Verdict
+	type user struct {
+		receipts receipts
+		verdicts []wire.Verdict
+	}
+	var others []user
 	for _, subject := range subjects {
 		if subject == w.request.Subject {
 			continue
 		} else if theirs := readReceipts(w.tx.View, subject, w.run.Writer); theirs.next > from {
-			others = append(others, theirs.between(from, to))
+			others = append(others, user{theirs, theirs.between(from, to)})
 		}
 	}
 	if len(others) == 0 {
@@ -68,11 +72,11 @@ func (w *work) inheritedVerdicts(bodies wire.Edits) (found []wire.Verdict) {
 	}
 	var edit wire.Edit
 	for i, body := range bodies.All {
-		var receipts []wire.Verdict
+		var receipts []seat.Receipt
 		seq := from + uint64(i)
 		for j := range others {
-			if v := seek(&others[j], seq); v != nil && v.Space == "" {
-				receipts = append(receipts, v.Of(seq))
+			if v := seek(&others[j].verdicts, seq); v != nil && v.Space == "" {
+				receipts = append(receipts, seat.Receipt{Verdict: v.Of(seq), Made: w.keptTime(&others[j].receipts, seq)})
 			}
 		}
 		if w.core.Yield(); len(receipts) == 0 || edit.Decode(body) != nil {
@@ -93,10 +97,10 @@ func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict,
 	if len(w.run.Drafts) > 0 || w.run.Forbidden || visit != nil && visit.IsPart && !isBeforeOwn {
 		return wire.Verdict{}, false
 	}
-	var receipts []wire.Verdict
+	var receipts []seat.Receipt
 	for subject := range seat.Guests(w.tx.View, anchor) {
 		if v, found := seat.Next(w.tx.View, anchor, subject, w.run.Writer, seq); found && v.Seq == seq && v.Via == w.run.Space {
-			receipts = append(receipts, v.Verdict)
+			receipts = append(receipts, v)
 		}
 	}
 	if len(receipts) == 0 {
@@ -109,20 +113,25 @@ func (w *work) inheritedOnSeat(anchor lens.Address, seq uint64) (_ wire.Verdict,
 // inherit answers an edit from the receipts that other subjects have for its number, unless all are about other edits. Anybody can
 // leave such a receipt, so one is repeated only if the log shows that it is about this very edit. If the log cannot tell, the edit is
 // rejected, and its device keeps it. That leaves no receipt. Behind the subject's own first receipt, it takes an equal time to raise
-// such doubt, or an edit that may have taken effect and has left the log.
-func (w *work) inherit(edit *wire.Edit, receipts []wire.Verdict, isBeforeOwn bool) (v wire.Verdict, ok bool) {
+// such doubt, or an edit that may have taken effect and whose time is no longer known. Only one from before that receipt can be so.
+func (w *work) inherit(edit *wire.Edit, receipts []seat.Receipt, isBeforeOwn bool) (v wire.Verdict, ok bool) {
 	for _, theirs := range receipts {
 		if theirs.Code == lens.Forbidden { // which says nothing of this user
 			continue
 		}
-		logged, change, isLogged := w.loggedEdit(&theirs)
-		if isLogged && (change.Author != w.request.Author || logged.Time != 0 && logged.Time != edit.Time) {
+		logged, change, isLogged := w.loggedEdit(&theirs.Verdict)
+		made := theirs.Made
+		if isLogged {
+			made = seat.EditTime{Time: logged.Time, IsKnown: true}
+		}
+		if isLogged && change.Author != w.request.Author || made.Time != 0 && made.Time != edit.Time {
 			continue // the server may rewrite an edit's ops, but never gives it another time
 		} else if isLogged && change.Version == w.run.Version && theirs.Earlier == nil && bytes.Equal(logged.Append(nil), edit.Append(nil)) {
-			return withoutReason(theirs), true
+			return withoutReason(theirs.Verdict), true
 		}
 		mayHaveCounted := theirs.Code == "" || lens.IsHold(theirs.Code, theirs.Reason)
-		if !isBeforeOwn && (isLogged && logged.Time == 0 || !isLogged && !mayHaveCounted) {
+		isUntimed := made.IsKnown && made.Time == 0 && (isLogged || edit.Time != 0) // every device gives a time
+		if !isBeforeOwn && (isUntimed || !isLogged && !mayHaveCounted) {
 			continue
 		}
 		const reason = "another user may have sent this edit from the same device, and the server cannot tell" + mayCountTwice

@@ -203,3 +203,40 @@ func TestAForgedRejectionThatTheLogNoLongerHasIsIgnored(t *testing.T) {
 	trimLog(r)
 	r.expect(ana.push(ana.edit(update("a", `"title": "Seal"`))), "4")
 }
+
+func TestAForgerCannotHaveARunningLaunchsEditsRejected(t *testing.T) {
+	for name, story := range map[string]struct {
+		time                        uint64
+		isOtherDevice, hasNewLeader bool
+	}{
+		"with another time":        {time: 1000},
+		"with no time":             {},
+		"under another's name":     {time: 1000, isOtherDevice: true},
+		"across changes of leader": {time: 1000, isOtherDevice: true, hasNewLeader: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, quota.Default)
+			ana, eve := r.tablet("ana"), r.tablet("eve")
+			eve.Author = ana.Author // so she is among that device's users
+			eve.push(eve.edit(create("b", `"title": "Pump"`)))
+			r.expect(ana.push(ana.edit(create("a", `"count": 10`))), "2")
+			if eve.writer, eve.seq = ana.writer, ana.seq; story.isOtherDevice {
+				eve.Author = "another"
+			}
+			for i := range 2 {
+				if story.hasNewLeader {
+					r.Lead(1 - i)
+				}
+				forged := eve.edit(update("b", fmt.Sprintf(`"count": %d`, i)))
+				forged.Time = story.time
+				r.expect(eve.push(forged), fmt.Sprint(3+i))
+			}
+			trimLog(r)
+			for i := range 2 {
+				own := ana.edit(update("a", fmt.Sprintf(`"count": %d`, 11+i)))
+				own.Time = 2000
+				r.expect(ana.push(own), fmt.Sprint(6+i))
+			}
+		})
+	}
+}

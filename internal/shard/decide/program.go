@@ -22,6 +22,7 @@ const (
 	ownerRow  = "o" // a program's name -> the subject that uses it
 	digestRow = "d" // a subject, a writer, a last number -> the digests of the edits up to that
 	usersRow  = "u" // a device's name -> the subjects that have used it
+	timeRow   = "t" // a subject, a shared writer -> true; and with a number -> the time of that edit
 )
 
 const (

@@ -79,6 +79,8 @@ type progress struct {
 	fresh []wire.Verdict
 	// mayForecast says that a forecast is to begin with the next edit that is applied.
 	mayForecast bool
+	// isShared says that the times of its edits are to be kept: see shared_writers.go.
+	isShared bool
 }
 
 func (w *work) goesOn() bool { return w.reply.Stop == NotStopped && w.tx.Err() == nil }
@@ -153,7 +155,7 @@ func (w *work) readVerdicts(bodies wire.Edits) {
 	}
 	w.known = rs.between(run.Seq, run.Seq+uint64(run.Count()))
 	if len(run.Drafts) == 0 && !w.isGuest() {
-		w.firstOwn = rs.firstOwn(run.Seq)
+		w.firstOwn, w.isShared = rs.firstOwn(run.Seq), w.isWriterShared()
 		w.inherited = w.inheritedVerdicts(bodies)
 	}
 }
@@ -196,6 +198,9 @@ func (w *work) decideNext(count int) {
 			w.fresh = wire.AddVerdict(w.fresh, e.verdict)
 			if !w.run.isLate() {
 				w.keepGuestReceipt(e)
+			}
+			if w.isShared {
+				w.keepTime(e)
 			}
 		}
 		w.decided, w.afterRejection = wire.AddVerdict(w.decided, e.verdict), w.afterRejection || e.verdict.Code != ""
@@ -244,6 +249,9 @@ func (w *work) endRun() wire.Outcome {
 		}
 		if w.keepDigests(rs, began); (began == 1 || rs.hasRows) && len(run.Drafts) == 0 && !run.Forbidden {
 			w.noteDeviceUser()
+		}
+		if began == 1 && len(run.Drafts) == 0 {
+			w.noteNewWriter()
 		}
 		rs.save(w.tx, w.now)
 		w.written += quota.RunBytes

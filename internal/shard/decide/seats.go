@@ -175,7 +175,7 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 // keepGuestReceipt puts the verdict on a guest on its seats.
 func (w *work) keepGuestReceipt(e *edit) {
 	if anchor, ok := w.anchor(); ok && w.isGuest() {
-		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict, Via: w.run.Space}
+		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict, Via: w.run.Space, Made: w.timeForSeat()}
 		if w.run.Redo != nil {
 			receipt.Via = cmp.Or(w.run.Redo.Via, w.run.Space)
 		}

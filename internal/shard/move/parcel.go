@@ -130,11 +130,30 @@ func (p *Parcel) Encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendString(p.append(make([]byte, 0, 256+p.Bytes)), p.From), p.Epoch), p.Revision)
 	b = wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
 	b = wire.AppendString(wire.AppendUint(b, entitiesTag), wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
-	return wire.AppendString(wire.AppendUint(b, usesTag), wire.Freeze(wire.AppendList(nil, p.uses, (*entityUse).append)))
+	b = wire.AppendString(wire.AppendUint(b, usesTag), wire.Freeze(wire.AppendList(nil, p.uses, (*entityUse).append)))
+	var times []byte
+	for receipt := range p.receipts {
+		times = receipt.Made.Append(times)
+	}
+	if len(times) == 0 {
+		return b
+	}
+	return wire.AppendString(wire.AppendUint(b, timesTag), wire.Freeze(times))
+}
+
+// receipts ranges over those of all the travellers.
+func (p *Parcel) receipts(yield func(*seat.Receipt) bool) {
+	for i := range p.Travellers {
+		for _, receipt := range p.Travellers[i].Receipts {
+			if !yield(receipt) {
+				return
+			}
+		}
+	}
 }
 
 // The tags of a parcel's later fields.
-const entitiesTag, usesTag = 1, 2
+const entitiesTag, usesTag, timesTag = 1, 2, 3
 
 // DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.
 func DecodeParcel(encoded []byte) (*Parcel, error) {
@@ -145,6 +164,13 @@ func DecodeParcel(encoded []byte) (*Parcel, error) {
 	for r.More() {
 		if tag, field := r.Uint(), wire.NewReader(r.Text()); tag == usesTag {
 			if p.uses = wire.ReadList(&field, (*entityUse).read); field.Done() != nil {
+				r.Fail()
+			}
+		} else if tag == timesTag {
+			for receipt := range p.receipts {
+				receipt.Made.Read(&field)
+			}
+			if field.Done() != nil {
 				r.Fail()
 			}
 		} else if tag == entitiesTag {

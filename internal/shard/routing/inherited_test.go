@@ -102,3 +102,17 @@ func TestALateEditBehindAForbiddenOneCountsOnceIfItsRecordHasMovedAgain(t *testi
 		})
 	}
 }
+
+func TestAForgerCannotHaveALateEditRejectedByMovingItsRecordAgain(t *testing.T) {
+	n, ana := withJobs(t)
+	eve := n.tablet("eve", a)
+	n.moveJob("j", a, b)
+	n.expect(ana.push(ana.edit(update("k", `"count": 1`))), "ok")
+	eve.Author, eve.writer, eve.seq = ana.Author, ana.writer, ana.seq
+	own, forged := ana.edit(update("j", `"count": 5`)), eve.edit(update("j", `"title": "Pump"`))
+	own.Time, forged.Time = 2000, 1000
+	n.expect(eve.push(forged), "ok@b")
+	n.moveJob("j", b, c)
+	n.expect(ana.push(own), "ok@c")
+	n.expect(n.field(c, "j", "count"), "5")
+}

@@ -12,7 +12,7 @@ import (
 // An edit that is decided outside the space to which it was sent is a guest. Its receipt goes on the seat of its first op's record,
 // and travels with that. So a late edit takes one commit, and whoever carries it again finds its verdict. If it was applied, each other
 // record that it wrote has the receipt too, which tells after a recovery whether that record has kept the edit.
-var guestRows = space.NewKind('B', "receipts on seats") // an address, a subject, a writer, a number -> a verdict, and the edit's own space
+var guestRows = space.NewKind('B', "receipts on seats") // an address, a subject, a writer, a number -> a verdict, the edit's own space, and perhaps its time
 
 // A Receipt is the verdict on a guest. It always names the space that gave it.
 type Receipt struct {
@@ -21,9 +21,25 @@ type Receipt struct {
 	wire.Verdict
 	// Via is the space to which the edit was sent.
 	Via string
+	// Made is unknown in the receipts of release 0.3, which cannot read one that has it.
+	Made EditTime
 }
 
-// Append appends all but the subject and the writer.
+// An EditTime is the time that an edit gives for itself, which is 0 if it gives none.
+type EditTime struct {
+	Time    uint64
+	IsKnown bool
+}
+
+// Append appends the time, known or not.
+func (t *EditTime) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendBool(b, t.IsKnown), t.Time)
+}
+
+// Read undoes Append.
+func (t *EditTime) Read(r *wire.Reader) { t.IsKnown, t.Time = r.Bool(), r.Uint() }
+
+// Append appends all but the subject, the writer and the time.
 func (receipt *Receipt) Append(b []byte) []byte {
 	return wire.AppendString(receipt.Verdict.Append(b), receipt.Via)
 }
@@ -32,6 +48,24 @@ func (receipt *Receipt) Append(b []byte) []byte {
 func (receipt *Receipt) Read(r *wire.Reader) {
 	receipt.Verdict.Read(r)
 	receipt.Via = r.Text()
+}
+
+// row returns what a seat stores of the receipt.
+func (receipt *Receipt) row() string {
+	b := receipt.Append(nil)
+	if receipt.Made.IsKnown {
+		b = receipt.Made.Append(b)
+	}
+	return wire.Freeze(b)
+}
+
+// readRow undoes row.
+func (receipt *Receipt) readRow(stored string) error {
+	r := wire.NewReader(stored)
+	if receipt.Read(&r); r.More() {
+		receipt.Made.Read(&r)
+	}
+	return r.End()
 }
 
 func receiptsOn(a lens.Address) []byte { return wire.AppendString(wire.AppendKey(nil, a.Key), a.Home) }
@@ -52,9 +86,7 @@ func Via(v *space.View, a lens.Address, stamp *lens.Stamp) string {
 func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (receipt Receipt, found bool) {
 	prefix := receiptsOf(a, subject, writer)
 	for _, stored := range v.Rows(guestRows, prefix, prefix+space.Number(seq)) {
-		r := wire.NewReader(stored)
-		receipt.Read(&r)
-		v.Unreadable(r.End())
+		v.Unreadable(receipt.readRow(stored))
 		return receipt, true
 	}
 	return receipt, false
@@ -92,7 +124,7 @@ func Guests(v *space.View, a lens.Address) iter.Seq[string] {
 
 // PutReceipt stores a receipt on a seat.
 func PutReceipt(tx *lead.Tx, a lens.Address, receipt *Receipt) {
-	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), wire.Freeze(receipt.Append(nil)))
+	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), receipt.row())
 }
 
 // Receipts ranges over the receipts on a seat, which a move must take along.
@@ -100,10 +132,9 @@ func Receipts(v *space.View, a lens.Address) iter.Seq[*Receipt] {
 	return func(yield func(*Receipt) bool) {
 		prefix := wire.Freeze(receiptsOn(a))
 		for row, stored := range v.Rows(guestRows, prefix, "") {
-			key, r := wire.NewReader(row[len(prefix):]), wire.NewReader(stored)
+			key := wire.NewReader(row[len(prefix):])
 			receipt := &Receipt{Subject: key.Text(), Writer: key.Uint()}
-			receipt.Read(&r)
-			if v.Unreadable(r.End()); v.Err() != nil || !yield(receipt) {
+			if v.Unreadable(receipt.readRow(stored)); v.Err() != nil || !yield(receipt) {
 				return
 			}
 		}
