@@ -161,7 +161,9 @@ func (t *trial) move(by *actor, from, id, to string) {
 	default:
 		for other, x := range t.truths {
 			if topOf(other) == id {
-				x.job, x.movedAt = to, by.first
+				if x.job = to; x.isLive { // the move of a removed item only loses to the removal, and outranks no other
+					x.movedAt = by.first
+				}
 			}
 		}
 		for _, remover := range x.owners["removed"] {
