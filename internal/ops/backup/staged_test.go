@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,7 +15,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -81,4 +85,45 @@ func TestASpaceThatWaitsForALostShardIsFreed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The rulings on pushes across shards are rows of an annex, whose name no space may have.
+func TestABackupWithRulingsIsRestoredToOtherShards(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Shards: 2, Migrations: migrations})
+	all := old.fill()
+	var spaces []string
+	for shard := range uint32(2) {
+		spaces = append(spaces, all[slices.IndexFunc(all, func(name string) bool { return routing.Of(name, 2) == shard })])
+	}
+	tablet := must.Get(client.Open(client.Config{
+		Network: session.Network{URLs: old.URLs}, Bundle: must.Get(migration.Catalog(migrations)).Bundle(1),
+		Storage: client.NewMemory(), Spaces: spaces, Offline: true,
+	}))
+	defer tablet.Close()
+	for made := 0; !old.hasAnnex(1, spaces[1]); old.sync(tablet) { // a slow space takes part in no such push
+		for end := made + 20; made < end; made++ {
+			for _, name := range spaces {
+				must.Get(tablet.Space(name).Create("inspections", fmt.Sprint(made), fields{"title": "t"}))
+			}
+		}
+	}
+	restored := start(t, local.Config{Shards: 5})
+	must.Do(t, old.backUp().Restore(restored.ctx, restored.Client, quiet))
+	if restored.holds(old.contents()); !restored.hasAnnex(int(routing.Of(spaces[1], 5)), spaces[1]) {
+		t.Error("the annex is not in the shard of its space")
+	}
+}
+
+func (s *site) hasAnnex(shard int, space string) (found bool) {
+	body := must.Get(s.BackupShard(s.ctx, shard))
+	defer body.Close()
+	must.Do(s.t, routing.Unpack(body, func(r io.Reader) error {
+		_, err := machine.ReadBackup(r, func(item command.Item) error {
+			found = found || item.Space == store.AnnexOf(space)
+			return nil
+		})
+		return err
+	}))
+	return found
 }
