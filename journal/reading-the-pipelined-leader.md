@@ -10,7 +10,7 @@ It found none in the fast paths. It restored [one weakened promise](bugs/forbidd
 | Rounds in flight, forecasts across runs, results that are packed meanwhile, and the pooled memory of passes | Each had its own test, but none had them together. [A new one](../internal/shard/decide/flights_test.go) sends five backlogs at once, loses an eighth of the proposals or their answers, and changes the leading replica. A second shard must get the same results by the full steps. It catches a round that ignores a failed flight, and results that are never filled in |
 | Data races | The race detector ran the tests of `lead` and `routing`, and three real nodes in two small storms: one with rules, a tenth of the edits to a depot and a kill, and a merging crew with a freeze. There was no race and no violation in 40,000 edits |
 | Commits across shards | The simulator passed 120 new seeds in each of its modes `-spans`, `-real` and `-moves`, from 880001. No real backup had held an annex, so [a test](../internal/ops/backup/staged_test.go) now restores one to other shards |
-| A packed item that is taken for no object | A build reported each packed item that reached an assertion or a switch on its type in `items`, `lens`, `expr` or the resolver, outside the code that handles them. The laws gave none. Their packed items seldom hold a map or an array, so that case was only read |
+| A packed item that is taken for no object | A build reported each packed item that reached an assertion or a switch on its type in `items`, `lens`, `expr` or the resolver, outside the code that handles them. The laws gave none, although it did report those in the handling code when asked to. Their packed items seldom hold a map or an array, so that case was only read |
 | Projections and quick creates | A lens over items copies each field that it does not name, and a failure stays within one field of one item. The field `id` and untranslated cells are left to the full steps |
 | Stowed tails | A standby reads a record's steps only to index a table, and restores its tail first. An erasure changes the space's past, which drops the key to what was stowed |
 | The stale first look of `routing.Repeated` | It can only skip the second look. No verdict comes from it, and the leader still finds the receipts |
@@ -45,7 +45,7 @@ None loses or corrupts a value.
 | The upgrade's seeds | Looser only in which space has a record that two unanswered requests move. A refused move must have a held edit, and every run now makes one |
 | Live sums | Stricter. Listeners must now also catch up unasked |
 | The source's judge | A little looser. It excuses a tablet's last status whenever that tablet sets another, and not only after a restore. A silent overwrite between the two would pass. It was not tightened |
-| CPU steal | The counts follow the new rule, and a new test bounds each node's burden. The test of relieving those who take over now has only sick disks, so **nothing tests that for steal**. Handing back looks only at idle time, and the test now expects a node with steal to lead 5 of 12 shards |
+| CPU steal | The counts follow the new rule, and a new test bounds each node's burden. The test of relieving those who take over had been left with only sick disks. **Tightened:** it has steal again, with the same bound. There the busiest node leads 1,675 to 1,742, which is no less than if the slow nodes led nothing, and an even burden would be 1,457. Handing back looks only at idle time, and the test now expects a node with steal to lead 5 of 12 shards |
 | The generator's ledger | As strict. It skips only a change whose position, writer and bytes it has checked |
 | The barrier | Stricter. A missing `Sync` had passed |
 | A form on a job that has left | It no longer expects `record_missing`, since such a save now succeeds |

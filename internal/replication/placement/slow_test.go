@@ -96,6 +96,11 @@ func TestCrowdedNodesHandShardsBackToOneWithCPUStealButNotToASickDisk(t *testing
 }
 
 func TestTheNodesThatTakeOverAreRelievedInTheirTurn(t *testing.T) {
+	t.Run("from sick disks", func(t *testing.T) { checkRelief(t, sickDisk) })
+	t.Run("from CPU steal", func(t *testing.T) { checkRelief(t, starved) })
+}
+
+func checkRelief(t *testing.T, strain Strain) {
 	const nodes, slow, perNode, each = 30, 6, 20, 67
 	for seed := range uint64(10) {
 		dice := rand.New(rand.NewPCG(seed, 0))
@@ -104,7 +109,7 @@ func TestTheNodesThatTakeOverAreRelievedInTheirTurn(t *testing.T) {
 		strains := map[string]Strain{}
 		for place, i := range dice.Perm(nodes) {
 			if strains[name(i)] = well; place < slow {
-				strains[name(i)] = sickDisk
+				strains[name(i)] = strain
 			}
 		}
 		for range 10 {
@@ -119,7 +124,7 @@ func TestTheNodesThatTakeOverAreRelievedInTheirTurn(t *testing.T) {
 			t.Errorf("seed %d: a node leads %d, where the mean is %d", seed, w.peak(traffic), mean)
 		}
 		for i, g := range w.Groups[Directory+1:] {
-			if w.Node(g.Leader).Slow && slices.ContainsFunc(g.Members, func(m Member) bool { return !w.Node(m.Address).Slow }) {
+			if strain == sickDisk && w.Node(g.Leader).Slow && slices.ContainsFunc(g.Members, func(m Member) bool { return !w.Node(m.Address).Slow }) {
 				t.Errorf("seed %d: shard %d is led by a slow node", seed, i)
 			}
 		}
