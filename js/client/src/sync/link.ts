@@ -57,6 +57,8 @@ export interface LinkOptions extends Retrier {
 export class Link {
   readonly peers: Peers;
   report: Report = { state: "offline" };
+  /** The latest that this tab has made. */
+  connection?: Connection;
 
   private user = "";
   private takeovers = 0;
@@ -74,7 +76,6 @@ export class Link {
   private leading = false;
   /** It is between two connections, and in no hurry until it has work. */
   private isGivingWay = false;
-  private connection?: Connection;
   private carried?: Carried;
   private relay?: Relay;
   private wake = () => {};

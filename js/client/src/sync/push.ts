@@ -28,7 +28,7 @@ const FIRST_PUSH_EDITS = 512;
 const MAX_LOSSES = 8;
 /** Where a run ends. It leaves room for a directory of columns. */
 const RUN_BYTES = MAX_RUN_BYTES - 1024;
-/** Bytes that repeat the last edit count this many times less towards that, since they compress to almost nothing. */
+/** Bytes that repeat the last edit count this many times less towards that and the size of a push, since they compress to almost nothing. */
 const REPEAT_DISCOUNT = 4;
 const MIN_REPEAT_BYTES = 512;
 
@@ -127,6 +127,11 @@ export class Pushes {
     this.paused = this.resting = false;
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
+  }
+
+  /** Forgets pushes of which nothing has been sent. */
+  discard(): void {
+    this.flights = [];
   }
 
   /** Comes before `answered`, for outcomes that could not be made durable. */
@@ -247,7 +252,7 @@ export class Pushes {
    * Adds the next push, if there should be one. A backlog is sent as several at once. But edits that are
    * made while a small push is in flight wait for its verdicts, and then share the next.
    */
-  private build(window: Window): Flight | undefined {
+  build(window: Window): Flight | undefined {
     const last = this.flights.at(-1);
     if (this.resting || this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
@@ -255,7 +260,7 @@ export class Pushes {
     const unsent = this.rows.backlog.unsent.get(this.user) ?? 0;
     const isCold = !last && this.decided.edits === 0 && unsent > MAX_PUSH_EDITS;
     const most = isCold ? FIRST_PUSH_EDITS : MAX_PUSH_EDITS;
-    const { runs, edits, passed, isLast } = cut(this.due(), after, limit, most);
+    const { runs, edits, passed, isLast } = cut(this.due(), after, limit, most, this.losses === 0);
     const left = isLast ? 0 : Math.max(unsent - passed - edits, 1);
     if (edits === 0) {
       if (last) last.left = 0;
@@ -287,6 +292,7 @@ function cut(
   after: string,
   limit: number,
   mostEdits: number,
+  discountsRepeats: boolean,
 ) {
   const runs: SentRun[] = [];
   let edits = 0;
@@ -306,12 +312,13 @@ function cut(
     previous = edit;
     const joins = continues(runs.at(-1), edit) && runBytes + weight <= RUN_BYTES;
     const full = edits === mostEdits || (!joins && runs.length === MAX_PUSH_RUNS);
-    if (full || (edits > 0 && bytes + size > limit)) return { runs, edits, passed, isLast: false };
+    bytes += joins && discountsRepeats ? weight : size;
+    if (full || (edits > 0 && bytes > limit)) return { runs, edits, passed, isLast: false };
     const { space, writer, seq, version, fingerprint } = edit;
     if (!joins) runs.push({ space, writer, seq, version, fingerprint, edits: [], keys: [] });
     runs.at(-1)!.edits.push(body);
     runs.at(-1)!.keys.push(key);
-    [edits, bytes, runBytes] = [edits + 1, bytes + size, joins ? runBytes + weight : size];
+    [edits, runBytes] = [edits + 1, joins ? runBytes + weight : size];
   }
   return { runs, edits, passed, isLast: true };
 }

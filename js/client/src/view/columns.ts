@@ -26,7 +26,7 @@ export const SHOWN = " shown";
 /** The hash of the id of each record's parent. */
 export const LINK = " link";
 
-/** A field whose text is longer than this on average, such as notes, is indexed only when asked. */
+/** A field whose text is longer than this on average, such as notes or a checklist, is indexed only when asked. */
 const MAX_MEAN_LENGTH = 80;
 /** A longer range is not kept. */
 const MAX_RANGE_LENGTH = 400;
@@ -236,10 +236,11 @@ export class Columns {
       let length = 0;
       for (const value of shown) {
         if (typeof value === "string") length += value.length;
+        else if (value && typeof value === "object") length += JSON.stringify(value).length;
+        if (length > MAX_MEAN_LENGTH * chunk.count && name !== "id") return;
         if (compareValues(value, greatest) > 0) greatest = value;
         else if (compareValues(value, least) < 0) least = value;
       }
-      if (length > MAX_MEAN_LENGTH * chunk.count && name !== "id") return;
       columns.push(json(name, all[i]));
       const range = json(name, [least, greatest]);
       if (range[1].length < MAX_RANGE_LENGTH) bounds.push(range);

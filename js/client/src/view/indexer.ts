@@ -132,11 +132,11 @@ export class Indexer {
         if (!chunk.isSound()) rows.reportDamage(space);
         for (const columns of this.views.space(space).allColumns()) {
           if (columns.shape.slot === chunk.table) columns.prepare(chunk, true);
-          if (columns.unsaved.size >= INDEXES_PER_COMMIT) this.save();
+          if (columns.unsaved.size >= INDEXES_PER_COMMIT) this.save(0, [space]);
         }
         yield;
       }
-      this.save();
+      this.save(0, [space]);
     }
   }
 
@@ -190,9 +190,9 @@ export class Indexer {
   }
 
   /** If this fails, as when the storage is full, the next launch builds the indexes again. Fewer than `least` can wait. */
-  private save(least = 0): void {
+  private save(least = 0, spaces: Iterable<string> = this.store.rows.all(SPACES).keys()): void {
     const { store } = this;
-    for (const space of store.rows.all(SPACES).keys()) {
+    for (const space of spaces) {
       const all = this.views.space(space).allColumns();
       for (const columns of all) {
         if (columns.unsaved.size < least) continue;
