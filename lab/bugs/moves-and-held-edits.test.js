@@ -24,7 +24,11 @@ story(
     const ana = await w.device(1);
     w.publishRules(1, broken("jobs", "update"));
     await ana.s.jobs.update("j", { title: "submitted" });
-    await assert.rejects(ana.s.jobs.move("j", TO), ({ cause }) => cause?.code === "rule_refused" && /while a rule holds an edit/.test(cause.reason));
+    await assert.rejects(
+      ana.s.jobs.move("j", TO),
+      ({ cause }) =>
+        cause?.code === "rule_refused" && /while a rule holds an edit/.test(cause.reason),
+    );
     assert.equal((await move(w, "other")).to, TO);
 
     await ana.s.jobs.create({ id: "later" });
