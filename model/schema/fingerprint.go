@@ -86,16 +86,20 @@ func (v *Version) StoresLike(other *Version) bool {
 
 // Names are hashed in hex, which unlike Go's quoting does not depend on a version of Unicode.
 func (t Type) hash(h io.Writer) {
-	fmt.Fprintf(h, "(%x %x", string(t.Kind), slices.Sorted(slices.Values(t.Values)))
+	values := slices.Clone(t.Values)
+	slices.Sort(values)
+	fmt.Fprintf(h, "(%x %x", string(t.Kind), values)
 	if t.Keyed {
 		fmt.Fprint(h, " keyed")
 	}
 	if t.Of != nil {
 		t.Of.hash(h)
 	}
-	for _, name := range slices.Sorted(maps.Keys(t.Fields)) {
-		fmt.Fprintf(h, " %x", name)
-		t.Fields[name].hash(h)
+	if len(t.Fields) > 0 { // most types have none, and sorting none still allocates
+		for _, name := range slices.Sorted(maps.Keys(t.Fields)) {
+			fmt.Fprintf(h, " %x", name)
+			t.Fields[name].hash(h)
+		}
 	}
 	fmt.Fprint(h, ")\n")
 }
