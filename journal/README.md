@@ -28,6 +28,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
 | [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |
 | [Repairing only the amended fields](repairing-a-part.md) | How does a return after a rollback avoid replaying every history that it touches? |
+| [What a node writes](bytes-written.md) | Why does loading write eight times the size of the records, and what would write less? |
 | [Every removal of a hidden value is a conflict](removals-of-hidden-values.md) | Why does the leader no longer try to tell a cut from a removal, and what does that cost? |
 | [A crowd that corrects one word has a chain of conflicts](chain-of-rivals.md) | Why did a merging crew fill its quota, and who is told when many replace one word? |
 | [Where the base of an imported row lives](upsert-bases.md) | How does a nightly import know what a technician has changed since the last? |

@@ -47,6 +47,13 @@ These are single runs of `lab/bench/zones`, with 2,000 records in each space, on
 | That, the scratch file and warm leaders | 0.9; 1.0 | 1.7; 2.5 | 1.2; 1.5 |
 | The same, with a quarter of each core taken away | 1.1; 1.4 | 1.8; 2.3 | 2.0; 2.9 |
 
+Two later runs had the full 5,000 records in each space, the deputies' tails in the scratch file, and five cores for the generator. Neither had a violation. Their phases of 40 s had time to restart only five and four of the six nodes.
+
+| p99; slowest, in seconds | No fault | A zone killed | A zone frozen | Nodes restarted in turn | One starved |
+|---|---|---|---|---|---|
+| Whole cores | 0.40; 0.49 | 0.73; 0.89 | 1.39; 1.44 | 0.85; 1.41 | 1.36; 2.22 |
+| `-thief 5` | 0.53; 0.56 | 0.81; 1.03 | 1.45; 2.02 | 0.79; 1.02 | 1.31; 2.00 |
+
 ## What it costs
 
 In the national slice's storm, to follow the log cost the deputies 2.5 to 3.3 µs an edit, of which a third is to unpack and decode it. We kept that on in a storm, since that is when a failure costs most.

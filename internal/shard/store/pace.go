@@ -19,7 +19,7 @@ const (
 	compactionBytesPerCore = 8 << 20
 	// The pace is that for up to easySublevels in level 0, each of which a read must look in. It
 	// doubles with every doublingSublevels more, so a store that falls behind soon has no limit.
-	easySublevels     = 6
+	easySublevels     = 10
 	doublingSublevels = 2
 	maxDoublings      = 16
 	// paceEvery is how often the sublevels are counted.

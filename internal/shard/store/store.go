@@ -143,8 +143,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
 		L0StopWritesThreshold:       1000, // a stall here would stall every ack
-		// Two levels below the first, rather than four, so that a record is rewritten less often.
-		L0CompactionThreshold:      8,
+		// Two levels below the first, rather than four, so that a record is rewritten less often. Pebble compacts the first at half as many
+		// sublevels as its threshold. journal/bytes-written.md has the measurements.
+		L0CompactionThreshold:      16,
 		LBaseMaxBytes:              1 << 30,
 		MaxOpenFiles:               descriptors.Tables(),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },

@@ -172,7 +172,7 @@ func (u *Upkeep) work(ctx context.Context, leader *lead.Leader) {
 		began := time.Now()
 		if err := u.tend(ctx, leader, s); err != nil && !isDelay(err) && ctx.Err() == nil {
 			u.config.Logger.Error("background work on a space failed", "shard", s.shard, "space", s.name, "error", err)
-		} else if load := u.Load(); load.Busy {
+		} else if load := u.Load(); load.Busy && load.FoldLag == 0 { // or backlogs would be slowed for a worker that rests
 			pause.For(ctx, restAfter(time.Duration(float64(time.Since(began))*load.Slowdown()), tail))
 		}
 	}

@@ -124,6 +124,11 @@ func (w *Warmer) Pass(ctx context.Context, cluster Cluster) (isWarm bool) {
 		}
 		_ = passes.Wait()
 	}
+	// A node that is starting is waited for as a deputy. Later its own shards go first, since their pages would displace the others'.
+	hadStarted := w.hasStarted()
+	if hadStarted {
+		warmAll(led, true)
+	}
 	warmAll(next, false)
 	w.mu.Lock()
 	isWarm = hadCaughtUp
@@ -133,10 +138,16 @@ func (w *Warmer) Pass(ctx context.Context, cluster Cluster) (isWarm bool) {
 	isWarm = isWarm || time.Since(w.began) > maxColdTime
 	w.isDone = w.isDone || isWarm
 	w.mu.Unlock()
-	if isWarm {
+	if isWarm && !hadStarted {
 		warmAll(led, true)
 	}
 	return isWarm
+}
+
+func (w *Warmer) hasStarted() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.isDone
 }
 
 // rank tells the scratch file which replicas come first.

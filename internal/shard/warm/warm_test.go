@@ -129,17 +129,33 @@ func TestNoStandbyIsMadeThatWouldSoonHaveToGo(t *testing.T) {
 	}
 }
 
-func TestAShardThatTheNodeLeadsComesFirstInAScratchFileWithRoomForOne(t *testing.T) {
+// newCrowdedRig returns a rig that has a second shard like its first, and a scratch file with room for one. It also returns the size of that one.
+func newCrowdedRig(t *testing.T) (r *rig, twin uint32, bytes int64) {
 	roomy := newRig(t)
 	roomy.pass()
-	r := newRigWith(t, roomy.Node(1).Store.Unpacked().FileBytes()*5/2) // with pages so small, its share of memory is the limit
-	const twin = shardtest.ID + 1
-	copied := r.Node(1).Store.Machine(twin)
+	r = newRigWith(t, roomy.Node(1).Store.Unpacked().FileBytes()*5/2) // with pages so small, its share of memory is the limit
+	copied := r.Node(1).Store.Machine(shardtest.ID + 1)
 	must.Get(copied.Open())
-	defer copied.Close()
+	t.Cleanup(func() { copied.Close() })
 	must.Do(t, copied.Apply(r.Applied()))
+	return r, shardtest.ID + 1, roomy.Node(1).Store.Unpacked().WrittenBytes()
+}
+
+func TestAShardThatTheNodeLeadsComesFirstInAScratchFileWithRoomForOne(t *testing.T) {
+	r, twin, _ := newCrowdedRig(t)
 	r.led, r.next = []uint32{shardtest.ID}, []uint32{twin}
 	if r.pass(); r.Node(1).Store.Unpacked().FileBytes() == 0 || r.misses() != 0 {
 		t.Errorf("the leader misses %d pages", r.misses())
+	}
+}
+
+func TestANodeThatHasStartedWritesNoDeputysPagesOnlyToDisplaceThem(t *testing.T) {
+	r, twin, bytes := newCrowdedRig(t)
+	r.next = nil
+	r.pass()
+	r.led, r.next = []uint32{shardtest.ID}, []uint32{twin}
+	r.pass()
+	if written := r.Node(1).Store.Unpacked().WrittenBytes(); written >= 2*bytes || r.misses() != 0 {
+		t.Errorf("it has written %d bytes for shards of %d, and misses %d pages", written, bytes, r.misses())
 	}
 }
