@@ -25,7 +25,7 @@ That is little for 280 lines that parse what devices send. It stays, since the s
 
 ## Seeds on which the resolver's laws failed
 
-None loses or corrupts a value.
+None of these loses or corrupts a value.
 
 | Seed | Cause |
 |---|---|
@@ -35,6 +35,18 @@ None loses or corrupts a value.
 | Replays 5000271 | The repair drops a doubt over a parent whose two sides are equal, and which a later edit has replaced. Why it drops it was not found |
 | Imports 5000308 and 6000465 | While only imports have written a record, its base is the record itself, with what was merged. After expiry it is their writes as they were written, which is what it becomes anyway once somebody else writes |
 | Imports 6000058 | The test renames an author, and its story then settles a conflict that the new name does not have |
+
+We then played 1,000 new seeds of four laws, and 800 of packed arrays. Packed and open items always agreed, and 100 more races of the new test of flights passed.
+
+| Seed | What is known |
+|---|---|
+| Any schema 8200044, 8200530, 8200725 and 8200803 | As 6000291, and alike at `82b6256e`. Each has a repair's conflict over a figure that was typed into the sum |
+| Any schema 8200221 and 8200239 | [A repair of a part](repairing-a-part.md) gives the same cells and conflicts as a whole one, but lacks one note that a sum's author was misled. It seems that the sum is outside the part, so that only the whole replay decides that write again |
+| Lifecycle 8200879 | Alike at `82b6256e`. A fine value returns after a restore, and gives way to a later write of its coarse form, as it would have in its turn. The judge expects the fine one. Whether its author is told was not checked |
+| Lifecycle 8200395, 8200715 and 8200734; packed arrays 8300298 and 8300495 | A needless conflict. Not traced |
+| Packed arrays 8300250 | The mover of a removed item is told, but the conflict names another remover than the judge expects |
+| Packed arrays 8300792 | A move returns after a restore, and takes effect although a colleague has since moved the item out and back. The judge expects it to give way. Not traced |
+| Packed arrays 8300370 | A retry changes a tick of a removed item, and the judge misses a conflict for an earlier ticker, who has one over the removal. Not traced |
 
 ## Tests and judges that changed
 
