@@ -58,7 +58,7 @@ func (n *Network) Post(addr, method string, order uint64, body []byte) error {
 	return n.post(addr, method, order, body, false)
 }
 
-// PostSoon is Post for a message that can wait up to 20 ms to share a packet with another.
+// PostSoon is Post for a message that can wait 20 ms to share a packet with another, or 100 ms on a crowded node.
 func (n *Network) PostSoon(addr, method string, order uint64, body []byte) error {
 	return n.post(addr, method, order, body, true)
 }

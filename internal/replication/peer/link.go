@@ -65,7 +65,7 @@ func (n *Network) newLinkLocked(addr string, dialled bool) *link {
 	n.clock++
 	l := &link{
 		network: n, dialled: dialled, born: n.clock, addr: addr, established: make(chan struct{}),
-		outbox:  outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}, lines: map[string]*line{}},
+		outbox:  outbox{wake: make(chan struct{}, 1), isCrowded: n.config.IsCrowded, flowBytes: map[flow]int{}, lines: map[string]*line{}},
 		calls:   map[uint64]chan<- message{},
 		serving: map[uint64]context.CancelFunc{},
 		streams: map[uint64]*Stream{},

@@ -85,8 +85,10 @@ type Config struct {
 	// Store, if set, is called before a peer is listened to. It returns once [Network.Succession] is on the disk.
 	Store func()
 	// Pace is the least average time between two writes to a busy link. The default is 2 ms.
-	Pace   time.Duration
-	Logger *slog.Logger
+	Pace time.Duration
+	// IsCrowded, if set, reports whether the node is so busy that unhurried messages should wait longer for company.
+	IsCrowded func() bool
+	Logger    *slog.Logger
 }
 
 // A Network is one node's end of the network. It is safe for concurrent use.

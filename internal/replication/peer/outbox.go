@@ -15,8 +15,9 @@ const (
 	// slowBytesPerWrite bounds how much of the slow queue one write takes, and so how long a
 	// small message waits behind large ones.
 	slowBytesPerWrite = 256 << 10
-	// rideWait is how long an unhurried message waits for another to share a write with.
-	rideWait = 20 * time.Millisecond
+	// rideWait is how long an unhurried message waits for another to share a write with. On a crowded node it waits as long as
+	// Raft's heartbeats are apart, so that it seldom needs a write of its own.
+	rideWait, crowdedRideWait = 20 * time.Millisecond, 100 * time.Millisecond
 )
 
 // A flow is a sequence of messages that must stay in order. The zero flow has no order.
@@ -31,7 +32,8 @@ type flow struct {
 // The large answers of each method join that queue one at a time. When thousands of devices want downloads, Raft's
 // entries and the answers of other methods must neither wait behind them all nor find the link full.
 type outbox struct {
-	wake chan struct{}
+	wake      chan struct{}
+	isCrowded func() bool // or nil
 
 	mu           sync.Mutex
 	fast         []byte
@@ -93,9 +95,16 @@ func (o *outbox) put(m message, f flow) error {
 		o.signal()
 	} else if !o.waitsForRide {
 		o.waitsForRide = true
-		o.ride.Reset(rideWait)
+		o.ride.Reset(o.rideWait())
 	}
 	return nil
+}
+
+func (o *outbox) rideWait() time.Duration {
+	if o.isCrowded != nil && o.isCrowded() {
+		return crowdedRideWait
+	}
+	return rideWait
 }
 
 func (o *outbox) queue(w waiting) {

@@ -110,7 +110,7 @@ func (s *Stream) flow() flow { return flow{stream: true, id: s.id} }
 // Send queues a copy of msg and never blocks. If the queue is over its limit, the stream breaks.
 func (s *Stream) Send(msg []byte) error { return s.send(msg, false) }
 
-// SendSoon is Send for a message that can wait up to 20 ms to share a packet with another.
+// SendSoon is Send for a message that can wait to share a packet with another, as for [Network.PostSoon].
 func (s *Stream) SendSoon(msg []byte) error { return s.send(msg, true) }
 
 func (s *Stream) send(msg []byte, unhurried bool) error {

@@ -153,6 +153,8 @@ type Request struct {
 	Runs    []Run
 	// Backlog is 0, or about how many edits a device has come back with, of which these are some. It only sets the order of work.
 	Backlog uint32
+	// IsPatient says that the device is not waiting for these verdicts to send more: see [lead.Leader.DoPatiently].
+	IsPatient bool
 	// Visit is nil unless the request is one edit whose records the sender has looked for.
 	Visit *Visit
 	// Moved answers the last [MustMove].
@@ -192,6 +194,7 @@ const (
 	newWriterTag  = 2 // [Visit.IsNewWriter]
 	lateTag       = 3 // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
 	backlogTag    = 7 // [Request.Backlog]
+	patientTag    = 8 // [Request.IsPatient]
 	movedTag      = 4 // [Request.Moved]
 	inheritedTag  = 1 // [Reply.IsInherited]
 )
@@ -223,6 +226,7 @@ func (q *Request) Encode() []byte {
 	if q.Backlog > 0 {
 		b = wire.AppendString(wire.AppendUint(b, backlogTag), wire.Freeze(wire.AppendUint(nil, q.Backlog)))
 	}
+	b = appendFlag(b, patientTag, q.IsPatient)
 	return appendMoved(appendLate(b, q.Runs), &q.Moved)
 }
 
@@ -260,6 +264,8 @@ func (q *Request) decode(encoded []byte) error {
 			q.Visit.IsNewWriter = true
 		case tag == backlogTag:
 			q.Backlog = new(wire.NewReader(field)).Uint32()
+		case tag == patientTag:
+			q.IsPatient = true
 		case tag == movedTag:
 			q.Moved = readMoved(field)
 		case tag == lateTag && q.readLate(field) != nil:

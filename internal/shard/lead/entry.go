@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -16,6 +17,10 @@ import (
 
 // Each entry of the Raft log costs messages and wake-ups on every replica, whatever its size. So while a shard has some small entries
 // in flight, further small rounds gather in one, which leaves as soon as one of those is done. On a quiet shard none waits.
+//
+// On a crowded node, an entry of patient work also gathers until the next beat, which is a multiple of beatInterval by the wall clock.
+// All shards of all nodes then propose together, so their entries share syncs, packets and wake-ups. If clocks differ, they only share
+// fewer. Other work that joins the entry, or that needs one of its spaces, ends that wait. journal/beats.md has the measurements.
 const (
 	// partBytes is the size of the parts in which a large transaction is proposed.
 	partBytes = 4 << 20
@@ -24,6 +29,7 @@ const (
 	// An entry gathers rounds while sharedInFlight others are in flight, but for no longer than maxGathering.
 	sharedInFlight = 2
 	maxGathering   = 10 * time.Millisecond
+	beatInterval   = 30 * time.Millisecond
 )
 
 // An outbox is a shard's shared entries. It is guarded by Leader.mu.
@@ -39,6 +45,28 @@ type entry struct {
 	batch  command.Batch
 	bytes  int
 	due    chan struct{} // is closed when it has stopped gathering
+	// beat is zero unless it is to gather until then, however few others are in flight.
+	beat time.Time
+}
+
+// nextBeat returns until when patient work that arrives now may wait, or zero if that would save little.
+func (l *Leader) nextBeat() time.Time {
+	if l.config.IsCrowded == nil || !l.config.IsCrowded() {
+		return time.Time{}
+	}
+	now := time.Now()
+	return now.Add(l.beatInterval - time.Duration(now.UnixNano())%l.beatInterval)
+}
+
+// beat returns the beat that all the work on the round's spaces can wait for, or zero if there is none. The caller holds l.mu.
+func (r *round) beat() time.Time {
+	now := time.Now()
+	isDue := func(j *job) bool { return !j.beat.After(now) }
+	hasDue := func(q *queue) bool { return slices.ContainsFunc(q.waiting, isDue) }
+	if slices.ContainsFunc(r.ran, isDue) || slices.ContainsFunc(r.refused, isDue) || slices.ContainsFunc(r.held, hasDue) {
+		return time.Time{}
+	}
+	return r.ran[0].beat
 }
 
 // commit proposes the transactions of a round, and ends it. It may leave both to another round's goroutine.
@@ -79,12 +107,16 @@ func (l *Leader) share(shard uint32, e *entry) {
 		box = new(outbox)
 		l.outboxes[shard] = box
 	}
+	e.beat = e.rounds[0].beat()
 	if g := box.gathering; g != nil && g.epoch == e.epoch && g.bytes+e.bytes <= sharedBytes {
 		g.rounds, g.batch, g.bytes = append(g.rounds, e.rounds...), append(g.batch, e.batch...), g.bytes+e.bytes
+		if e.beat.IsZero() {
+			box.hurry()
+		}
 		l.mu.Unlock()
 		return
 	}
-	if box.depart(); box.inFlight < sharedInFlight {
+	if box.depart(); box.hasRoomFor(e) {
 		box.inFlight++
 	} else {
 		l.gather(box, e)
@@ -93,7 +125,8 @@ func (l *Leader) share(shard uint32, e *entry) {
 
 	result, err := l.propose(shard, e.epoch, e.batch.Encode())
 	l.mu.Lock()
-	if box.inFlight--; box.inFlight < sharedInFlight {
+	box.inFlight--
+	if box.gathering != nil && box.hasRoomFor(box.gathering) {
 		box.depart()
 	}
 	l.mu.Unlock()
@@ -105,10 +138,32 @@ func (l *Leader) share(shard uint32, e *entry) {
 // gather lets other rounds join an entry, and returns once it counts as in flight. It lets go of l.mu meanwhile.
 func (l *Leader) gather(box *outbox, e *entry) {
 	box.gathering, e.due = e, make(chan struct{})
+	limit := maxGathering
+	if !e.beat.IsZero() {
+		limit = time.Until(e.beat)
+	}
 	l.mu.Unlock()
-	pause.Until(l.ctx, maxGathering, e.due)
+	pause.Until(l.ctx, limit, e.due)
 	if l.mu.Lock(); box.gathering == e {
 		box.depart()
+	}
+}
+
+// hasRoomFor reports whether an entry need gather no longer.
+func (box *outbox) hasRoomFor(e *entry) bool { return e.beat.IsZero() && box.inFlight < sharedInFlight }
+
+// hurry stops the entry that is gathering from waiting for a beat.
+func (box *outbox) hurry() {
+	box.gathering.beat = time.Time{}
+	if box.hasRoomFor(box.gathering) {
+		box.depart()
+	}
+}
+
+// hurry keeps a round of a shard from waiting for a beat, if it has begun to. The caller holds l.mu.
+func (l *Leader) hurry(shard uint32, r *round) {
+	if box := l.outboxes[shard]; box != nil && box.gathering != nil && slices.Contains(box.gathering.rounds, r) {
+		box.hurry()
 	}
 }
 
