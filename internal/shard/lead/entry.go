@@ -17,10 +17,7 @@ import (
 
 // Each entry of the Raft log costs messages and wake-ups on every replica, whatever its size. So while a shard has some small entries
 // in flight, further small rounds gather in one, which leaves as soon as one of those is done. On a quiet shard none waits.
-//
-// On a crowded node, an entry of patient work also gathers until the next beat, which is a multiple of beatInterval by the wall clock.
-// All shards of all nodes then propose together, so their entries share syncs, packets and wake-ups. If clocks differ, they only share
-// fewer. Other work that joins the entry, or that needs one of its spaces, ends that wait. journal/beats.md has the measurements.
+// An entry of patient work also gathers until its beat: see beat.go.
 const (
 	// partBytes is the size of the parts in which a large transaction is proposed.
 	partBytes = 4 << 20
@@ -29,7 +26,6 @@ const (
 	// An entry gathers rounds while sharedInFlight others are in flight, but for no longer than maxGathering.
 	sharedInFlight = 2
 	maxGathering   = 10 * time.Millisecond
-	beatInterval   = 30 * time.Millisecond
 )
 
 // An outbox is a shard's shared entries. It is guarded by Leader.mu.
@@ -49,29 +45,10 @@ type entry struct {
 	beat time.Time
 }
 
-// nextBeat returns until when patient work that arrives now may wait, or zero if that would save little.
-func (l *Leader) nextBeat() time.Time {
-	if l.config.IsCrowded == nil || !l.config.IsCrowded() {
-		return time.Time{}
-	}
-	now := time.Now()
-	return now.Add(l.beatInterval - time.Duration(now.UnixNano())%l.beatInterval)
-}
-
-// beat returns the beat that all the work on the round's spaces can wait for, or zero if there is none. The caller holds l.mu.
-func (r *round) beat() time.Time {
-	now := time.Now()
-	isDue := func(j *job) bool { return !j.beat.After(now) }
-	hasDue := func(q *queue) bool { return slices.ContainsFunc(q.waiting, isDue) }
-	if slices.ContainsFunc(r.ran, isDue) || slices.ContainsFunc(r.refused, isDue) || slices.ContainsFunc(r.held, hasDue) {
-		return time.Time{}
-	}
-	return r.ran[0].beat
-}
-
 // commit proposes the transactions of a round, and ends it. It may leave both to another round's goroutine.
 func (l *Leader) commit(r *round, all []*command.Transaction) {
 	if r.mayFly() {
+		l.awaitBeat(r)
 		l.takeOff(r, all)
 		l.end(r, l.proposeAlone(r.replica.ID, r.epoch, proposalOf(all)))
 		return
@@ -107,7 +84,7 @@ func (l *Leader) share(shard uint32, e *entry) {
 		box = new(outbox)
 		l.outboxes[shard] = box
 	}
-	e.beat = e.rounds[0].beat()
+	e.beat = l.beatOf(e.rounds[0])
 	if g := box.gathering; g != nil && g.epoch == e.epoch && g.bytes+e.bytes <= sharedBytes {
 		g.rounds, g.batch, g.bytes = append(g.rounds, e.rounds...), append(g.batch, e.batch...), g.bytes+e.bytes
 		if e.beat.IsZero() {

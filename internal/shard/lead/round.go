@@ -46,7 +46,7 @@ type round struct {
 	isAwaiting bool
 	// flight is nil until it has let go of its spaces early. It may then use their queues only under Leader.mu.
 	flight *flight
-	// nudged is nil until it has waited for a flight. It is then sent to when a job arrives, and is guarded by Leader.mu.
+	// nudged is nil until it has waited for a flight or a beat. It is then sent to when a job arrives, and is guarded by Leader.mu.
 	nudged chan struct{}
 }
 
