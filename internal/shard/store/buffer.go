@@ -52,13 +52,16 @@ type bufferedSpace struct {
 	rows    rowLog
 	isDirty bool
 	isNew   bool // its name has yet to be listed
+	// storedLoose has the keys under which Pebble has loose entries, of those after the position knownAfter. So sealing seldom has to read.
+	storedLoose []string
+	knownAfter  uint64
 }
 
 // touch returns the buffer of a space that is about to change, and that has this header.
 func (s *Shard) touch(name string, h Header) *bufferedSpace {
 	b := s.spaces[name]
 	if b == nil {
-		b = &bufferedSpace{spaceKeys: keysOf(s.id, strings.Clone(name)), Header: h}
+		b = &bufferedSpace{spaceKeys: keysOf(s.id, strings.Clone(name)), Header: h, knownAfter: h.Head}
 		s.spaces[b.name] = b
 	}
 	if s.active = true; len(s.dirty) == 0 {
@@ -82,7 +85,33 @@ func (s *Shard) dropLoose(b *bufferedSpace, k string) {
 		b.rows.sorted().tree.Delete(k)
 	} else {
 		s.write(b, command.Row{Key: k, Deleted: true})
+		b.storedLoose = slices.DeleteFunc(b.storedLoose, func(stored string) bool { return stored == k })
 	}
+}
+
+// knownLooseKeys is [Shard.looseKeys] from memory. It is not ok if some of the entries are older than the space's buffer.
+func (s *Shard) knownLooseKeys(t *command.Transaction) (keys []string, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.spaces[t.Space]
+	if b == nil || slices.ContainsFunc(t.Sealed, func(stretch command.Stretch) bool { return stretch.After < b.knownAfter }) {
+		return nil, false
+	}
+	all := slices.Clone(b.storedLoose)
+	for row := range b.rows.sorted().All {
+		if isLoose(row) {
+			all = append(all, row.Key)
+		}
+	}
+	for _, stretch := range t.Sealed {
+		after, last := LogKey(stretch.After), LogKey(stretch.Through)
+		for _, k := range all {
+			if k > after && k <= last {
+				keys = append(keys, k)
+			}
+		}
+	}
+	return keys, true
 }
 
 func isLoose(row command.Row) bool {
@@ -155,7 +184,7 @@ func (s *Shard) appendTo(batch *pebble.Batch) {
 				joined = append(joined, row.Value...)
 				if i+1 == len(rows) || rows[i+1].bufferedSpace != row.bufferedSpace || !isLoose(rows[i+1].Row) || len(joined) >= maxJoinedBytes {
 					set(batch, k, wire.Freeze(joined))
-					joined = joined[:0]
+					joined, row.storedLoose = joined[:0], append(row.storedLoose, strings.Clone(row.Key))
 				}
 			}
 		}

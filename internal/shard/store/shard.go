@@ -211,10 +211,16 @@ func check(t *command.Transaction, h Header) error {
 }
 
 // looseKeys returns the keys under which this replica has the loose entries that a transaction seals.
-func (s *Shard) looseKeys(t *command.Transaction) (keys []string, _ error) {
+func (s *Shard) looseKeys(t *command.Transaction) ([]string, error) {
 	if len(t.Sealed) == 0 {
 		return nil, nil
+	} else if keys, ok := s.knownLooseKeys(t); ok {
+		return keys, nil
 	}
+	return s.readLooseKeys(t)
+}
+
+func (s *Shard) readLooseKeys(t *command.Transaction) (keys []string, _ error) {
 	rows := s.Rows(t.Space)
 	for _, stretch := range t.Sealed {
 		last := LogKey(stretch.Through)
