@@ -106,6 +106,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The shortest backlog first](shortest-first.md) | Which return goes first when a leader is short of CPU? |
 | [Cores that idle while work waits](idle-cores.md) | Why did overloaded nodes leave a quarter of their cores unused? |
 | [A node's fixed costs](fixed-costs.md) | How do fan-out, syncs, the collector and the rules cost less as a node gets busy, and what does that do to latency? |
+| [Beats](beats.md) | How do thin batches on many nodes come to share entries, packets and syncs, without slowing anybody who waits for each commit? |
 | [Sockets](sockets.md) | What does it cost to hold a device's connection, and to write to it? |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
 | [Presence](presence.md) | Who would retiring a version shut out? |
