@@ -37,3 +37,46 @@ Twelve local nodes with TLS and 24 shards served 1,200 devices on the national m
 | Bytes between nodes, with replication and live edits | 170 MB | 106 MB |
 | The difference, for each return | | 159 KB |
 | The servers' CPU | 42.8 s | 38.7 s |
+
+## Why a return dialled four times
+
+In the real run, a return's dials followed its wait for a socket: 1.2 if that was under half a second, 2.1 under one, and 3.1 under one and a half. So they were the first race, and not lost connections.
+
+Our first guess was to have a node drop the handshakes of a race's losers unserved. It did that already. A dump of one node showed the cause: **1,038 handshakes stood at [our own turnstile](bugs/one-killed-node-stops-the-cluster.md).**
+It admitted 3 ms of them in each round of the scheduler, however long the round. So their share fell just as the node grew busy. And it serves the newest first, so a device's later dials, to wrong nodes, overtake the one to its own.
+
+It now admits 300 for each core and each second of the last round, and 45 at most. That is about a seventh of a core (reasoned), and lengthens a heartbeat's wait by as much.
+
+Three nodes of one core served 9,000 devices, of which 2,400 returned in 15 s, which is more than they can decide. The figures are for good links, from single runs on an overloaded machine. All have the memory.
+
+| | Dials for each return | Until Hello, p50 and p99 | Moves |
+|---|---|---|---|
+| Shared cores, with a starved generator: before | 3.41 | 3.4 s, 10.9 s | 437 |
+| The same, with the share (and a limit of 75) | 2.90 | 2.2 s, 8.0 s | 281 |
+| Cores of its own: before | 1.93 | 0.67 s, 4.9 s | 294 |
+| With the share | 1.00 | 0.14 s, 0.39 s | 0 |
+| With the share, and more time for the remembered node | 1.56 | 0.27 s, 4.7 s | 621 |
+
+The last two rows have the same server, and the last decided far fewer edits, so the host's noise is as large as the gain. The third and fifth runs were stopped before their slowest devices had synced, and none of the last three was checked.
+
+| Other options | |
+|---|---|
+| If a rival wins slowly, wait as long again for the remembered node | It is the last row, and showed no gain. The commit is "Give the remembered node more time when its rival was slow too" |
+| Lengthen the steps of the race once TCP has answered | The kernel answers for a frozen process too. With a zone of 16 nodes frozen, one device in 80 meets four in a row, and doubling steps would take that from 2 s to 4 s (computed) |
+| Resume TLS on any node | That needs one certificate for all nodes, and then works already. With a certificate for each, a device now returns to the node that gave its ticket. Resuming saves only the signature, which is 16 of a handshake's 120 parts in the real profile. The key exchange is 56 |
+
+## A lost zone
+
+`make bench-zones` was not run, for want of quiet cores. In its place, six small nodes lost a zone while 600 devices returned over links of 60 ms. Old and new ran side by side, as the machine's load rose from 190 to 500. These are p99 times to synced, in seconds.
+
+| | Old | New |
+|---|---|---|
+| Killed | 0.9, 3.6, 9.4 | 1.0, 3.8, 9.9 |
+| Frozen | 2.0, 11.0, 6.5 | 2.0, 10.9, 12.5 |
+
+Three earlier pairs had servers from different commits. A kill gave 1.0, 1.0 and 1.0 against 1.0, 2.0 and 1.6, and a freeze 1.7, 2.0 and 1.9 against 2.1, 2.3 and 1.9. We did not find out whether those differences were the servers', the host's or ours.
+The lost zone happened to lead half of the crews, so half of the first dials went there, where a third had. In the quietest pair, a device whose first node was dead synced in 432 ms at the median, against 569, since it no longer pauses.
+
+## What is left
+
+A wrong first node costs what it did: a forwarded backlog, a distant catching up and a second handshake. That is now paid by new devices, and by those whose leader has changed. So leaders that stay put are worth more than before.
