@@ -82,6 +82,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | | The question |
 |---|---|
 | [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
+| [A second reading of scopes](scopes-second-reading.md) | What could a user with a part of a space learn or change that was not hers, and how was each way closed? |
 | [Serving a part of a space](scopes.md) | How can a filter hold for every version, what lets a user read her way in, and what does a part cost? |
 | [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
 | [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |

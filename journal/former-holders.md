@@ -24,4 +24,4 @@ As with moves, the space must have met her before she lost the job. Otherwise so
 ## What is not exact
 
 A history has the time by the clock of each op's author, and only the log has the server's. If the log no longer has the reassignment, or is another space's, we take the author's time, up to that of the first entry that the log has since.
-A holder who hands over a job herself, with her clock set ahead, can so gain time in a space whose log is trimmed, up to the retention. To store the server's time in histories would close that, at a cost to every edit.
+A holder who handed over a job herself, with her clock set ahead, could so gain time, until [the leader capped such times](scopes-second-reading.md#former-holders). A clock that is behind still shortens the limit.

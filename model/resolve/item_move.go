@@ -54,6 +54,8 @@ func (d *decision) move(from *step, move *lens.ItemMove) {
 	parcel := from.actFirst(&itemNote{slot: move.Slot, leaves: &lens.ItemMove{Item: move.Item, Value: move.Value, To: noted, Presumed: isPresumed}})
 	if parcel == nil {
 		return
+	} else if d.edit.Witness != nil {
+		d.edit.Witness.Takes(from.key)
 	}
 	to, catalog := d.step(move.To.Key), d.t.Catalog()
 	for _, c := range from.record.Conflicts {
@@ -259,7 +261,7 @@ func (s *step) isAmended(f *compiledField) bool {
 func (s *step) formulaStarts(f *compiledField) (starts []lens.Cell) {
 	for _, i := range f.formulas {
 		if formula := f.slots[i]; s.decision != nil && !s.t.IsWritten(formula, s.claims.cells) {
-			v := s.t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{formula.ID})[0]
+			v := s.formulaValue(s.t, formula.ID, &s.record.Record, s.decision)
 			s.note.starts = append(s.note.starts, lens.Set{Slot: formula.ID, Value: encode(v)})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // maxShownStates is how many of a record's states a repair searches for the figure that an author was shown.
@@ -26,8 +25,8 @@ func (s *step) wasMisled(f *compiledField, w *lens.Write) bool {
 		case slot == nil:
 		case s.repair != nil:
 			isShown = slices.ContainsFunc(s.repair.shown, func(state shownState) bool { return shows(state.cells) })
-		case len(f.formulas) > 0:
-			isShown = encode(t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{w.Slot})[0]) == base
+		case len(f.formulas) > 0 && (s.decision == nil || !s.decision.withholds(w.Slot)):
+			isShown = encode(s.formulaValue(t, w.Slot, &s.record.Record, s.decision)) == base
 		default:
 			isShown = shows(s.claims.cells)
 		}

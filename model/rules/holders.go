@@ -15,10 +15,19 @@ import (
 
 // A History gives the past of a space's records.
 type History interface {
-	// Past returns the cells that a record had where its history begins, and the cells that each op since has added.
-	Past(lens.Key) (start []lens.Cell, steps []PastStep)
+	// Past returns that of a record, which is empty if the record is missing.
+	Past(lens.Key) Past
 	// Counts reports whether a tenure that an op has ended may still count for the writer, if tenures count for so long.
 	Counts(record lens.Key, ended *lens.Stamp, limit time.Duration) bool
+}
+
+// A Past is how a record came by its values.
+type Past struct {
+	// Birth is the stamp of its create, or zero if that is no longer known.
+	Birth lens.Stamp
+	// Start has the cells of its create, and of the ops that have left its history.
+	Start []lens.Cell
+	Steps []PastStep
 }
 
 // A PastStep is an op in a record's history.
@@ -110,8 +119,8 @@ func readTenures(t *lens.Translator, former *schema.FormerHolders, tb *table, id
 		}
 		return values
 	}
-	start, steps := history.Past(lens.Key{Table: tb.slot, ID: id})
-	was, holders := add(start), len(former.By)
+	past := history.Past(lens.Key{Table: tb.slot, ID: id})
+	was, holders, steps := add(past.Start), len(former.By), past.Steps
 	for i := range steps {
 		if !slices.ContainsFunc(steps[i].Cells, isSource) {
 			continue

@@ -9,7 +9,7 @@ import (
 
 // A formula may read other records. A device evaluates it over those that it holds, but the leader does so over the whole space, and
 // writes the result into the record when an op adds to it, merges with it, or moves one of its items. So a user could create a record that
-// refers to somebody else's, add 0 to such a field, and read the answer. The guards therefore judge what the leader has computed.
+// refers to somebody else's, add 0 to such a field, and read the answer. The guards therefore judge what the leader has evaluated.
 
 // A borrowing says from how far away a slot's value can come.
 type borrowing uint8
@@ -69,26 +69,29 @@ func (tb *scopedTable) isKin(in schema.Operand, link schema.Link) bool {
 	return in.Key == 0 && slices.Contains(tb.children, link)
 }
 
-// borrowed returns from how far away the values may have come that the leader has written in a step. A field that has been
-// written no longer follows its formula.
-func (g *Guard) borrowed(step *lens.Step) (farthest borrowing) {
-	if step.Effect == nil || len(g.scopes.borrowings) == 0 {
-		return fromOwnRecord
+// Withholds reports whether a slot's formula may read records that the user cannot.
+func (g *Guard) Withholds(slot schema.Slot) bool { return g.scopes.borrowings[slot] == fromStrangers }
+
+// Evaluates notes that the leader has used the value of a slot, which may follow a formula. A field that has been written no longer does.
+func (g *Guard) Evaluates(key lens.Key, slot schema.Slot) {
+	if from := g.scopes.borrowings[slot]; from > g.farthest && g.followsFormula(key, slot) {
+		g.farthest, g.borrower = from, key
 	}
-	note := func(slot schema.Slot) {
-		if from := g.scopes.borrowings[slot]; from > farthest && g.followsFormula(step.Key, slot) {
-			farthest = from
-		}
+}
+
+// noteBorrowed notes the values that the leader has written or reported in a step, such as the computed link of an orphan.
+func (g *Guard) noteBorrowed(step *lens.Step) {
+	if step.Effect == nil || len(g.scopes.borrowings) == 0 {
+		return
 	}
 	for i := range step.Effect.Cells {
-		note(step.Effect.Cells[i].Slot)
+		g.Evaluates(step.Key, step.Effect.Cells[i].Slot)
 	}
 	for _, c := range step.Effect.Opened {
 		for _, set := range slices.Concat(c.Lost.Sets, c.Won.Sets) {
-			note(set.Slot)
+			g.Evaluates(step.Key, set.Slot)
 		}
 	}
-	return farthest
 }
 
 func (g *Guard) followsFormula(key lens.Key, slot schema.Slot) bool {

@@ -14,50 +14,132 @@ const ScopeGuard, HideGuard = "scope", "hide"
 // A Guard judges the edits of one token that holds only a part of a space. Such a token may write to any record, since its user may have
 // worked offline on one that has since left her. Three things would give her more than she has, and no rule can allow them:
 //
-//  1. To change who reads a record, unless she could read it, or made the last such change (P21).
+//  1. To change who reads a record or an item, unless she could read it, or only undoes her own change: see scope_undo.go (P21).
 //  2. To write a hidden field, except in a new record.
 //  3. To have the leader copy values into her record through a formula: see scope_borrow.go.
 //
-// Each op is judged against the space as it was before the edit. An edit that writes none of those slots reads no record.
+// A verdict must not confirm a guess either. So the guards go by what an op asks for and by what the resolver has read, as well as by the
+// result. Each op is judged against the space as it was before the edit. An edit that writes none of those slots reads no record.
 type Guard struct {
 	*Audience
 	Subject string
-	// Record and Children are those of a [Judge].
+	// Record, Children and History are those of a [Judge].
 	Record   func(lens.Key) *lens.Record
 	Children func(table, link schema.Slot, parent string) []string
+	History  History
+	// Conflicts returns the open ones of a record.
+	Conflicts func(lens.Key) []lens.Conflict
 
+	guarded
 	cells []lens.Cell
 }
 
+// guarded is what a guard knows of the edit that is being decided.
+type guarded struct {
+	// taken are the records that items have left.
+	taken []lens.Key
+	// farthest is from how far away the leader has fetched values, and borrower the record for which it did.
+	farthest borrowing
+	borrower lens.Key
+	// mayRelabels has the answers of [Guard.mayRelabel] that needed histories.
+	mayRelabels map[lens.Key]bool
+}
+
+// Begin comes before each edit is resolved. The guard is then the witness of that.
+func (g *Guard) Begin() { g.guarded = guarded{} }
+
+// Takes notes that an item has left a record.
+func (g *Guard) Takes(from lens.Key) { g.taken = append(g.taken, from) }
+
 // Edit judges the ops of an edit, with the effects that resolving them has given.
 func (g *Guard) Edit(ops []lens.Op, effects []lens.Effect, edit lens.Stamp) Verdict {
-	// An edit that puts a record below another's, and then takes it back, could bring what was computed there with it.
+	if verdict := g.judgeSettlements(ops, edit); verdict.Code != "" {
+		return verdict
+	}
+	// An edit that puts a record below another's, and then takes it or a child of it back, could bring what was computed there with it.
 	var relabelled []lens.Key
-	farthest, isRelabelledTwice := fromOwnRecord, false
+	returnsChild := false
 	for step := range lens.Steps(ops, effects, edit) {
-		op := step.Op
-		if op == nil {
-			op = &ops[step.Effect.Op]
+		if verdict := g.judgeStep(step); verdict.Code != "" {
+			return verdict
+		} else if g.noteBorrowed(step); len(g.scopes.borrowings) > 0 && g.relabels(step) {
+			returnsChild = returnsChild || len(relabelled) > 0 && g.isChild(step.Key) && (g.Record(step.Key).Exists() || slices.Contains(relabelled, step.Key))
+			relabelled = append(relabelled, step.Key)
 		}
-		g.cells = step.AppendCells(g.cells[:0])
-		relabels := g.relabels(step.Key)
-		if farthest = max(farthest, g.borrowed(step)); relabels && len(g.scopes.borrowings) > 0 {
-			isRelabelledTwice, relabelled = isRelabelledTwice || slices.Contains(relabelled, step.Key), append(relabelled, step.Key)
+	}
+	return g.judgeReads(returnsChild || len(relabelled) > 0 && len(g.taken) > 0)
+}
+
+// Rejected judges the ops that came before one which the resolver has rejected. Its reason could depend on what they have done.
+func (g *Guard) Rejected(ops []lens.Op, rejected int, edit lens.Stamp) Verdict {
+	if verdict := g.judgeSettlements(ops[:min(rejected+1, len(ops))], edit); verdict.Code != "" {
+		return verdict
+	}
+	for i := range ops[:rejected] {
+		step := lens.Step{Key: ops[i].Key, Op: &ops[i], Effect: &lens.Effect{}}
+		for _, w := range ops[i].Writes { // what they would have become is not known, so only the asking counts
+			step.Effect.Omitted = append(step.Effect.Omitted, w.Slot)
 		}
-		switch {
-		case g.writesHidden(step) && g.Record(step.Key).Exists():
-			return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
-		case relabels && !g.mayRelabel(step.Key):
-			return g.refusal(ScopeGuard, step.Key, "it changes who reads a record that this user cannot read")
-		case op.Create && g.adoptsOthers(step.Key):
-			return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")
-		case farthest == fromStrangers || farthest == fromKin && isRelabelledTwice:
-			return g.refusal(ScopeGuard, step.Key, "it builds on a value that is computed from records which this user may not be able to read")
-		case g.takesItem(op, step.Key) && (!g.mayRelabel(op.Key) || farthest == fromKin && len(relabelled) > 0):
-			return g.refusal(ScopeGuard, op.Key, "it takes an item out of a record that this user cannot read")
+		if verdict := g.judgeStep(&step); verdict.Code != "" && ops[i].Again == nil { // an op that comes again may have been skipped
+			return verdict
+		}
+	}
+	return g.judgeReads(false)
+}
+
+func (g *Guard) judgeStep(step *lens.Step) Verdict {
+	g.cells = step.AppendCells(g.cells[:0])
+	switch relabels := g.relabels(step); {
+	case g.writesHidden(step) && g.Record(step.Key).Exists():
+		return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
+	case relabels && !g.mayRelabel(step.Key):
+		return g.refusal(ScopeGuard, step.Key, "it changes who reads a record that this user cannot read")
+	case step.Op != nil && step.Op.Create && g.adoptsOthers(step.Key):
+		return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")
+	}
+	return Verdict{}
+}
+
+// judgeReads judges what the resolver has carried between records. mayComeHome says that the edit could take a value from one parent to another.
+func (g *Guard) judgeReads(mayComeHome bool) Verdict {
+	for _, from := range g.taken {
+		if !g.mayRelabel(from) {
+			return g.refusal(ScopeGuard, from, "it takes an item out of a record that this user cannot read")
+		}
+	}
+	if g.farthest == fromStrangers || g.farthest == fromKin && mayComeHome {
+		return g.refusal(ScopeGuard, g.borrower, "it builds on a value that is computed from records which this user may not be able to read")
+	}
+	return Verdict{}
+}
+
+// judgeSettlements refuses one of a conflict that its own edit would open, since that tests a guess and need leave no trace.
+// Of a conflict in a hidden field, the user may only give up her own side.
+func (g *Guard) judgeSettlements(ops []lens.Op, edit lens.Stamp) Verdict {
+	var earlier map[lens.OpKey]bool
+	for i := range ops {
+		op := &ops[i]
+		if op.Settle == nil {
+			continue
+		} else if earlier == nil {
+			earlier = map[lens.OpKey]bool{}
+			for j := range ops {
+				earlier[edit.Of(&ops[j], j).Op] = true
+			}
+		}
+		if id := op.Settle.Conflict; earlier[id.Lost] || earlier[id.Won] {
+			return g.refusal(ScopeGuard, op.Key, "it settles a conflict of the same edit")
+		} else if g.Alters(op.Table) && slices.ContainsFunc(g.Conflicts(op.Key), func(c lens.Conflict) bool { return g.decidesHidden(op.Settle, &c) }) {
+			return g.refusal(HideGuard, op.Key, "it settles a conflict in a field that is hidden from this user")
 		}
 	}
 	return Verdict{}
+}
+
+func (g *Guard) decidesHidden(settle *lens.Settlement, c *lens.Conflict) bool {
+	isUndelete := c.Kind == lens.Hidden && c.Item == "" && !c.Unapplied // it writes none of the values that it shows
+	isOwn := c.Lost.Subject == g.Subject && (!settle.Lost || isUndelete)
+	return c.ID() == settle.Conflict && g.HidesConflict(c) && !isOwn
 }
 
 func (g *Guard) refusal(rule string, key lens.Key, why string) Verdict {
@@ -65,23 +147,28 @@ func (g *Guard) refusal(rule string, key lens.Key, why string) Verdict {
 	return Verdict{Code: lens.RuleRefused, Rule: rule, Reason: reason}
 }
 
-// writesHidden counts a write that adds no cell too. Otherwise the verdict would say whether its value was the hidden one.
-func (g *Guard) writesHidden(step *lens.Step) bool {
+// touches reports whether a step gives a cell to any of some slots, or its op asks to. If a write that adds no cell did not count,
+// the verdict would say whether its value was the present one.
+func (g *Guard) touches(step *lens.Step, isAmong func(schema.Slot) bool) bool {
 	if op := step.Op; op != nil {
-		isChosen := func(w lens.Write) bool { return !w.Fill && g.hides(w.Slot) }
-		if slices.ContainsFunc(op.Writes, isChosen) || op.Move != nil && g.hides(op.Move.Slot) {
+		if slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return !w.Fill && isAmong(w.Slot) }) || op.Move != nil && isAmong(op.Move.Slot) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(g.cells, g.hidesCell)
+	return slices.ContainsFunc(g.cells, func(c lens.Cell) bool { return isAmong(c.Slot) })
 }
 
-// relabels goes by the slots of the new cells, and not by their values. Otherwise a write that changed nothing would make
-// its writer the author of the last change.
-func (g *Guard) relabels(key lens.Key) bool {
-	tb := g.scopes.tables[key.Table]
-	return tb != nil && slices.ContainsFunc(g.cells, func(c lens.Cell) bool { return slices.Contains(tb.labelling, c.Slot) })
+func (g *Guard) writesHidden(step *lens.Step) bool { return g.touches(step, g.hides) }
+
+// relabels goes by slots, and not by values. Otherwise a write that changed nothing would make its writer the author of the last change.
+func (g *Guard) relabels(step *lens.Step) bool {
+	tb := g.scopes.tables[step.Key.Table]
+	return tb != nil && g.touches(step, tb.isLabelling)
 }
+
+func (tb *scopedTable) isLabelling(slot schema.Slot) bool { return slices.Contains(tb.labelling, slot) }
+
+func (g *Guard) isChild(key lens.Key) bool { return g.scopes.tables[key.Table].scopes == nil }
 
 func (g *Guard) mayRelabel(key lens.Key) bool {
 	if !g.Record(key).Exists() {
@@ -90,61 +177,23 @@ func (g *Guard) mayRelabel(key lens.Key) bool {
 	line := g.scopes.lineageOf(key, g.Record)
 	if g.shares(g.scopes.labelsOf(line)) {
 		return true
-	} else if slices.ContainsFunc(line, g.mayHaveBorrowed) {
-		return false
-	} else if subject, found := g.lastLabeller(line); found {
-		return subject == g.Subject
 	}
-	return len(line) > 0 && g.isMaker(line[0])
+	may, isKnown := g.mayRelabels[key]
+	if !isKnown {
+		if may = !slices.ContainsFunc(line, g.mayHaveBorrowed) && g.onlyUndoes(line); g.mayRelabels == nil {
+			g.mayRelabels = map[lens.Key]bool{}
+		}
+		g.mayRelabels[key] = may
+	}
+	return may
 }
 
 // mayHaveBorrowed reports whether a child, or what is below it, may hold values of its parent's that the leader has computed.
 func (g *Guard) mayHaveBorrowed(r ancestor) bool {
-	tb := g.scopes.tables[r.Table]
-	return tb.borrows && tb.scopes == nil
+	return g.scopes.tables[r.Table].borrows && g.isChild(r.Key)
 }
 
-// isMaker is for a record that has never been given a label. It reports whether the user created that, or else has written all that is left of it.
-func (g *Guard) isMaker(r ancestor) bool {
-	if len(r.Cells) > 0 && r.Cells[0].Position == r.CreatedAt() {
-		return r.Cells[0].Subject == g.Subject
-	}
-	return !slices.ContainsFunc(r.Cells, func(c lens.Cell) bool { return c.Subject != g.Subject }) && !g.hasOthersBelow(r.Key)
-}
-
-// lastLabeller returns the subject who last wrote anything that has a say in the labels of a lineage, if anybody has.
-func (g *Guard) lastLabeller(line lineage) (subject string, found bool) {
-	var last uint64
-	for _, r := range line {
-		for _, c := range r.Cells {
-			if c.Position >= last && slices.Contains(g.scopes.tables[r.Table].labelling, c.Slot) {
-				last, subject = c.Position, c.Subject
-			}
-		}
-	}
-	return subject, last != 0
-}
-
-// adoptsOthers reports whether a record is new, and somebody else has put records below its id. They would take its labels.
+// adoptsOthers reports whether a record is new, and somebody else has put or changed records below its id. They would take its labels.
 func (g *Guard) adoptsOthers(key lens.Key) bool {
-	return g.scopes.HasChildren(key.Table) && !g.Record(key).Exists() && g.hasOthersBelow(key)
-}
-
-// hasOthersBelow reports whether anybody else has put a record below an id, at any depth.
-func (g *Guard) hasOthersBelow(key lens.Key) bool {
-	for _, link := range g.scopes.tables[key.Table].children {
-		for _, id := range g.Children(link.Table, link.Slot, key.ID) {
-			child := lens.Key{Table: link.Table, ID: id}
-			tie := g.Record(child).Last(link.Slot)
-			if tie != nil && tie.Value.Text() == key.ID && (tie.Subject != g.Subject || g.hasOthersBelow(child)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// takesItem reports whether an op carries values from its own record into another, as a move of an item does, and may a settlement.
-func (g *Guard) takesItem(op *lens.Op, into lens.Key) bool {
-	return (op.Move != nil || op.Settle != nil) && into != op.Key && len(g.cells) > 0
+	return g.scopes.HasChildren(key.Table) && !g.Record(key).Exists() && !g.isAllOwnBelow(key, 0)
 }

@@ -10,16 +10,17 @@ import (
 // history is a work as the [rules.History] of its space.
 type history struct{ *work }
 
-func (h history) Past(key lens.Key) (start []lens.Cell, steps []rules.PastStep) {
+func (h history) Past(key lens.Key) rules.Past {
 	record := h.marks.Record(key.Table, key.ID)
 	if record == nil {
-		return nil, nil
+		return rules.Past{}
 	}
 	past := record.Past()
-	for _, step := range past.Steps {
-		steps = append(steps, rules.PastStep{Stamp: step.Stamp, Cells: step.Cells})
+	steps := make([]rules.PastStep, len(past.Steps))
+	for i, step := range past.Steps {
+		steps[i] = rules.PastStep{Stamp: step.Stamp, Cells: step.Cells}
 	}
-	return past.Start, steps
+	return rules.Past{Birth: past.Birth, Start: past.Start, Steps: steps}
 }
 
 // Counts also requires that the space had met the writer by then, or somebody who joins a crew could edit the jobs that it once had.
@@ -29,8 +30,19 @@ func (h history) Counts(key lens.Key, ended *lens.Stamp, limit time.Duration) bo
 	return !isNewcomer && h.now < h.timeOf(key, ended)+uint64(limit.Milliseconds())
 }
 
+// clockSlack is how far ahead of the leader's an edit's time may be, while a rule has former holders.
+const clockSlack = time.Minute
+
+// capTime gives the present time to an edit that claims a later one. Otherwise whoever hands a record over could prolong her own tenure.
+func (w *work) capTime(e *edit) {
+	if w.book.HasFormerHolders && w.edit.Time > w.now+uint64(clockSlack.Milliseconds()) {
+		w.edit.Time = w.now
+		w.rewrite(e)
+	}
+}
+
 // timeOf returns when the server applied an op to a record. If that was in another space, or the log no longer has it, it is the time
-// that the op's author gave, but no later than the first entry that this log has since.
+// that the op's author gave, which [work.capTime] has kept from being later, and no later than the first entry that this log has since.
 func (h history) timeOf(key lens.Key, op *lens.Stamp) uint64 {
 	known := max(op.Position, h.marks.Cells(key).Arrived, h.tx.Floor()+1)
 	logged := h.now

@@ -15,7 +15,8 @@ import (
 //  2. The carrier has the record moved, and sends the edit again with a [Moved] that says how that went.
 //  3. The edit follows its record, and is applied there. Or else it is rejected for the reason that the move was refused.
 //
-// So neither the move nor the fields take effect if either is refused, unless somebody changes the record between steps 1 and 3.
+// So neither the move nor the fields take effect if either is refused. Step 3 does not ask the `allow` rules or the quotas again, since the
+// move cannot be taken back. They can still part if a change between steps 1 and 3 makes the fields invalid, or the carrier dies there.
 
 // Moved says how the move that an edit asks for has ended. The zero Moved is about no edit.
 type Moved struct {
@@ -48,6 +49,12 @@ func (w *work) transfer() *lens.Transfer {
 		return nil
 	}
 	return w.lastOp().Transfer
+}
+
+// hasMoved reports whether this very edit has passed step 1, and its move has then succeeded.
+func (w *work) hasMoved(e *edit) bool {
+	moved := &w.request.Moved
+	return moved.Numbered == (lens.Numbered{Writer: w.run.Writer, Seq: e.seq}) && moved.Refusal.Code == "" && w.transfer() != nil
 }
 
 // checkTransfer returns nil if an edit that could otherwise be applied waits for no move.

@@ -300,8 +300,11 @@ func (s *sender) notices() (all []lens.Effect) {
 	return all
 }
 
-// anonymize takes the other's names out of a notice, and reports whether it has a side of the device's. The subject must agree too,
-// since a device can call itself by any name.
+// unnamedItem stands in a notice for the id of an item that the device has not named. An id may be a hash of the item's values.
+const unnamedItem = "?"
+
+// anonymize takes out of a notice the other's names, and the ids of what only the other has worked on. It reports whether the notice
+// has a side of the device's. The subject must agree too, since a device can call itself by any name.
 func (s *sender) anonymize(c *lens.Conflict) (isOwn bool) {
 	for _, side := range [...]*lens.Side{&c.Lost, &c.Won} {
 		if side.Author == s.Author && side.Subject == s.Subject {
@@ -309,6 +312,12 @@ func (s *sender) anonymize(c *lens.Conflict) (isOwn bool) {
 		} else {
 			side.Subject, side.Author = "", ""
 		}
+	}
+	if c.Lost.Author == "" {
+		c.Below = lens.Key{}
+	}
+	if namesItem := c.Lost.Author != "" && c.Kind != lens.Guess; c.Item != "" && !namesItem {
+		c.Item = unnamedItem
 	}
 	return isOwn
 }
