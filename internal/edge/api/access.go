@@ -46,7 +46,7 @@ func (s *Server) authorize(access access, c *call) (*auth.Grant, error) {
 	}
 	grant, err := s.Verifier.Verify(c.ctx, strings.TrimSpace(token))
 	switch space := c.r.PathValue("space"); {
-	case errors.Is(err, auth.ErrNotFresh):
+	case errors.Is(err, auth.ErrNotFresh), errors.Is(err, auth.ErrTooEarly):
 		return nil, model.Unavailable.With("%v", err)
 	case errors.Is(err, auth.ErrUnavailable):
 		s.Logger.Debug("a token could not be judged", "error", err)

@@ -11,15 +11,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// scopesGate opens once every node keeps scopes in its catalog, serves them, and obeys their guards.
-var scopesGate = cluster.Gate{Name: "scopes", Protocol: 21}
-
 // mayPublishScopes returns an error if an entry has scopes which the cluster cannot serve yet.
 func (s *Server) mayPublishScopes(entry *schema.Entry) error {
 	if !entry.Rules.HasScopes() {
 		return nil
 	}
-	return s.Cluster.Require(scopesGate)
+	return s.Cluster.Require(cluster.Scopes)
 }
 
 // scopeNotes returns what the author of a catalog's scopes should know, after some more entries.

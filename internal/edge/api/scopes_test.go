@@ -9,6 +9,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 )
 
 const ownInspections = `version: 1
@@ -57,6 +59,11 @@ func TestATokenWithAPartLooksUpOnlyWhatItMayRead(t *testing.T) {
 	if his := ana.get(crew + "/records/inspections/his?version=1").has(`{"title": "Valve", "photos": [{"url": "u"}]}`); strings.Contains(string(his.body), "secret") {
 		t.Errorf("a look-up shows a hidden value: %s", his.body)
 	}
+}
+
+func TestATokenWithAPartWaitsForTheUpgrade(t *testing.T) {
+	mixed := start(t, func(c *node.Config) { c.Cluster.Protocols = peer.Protocols{Oldest: 20, Newest: 20} })
+	mixed.withPart("ana", nil).get(crew + "/records/inspections/x?version=1").fails(model.Unavailable).says("upgraded to node protocol 21")
 }
 
 func TestAnAdminAsksWhyAUserHasOrLacksARecord(t *testing.T) {

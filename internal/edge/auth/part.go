@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -21,6 +23,38 @@ func (g *Grant) CanFollow(space string) bool { return g.CanRead(space) || g.Read
 
 // CanPush reports whether a device with g may send edits to a space.
 func (g *Grant) CanPush(space string) bool { return g.CanWrite(space) || matchAny(g.WritePart, space) }
+
+// DelayParts returns a verifier for which a token that holds any part is [ErrUnavailable] while isReady fails. A leader of release 0.3
+// would decide its edits with no guard. Devices keep their queues and try again.
+func DelayParts(v Verifier, isReady func() error) Verifier {
+	if _, isOpen := v.(Open); isOpen {
+		return v
+	}
+	return partsDelayed{v, isReady}
+}
+
+type partsDelayed struct {
+	Verifier
+	isReady func() error
+}
+
+// tooEarly is [ErrUnavailable] in words of its own.
+type tooEarly struct{ error }
+
+func (tooEarly) Is(target error) bool { return target == ErrUnavailable || target == ErrTooEarly }
+
+// ErrTooEarly is the [ErrUnavailable] of [DelayParts].
+var ErrTooEarly = errors.New("the cluster cannot serve parts yet")
+
+func (v partsDelayed) Verify(ctx context.Context, token string) (*Grant, error) {
+	grant, err := v.Verifier.Verify(ctx, token)
+	if err != nil || grant.Admin || len(grant.ReadPart)+len(grant.WritePart) == 0 {
+		return grant, err
+	} else if err := v.isReady(); err != nil {
+		return nil, tooEarly{fmt.Errorf("this token holds a part of a space, and %w", err)}
+	}
+	return grant, nil
+}
 
 // partClaim is the member of [Grant.Claims] that has the patterns of a token which holds any part. It goes wherever the claims go,
 // so a leader can tell whether the guards bind an edit that was held, or has followed its record to another space.

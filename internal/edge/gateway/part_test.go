@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -18,7 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// partTokens takes "subject/title" for a token that holds the north's inspections with that title.
+// partTokens takes "subject/title" for a token that holds the inspections with that title.
 type partTokens struct{}
 
 func (partTokens) Verify(ctx context.Context, token string) (*auth.Grant, error) {
@@ -26,7 +27,7 @@ func (partTokens) Verify(ctx context.Context, token string) (*auth.Grant, error)
 	if !isPart {
 		return tokens{}.Verify(ctx, token)
 	}
-	grant, err := auth.Suppose(fmt.Appendf(nil, `{"sub": %q, "title": %q, "spaces": {"write_part": ["north:*"]}}`, subject, title), crew)
+	grant, err := auth.Suppose(fmt.Appendf(nil, `{"sub": %q, "title": %q, "spaces": {"write_part": ["*"]}}`, subject, title), crew)
 	grant.Subject = subject
 	return grant, err
 }
@@ -135,6 +136,17 @@ func TestAnSDKThatCannotKeepPartsApartIsRefusedOneAndStillDelivers(t *testing.T)
 	}
 }
 
+func TestNoEditOfAPartReachesALeaderThatCannotGuardIt(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, func(config *node.Config) {
+		config.Verifier, config.Cluster.Protocols = partTokens{}, peer.Protocols{Oldest: 20, Newest: 20}
+	})[0]
+	d := s.dial(t, hello("ana/a", 1), &wire.Push{Runs: []wire.Run{run(crew, 1, 1, create("c", "a"))}})
+	if refusal, ok := d.next().(*wire.Close); !ok || refusal.Cause != wire.Busy || !strings.Contains(refusal.Reason, "node protocol 21") {
+		t.Fatalf("got %+v", refusal)
+	}
+}
+
 func TestARecordLeavesAPartOnlyOnceItHasArrivedInTheOther(t *testing.T) {
 	t.Parallel()
 	servers, desk := startParts(t)
@@ -169,5 +181,27 @@ func TestARecordLeavesAPartOnlyOnceItHasArrivedInTheOther(t *testing.T) {
 			from, to = to, from
 		}
 		must.Get(s.Shards.Move(t.Context(), routing.Move{From: from, To: to, Record: key, Seen: copies[from].Cursor}, nil))
+	}
+}
+
+func TestADownloadOfAPartGetsNoSequelFromTheWholeLog(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, func(config *node.Config) { config.Verifier = partTokens{} })[0]
+	s.scopeBy(t, "title")
+	desk, other := s.dial(t, hello("desk:north", 1)), apartFromCrew(s)
+	desk.push(run(crew, 1, 1, create("a", "a"), create("leaver", "b")))
+	greeting := hello("ana/a", 1)
+	greeting.Can = wire.CanKeepScopesApart
+	s.Gateway.StallPulls(other)
+	d := s.dial(t, greeting, &wire.Follow{Space: crew, Replaces: true}, &wire.Follow{Space: other, Replaces: true}, &wire.Sync{ID: 1})
+	awaitLastStep(s, crew)
+	desk.push(run(crew, 3, 1, create("another's", "b")))
+	moveRecord(t, s, "leaver", crew, away)
+	s.Gateway.ResumePulls(other)
+	for isSynced := false; !isSynced; {
+		frame := d.next()
+		if _, isSynced = frame.(*wire.Synced); strings.Contains(string(wire.AppendFrame(nil, frame)), "another's") {
+			t.Fatalf("she is sent another's record, in a %T", frame)
+		}
 	}
 }

@@ -19,6 +19,9 @@ var ExpressionGates = [...]Gate{
 	{"level 1 of the expression language", 19},
 }
 
+// Scopes opens once every node keeps scopes in its catalog, serves them, and obeys their guards.
+var Scopes = Gate{"scopes", 21}
+
 // Require returns nil if a gate is open, and otherwise an error for the operator.
 func (n *Node) Require(gate Gate) error {
 	if m := n.layout.Load(); m != nil && m.Protocol >= gate.Protocol {
