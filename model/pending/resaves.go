@@ -50,6 +50,8 @@ type remembered struct {
 type form struct {
 	*Space
 	version uint32
+	// shown is the space, or the last view of a record that has left it.
+	shown lens.Space
 	// op is as the app gave it, and judged has the Base with which it is compared.
 	op, judged lens.NamedOp
 	from       uint32
@@ -77,15 +79,18 @@ type doubt struct {
 
 // judge returns an op as a form. Any op but an update with a Base has no fields.
 func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
-	f := &form{Space: s, version: version, op: n, judged: n, earlier: map[string]earlier{}}
+	f := &form{Space: s, version: version, shown: s, op: n, judged: n, earlier: map[string]earlier{}}
 	if n.Base == nil || n.Op != lens.Update.String() {
 		return f, nil
 	}
-	present, _ := s.device.t.Get(version, n.Collection, n.ID, s)
+	if last := s.lastViewOfDeparted(version, lens.Name{Collection: n.Collection, ID: n.ID}); last != nil {
+		f.shown = last
+	}
+	present, _ := s.device.t.Get(version, n.Collection, n.ID, f.shown)
 	if present == nil {
 		return f, nil
 	}
-	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, s)
+	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, f.shown)
 	own, hasSaved := f.lastValues()
 	if err := f.findEarlier(present, own, hasSaved); err != nil {
 		return nil, err
@@ -135,7 +140,7 @@ func (f *form) rebase(field lens.Saved, base any, own map[string]value.Raw) {
 func (f *form) mayTakeColleaguesItem(field *lens.Saved) bool {
 	before, was := f.earlier[field.Path], field.Base.Decode()
 	return !before.isOwn && !before.isAsLeft && addsAgain(was, before.saved, field.Value.Decode()) &&
-		f.device.t.MayHoldAdditionOfOthers(f.device.Author, field, addedIDs(was, before.saved), f.Space)
+		f.device.t.MayHoldAdditionOfOthers(f.device.Author, field, addedIDs(was, before.saved), f.shown)
 }
 
 // wouldCountTwice reports whether the change to a field would, if an earlier save had left some value there.
@@ -156,7 +161,7 @@ func (f *form) isEqualByChance(field *lens.Saved, present any) bool {
 	} else if before := f.earlier[field.Path]; before.isAsLeft || encoded(before.saved) != field.Value {
 		return true
 	}
-	last := f.device.t.LastWrite(field, f.Space)
+	last := f.device.t.LastWrite(field, f.shown)
 	return last != nil && last.Author != f.device.Author
 }
 
@@ -200,7 +205,7 @@ func (f *form) findEarlier(present map[string]any, last map[string]value.Raw, ha
 			return true
 		}
 		added := addedIDs(field.Base.Decode(), lens.ValueAt(present, field.Path))
-		return f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), field, added, f.Space)
+		return f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), field, added, f.shown)
 	}
 	for _, field := range stale {
 		note, hasNote := notes[field.Path]
@@ -242,7 +247,7 @@ func (f *form) findHeld(past Past, present map[string]any) error {
 // mayBeHeld reports whether a held save whose note is missing may have changed a field.
 func (f *form) mayBeHeld(past Past, field *lens.Saved) bool {
 	isBlank := func(e *Edit) bool { return e.isHeld() && e.hasBlankNoteOf(f.op.ID, field.Path) }
-	mayChange := func(op lens.Op) bool { return f.device.t.MayChange(&op, field, f.Space) }
+	mayChange := func(op lens.Op) bool { return f.device.t.MayChange(&op, field, f.shown) }
 	return slices.ContainsFunc(past.Edits, isBlank) ||
 		slices.ContainsFunc(past.Unnoted, func(e *Edit) bool { return e.isHeld() && slices.ContainsFunc(e.Ops, mayChange) })
 }
@@ -330,6 +335,13 @@ func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
 		verdict = wire.Verdict{Code: lens.MaybeRepeated, Reason: maybeRepeated}
 	} else if d.takesBack {
 		n.Base = map[string]any{d.Path: f.earlier[d.Path].saved}
+	} else if last, hasLeft := f.shown.(*View); hasLeft {
+		made := make([]queued, len(e.Ops))
+		for i := range made {
+			made[i] = queued{e, i}
+		}
+		view = last.after(made)
+		n.Base = view.Document()
 	} else {
 		n.Base, _, view = f.Get(f.version, n.Collection, n.ID)
 	}
@@ -361,7 +373,7 @@ func (f *form) note(e *Edit, made []queued) {
 	if len(f.fields) == 0 || !e.writes() {
 		return
 	}
-	t, shown := f.device.t, lens.Overlay{Under: f.Space, Top: lens.NewState(f.device.t)}
+	t, shown := f.device.t, lens.Overlay{Under: f.shown, Top: lens.NewState(f.device.t)}
 	f.device.layNew(shown, made...)
 	left, _ := t.Get(f.version, f.op.Collection, f.op.ID, shown)
 	note, saved := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, f.op.Base
