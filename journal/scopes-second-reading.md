@@ -52,7 +52,7 @@ To refuse every evaluation would refuse plain writes after a relaunch, so for th
 
 ## Queued moves and forms
 
-**A form that was saved twice after its record had left added to a sum twice,** in both clients: 10 to 15, saved twice, gave 20. We found it by playing nine ways to save twice, with the record staying, leaving first, or leaving in between, and comparing the results.
+**A form that was saved twice after its record had left added to a sum twice,** in both clients: 10 to 15, saved twice, gave 20. We found it by playing nine ways to save a form, with the record staying, leaving first, or leaving in between, and comparing the results.
 The Go client skipped its check for repeats when the record was missing, and also added a new item twice. The SDK's stand-in has no authors, so her own 15 looked like a colleague's. The SDK also dropped, in silence, the removal of an entry that the form's last save had added.
 
 **A queued move could be rejected although its record had moved,** if a rule refused its fields after somebody's change on the way. Once its own move has succeeded, the edit is no longer judged by `allow` rules or quotas, which it passed in its trial.
@@ -70,5 +70,6 @@ A handover that was made offline, or by a slow clock, still starts the limit ear
 
 - She may write to any record, so a conflict tells her that her value was not the present one. That leaves a trace, and a rule can forbid the write.
 - A notice has the slots of a conflict, and a digest of how many words differ. A stray on her own record names the record to which its item went.
-- A restore brings back the backup's rules, which may hide less than the last ones. Revocations and erasures outlive a restore, and scopes could in the same way.
+- A restore brings back the backup's rules. We hid a price after a backup, restored that, and she read the price. Revocations and erasures outlive a restore through notes in the file store, and the last scopes should too.
+  They may name a version that the backup lacks, and must be in force before the first device is served, so this was not built.
 - A file is fetched by its hash.
