@@ -34,7 +34,9 @@ func sealed(writes map[string][]byte) map[string][]byte {
 		if key == kindIdentity {
 			key = identityCopy
 		}
-		if value != nil && !strings.HasPrefix(key, kindReserve) {
+		if value != nil && strings.HasPrefix(key, PagePrefix) { // it has room for that, and a download has thousands
+			all[key] = append(value, checksum(key, value)...)
+		} else if value != nil && !strings.HasPrefix(key, kindReserve) {
 			all[key] = slices.Concat(value, checksum(key, value))
 		}
 	}
@@ -104,7 +106,7 @@ func (c *Client) dropDamaged(stored map[string][]byte, keys ...string) {
 	for key := range stored {
 		kind, rest, _ := strings.Cut(key, "/")
 		space, _, _ := strings.Cut(rest, "/")
-		isOfSpace := kind == kindRecord || kind == kindHead || kind == kindConflict || kind == kindStaged
+		isOfSpace := kind == kindRecord || kind == kindHead || kind == kindBatch || kind == kindConflict || kind == kindStaged
 		if isOfSpace && stored[kindSpace+"/"+space] == nil || kind == kindEntry && key > entryKey(gap) {
 			drop(key)
 		}

@@ -197,6 +197,9 @@ func (f *File) Commit(writes map[string][]byte) error {
 				return err
 			}
 		}
+		if len(writes) >= unmapAfter {
+			unmap(tx)
+		}
 		return b.SetSequence(count)
 	}
 	err := catchingDamage(func() error { return f.db.Update(write) })

@@ -57,6 +57,10 @@ func (w writer) Loose(key lens.Key, body []byte) {
 	w.unsaved[kindRecord+"/"+w.space+"/"+strconv.FormatUint(uint64(key.Table), 16)+"/"+key.ID] = body
 }
 
+func (w writer) Batch(number uint64, data []byte) {
+	w.unsaved[numberedKey(kindBatch+"/"+w.space, number)] = data
+}
+
 func (w writer) Page(number uint32, data []byte) { w.unsaved[pageKey(w.space, number)] = data }
 
 func (w writer) Head(data []byte) {
@@ -143,14 +147,13 @@ func (c *Client) readPage(key string) (string, bool) {
 func (c *Client) saveRecords() {
 	for _, s := range c.spaces {
 		records := s.records()
-		unsaved := records.CountUnsaved()
-		loose, _ := records.CountLoose()
-		holdsErased := c.erasing && loose > 0 && records.HasPages()
-		isFirstDownload := c.isSealed && min(unsaved, loose) >= manyRecords && !records.HasPages()
+		loose := records.Backlog()
+		holdsErased := c.erasing && records.HasPages() && (loose.Records > 0 || loose.HasBatches)
+		isFirstDownload := c.isSealed && min(loose.Unsaved, loose.Records) >= manyRecords && !records.HasPages()
 		if holdsErased || isFirstDownload {
 			s.pack(math.MaxInt)
 		} else {
-			records.Save(writer{c, s.name})
+			records.Save(writer{c, s.name}, max(2, manyRecords/8))
 		}
 		s.repairPages()
 	}
@@ -211,8 +214,8 @@ func (c *Client) dropStrayPages() {
 // dueForPacking returns a space that is worth packing, or nil, and whether that cannot wait.
 func (c *Client) dueForPacking() (due *Space, isUrgent bool) {
 	for _, s := range c.spaces {
-		if count, bytes := s.records().CountLoose(); count >= manyRecords {
-			if due = s; bytes > maxLooseBytes {
+		if loose := s.records().Backlog(); loose.Records >= manyRecords || loose.HasBatches {
+			if due = s; loose.Bytes > maxLooseBytes {
 				return s, true
 			}
 		}

@@ -86,6 +86,11 @@ func (c *collection) check(q Query) error {
 	case q.Offset < 0:
 		return errors.New("an offset cannot be negative")
 	}
+	for _, term := range q.OrderBy {
+		if _, err := c.typeAt(strings.TrimPrefix(term, "-")); err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(q.With)) {
 		target, path := q.With[name][0], q.With[name][1]
 		if name == "record" {

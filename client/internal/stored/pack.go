@@ -29,6 +29,7 @@ func (h head) clone() head { return head{slices.Clone(h.Links), h.Signature, sli
 type Writer interface {
 	// Loose is given an empty body for a record that has gone, and is still in the pages.
 	Loose(key lens.Key, body []byte)
+	Batch(number uint64, data []byte)
 	Page(number uint32, data []byte)
 	Head(data []byte)
 }
@@ -47,18 +48,6 @@ func (s *Records) LoadHead(data []byte) error {
 	return err
 }
 
-// LoadLoose takes what [Writer.Loose] was given.
-func (s *Records) LoadLoose(key lens.Key, body string) error {
-	if body != "" {
-		if err := wire.DecodeRecord(body, &s.scratch); err != nil {
-			return err
-		}
-		s.noteRelations(key, &s.scratch)
-	}
-	s.loose[key], s.looseBytes = body, s.looseBytes+len(body)
-	return nil
-}
-
 // LoadConflict gives a record one of its conflicts, which the caller stores itself.
 func (s *Records) LoadConflict(key lens.Key, c lens.Conflict) {
 	all := append(s.conflicts[key], c)
@@ -73,34 +62,6 @@ func (s *Records) Pages() iter.Seq[uint32] { return s.packed.Numbers }
 
 // HasPages reports whether any record is packed.
 func (s *Records) HasPages() bool { return !s.packed.IsEmpty() }
-
-// CountLoose returns how many records are loose, and their size in bytes.
-func (s *Records) CountLoose() (count, bytes int) {
-	s.encodeChanged()
-	return len(s.loose), s.looseBytes
-}
-
-// CountUnsaved returns how many records have changed since the last [Records.Save].
-func (s *Records) CountUnsaved() int {
-	s.encodeChanged()
-	return len(s.unsaved)
-}
-
-// Save writes the records that have changed, as loose ones.
-func (s *Records) Save(w Writer) {
-	s.encodeChanged()
-	s.deleteReplaced(w)
-	for key, hasKey := range s.unsaved {
-		if body, isLoose := s.loose[key]; isLoose {
-			w.Loose(key, append(make([]byte, 0, len(body)), body...))
-		} else if hasKey {
-			w.Loose(key, nil)
-		}
-	}
-	if len(s.unsaved) > 0 {
-		s.unsaved = map[lens.Key]bool{}
-	}
-}
 
 func (s *Records) deleteReplaced(w Writer) {
 	if s.replaced != nil && !s.replaced.IsEmpty() {
@@ -121,9 +82,7 @@ func (s *Records) Pack(w Writer, indexer Indexer, most int) {
 	changes := make([]change, len(keys))
 	for i, key := range keys {
 		changes[i] = change{key, s.packedBody(key), s.loose[key]}
-		if _, ok := s.unsaved[key]; !ok {
-			s.unsaved[key] = true
-		}
+		s.unsaved[key] = true
 		s.dropLoose(key)
 	}
 	entries := deriver{s.head.Links, s.compileIndexes(indexer), true}.derive(changes)
@@ -134,7 +93,10 @@ func (s *Records) Pack(w Writer, indexer Indexer, most int) {
 	if s.families = nil; len(s.loose) == 0 {
 		s.loose = map[lens.Key]string{} // a map never shrinks
 	}
-	s.Save(w)
+	if len(s.loose) < fewRecords {
+		s.dissolveBatches(w)
+	}
+	s.Save(w, fewRecords)
 	s.saveHead(w)
 }
 

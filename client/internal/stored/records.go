@@ -1,6 +1,6 @@
 // Package stored keeps the records of one space on a device's storage, and decodes only those that are asked for.
 //
-// A record is either loose or packed. A change makes it loose: it then has a key of its own in storage, which is cheap to write, and its
+// A record is either loose or packed. A change makes it loose: it is then stored apart, which is cheap to write, and its
 // bytes stay in memory. Packing moves many loose records into sorted pages, and brings the indexes in those pages up to date. So an
 // index describes exactly the packed records, and a reader must look at the loose ones itself.
 //
@@ -36,10 +36,11 @@ type Records struct {
 
 	loose      map[lens.Key]string // bodies. An empty one hides a packed record
 	looseBytes int
-	unsaved    map[lens.Key]bool         // whether the storage has its own key for each record that has changed since
-	changed    map[lens.Key]*lens.Record // those that have yet to be encoded. Nil removes one
-	newer      map[lens.Key]*lens.Record // those that have been read lately
-	older      map[lens.Key]*lens.Record
+	unsaved    map[lens.Key]bool // those that have changed since the last save
+	saved
+	changed map[lens.Key]*lens.Record // those that have yet to be encoded. Nil removes one
+	newer   map[lens.Key]*lens.Record // those that have been read lately
+	older   map[lens.Key]*lens.Record
 
 	conflicts map[lens.Key][]lens.Conflict // no body has them
 	moved     map[lens.Key]bool            // has every loose record that has moved
@@ -53,7 +54,7 @@ type Records struct {
 func New(t *lens.Translator, read func(number uint32) (data string, ok bool)) *Records {
 	empty, _ := pages.Open("", read)
 	return &Records{
-		translator: t, packed: empty, read: read, loose: map[lens.Key]string{}, unsaved: map[lens.Key]bool{},
+		translator: t, packed: empty, read: read, loose: map[lens.Key]string{}, unsaved: map[lens.Key]bool{}, saved: saved{keyed: map[lens.Key]bool{}},
 		changed: map[lens.Key]*lens.Record{}, conflicts: map[lens.Key][]lens.Conflict{}, moved: map[lens.Key]bool{},
 	}
 }
@@ -199,11 +200,8 @@ func (s *Records) encodeChanged() {
 
 // setLoose is given a record together with its body, or else neither.
 func (s *Records) setLoose(key lens.Key, r *lens.Record, body string) {
-	old, wasLoose := s.loose[key]
-	if _, ok := s.unsaved[key]; !ok {
-		s.unsaved[key] = wasLoose
-	}
-	s.loose[key], s.looseBytes = body, s.looseBytes+len(body)-len(old)
+	s.looseBytes += len(body) - len(s.loose[key])
+	s.loose[key], s.unsaved[key] = body, true
 	delete(s.newer, key)
 	delete(s.older, key)
 	if r == nil && s.packed.IsEmpty() {
@@ -238,6 +236,7 @@ func (s *Records) Draft(keeps func(lens.Key) bool) replica.Store {
 	s.encodeChanged()
 	draft := New(s.translator, s.read)
 	draft.loose, draft.looseBytes, draft.unsaved = maps.Clone(s.loose), s.looseBytes, maps.Clone(s.unsaved)
+	draft.saved = saved{maps.Clone(s.keyed), slices.Clone(s.batches), s.batchBytes}
 	draft.conflicts, draft.moved = maps.Clone(s.conflicts), maps.Clone(s.moved)
 	if draft.head, draft.replaced = s.head.clone(), s.replaced; keeps != nil {
 		draft.packed = s.packed
