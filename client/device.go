@@ -242,7 +242,7 @@ func taking(step *wire.Snapshot) func(*Client, *Space) error {
 			return nil
 		}
 		old := *s.replica
-		news, err := s.replica.Install(step)
+		news, err := s.install(step)
 		if err == nil && c.admitDownload(s.records()) != nil {
 			old.Download = unfinished
 			*s.replica = old

@@ -12,7 +12,7 @@ func (c *Client) DownloadAgain() error {
 }
 
 // So that the few records of a test are packed and indexed, as thousands would be.
-func init() { manyRecords = 2 }
+func init() { manyRecords, spillBytes = 2, 20_000 }
 
 // Pack packs every loose record now.
 func (c *Client) Pack() {
@@ -25,7 +25,7 @@ func (c *Client) Pack() {
 
 // NeverPack has clients store records as release 0.3 did, until its result is called. No other test may run meanwhile.
 func NeverPack() (restore func()) {
-	before := manyRecords
-	manyRecords = 1 << 30
-	return func() { manyRecords = before }
+	records, bytes := manyRecords, spillBytes
+	manyRecords, spillBytes = 1<<30, 1<<30
+	return func() { manyRecords, spillBytes = records, bytes }
 }

@@ -108,12 +108,12 @@ func (c *Client) loadUnpaged() (map[string][]byte, error) {
 	return all, nil
 }
 
-// keepPages comes when what is unsaved has been committed.
-func (c *Client) keepPages() {
+// keepPages is told of what has been committed.
+func (c *Client) keepPages(writes map[string][]byte) {
 	if c.pages == nil {
 		return
 	}
-	for key, data := range c.unsaved {
+	for key, data := range writes {
 		if data == nil {
 			delete(c.pages, key)
 		} else if strings.HasPrefix(key, PagePrefix) {
@@ -150,11 +150,12 @@ func (c *Client) saveRecords() {
 		loose := records.Backlog()
 		holdsErased := c.erasing && records.HasPages() && (loose.Records > 0 || loose.HasBatches)
 		isFirstDownload := c.isSealed && min(loose.Unsaved, loose.Records) >= manyRecords && !records.HasPages()
-		if holdsErased || isFirstDownload {
+		if holdsErased || isFirstDownload || loose.IsSpilled {
 			s.pack(math.MaxInt)
 		} else {
 			records.Save(writer{c, s.name}, max(2, manyRecords/8))
 		}
+		s.dropSpilled()
 		s.repairPages()
 	}
 }

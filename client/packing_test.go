@@ -148,3 +148,41 @@ func TestASpaceThatIsLeftIsGoneFromPagesAndIndexes(t *testing.T) {
 		must.Do(t, c.Leave(w.space))
 	}
 }
+
+// A filming storage keeps a copy of itself after each commit.
+type filming struct {
+	*client.Memory
+	frames []*client.Memory
+}
+
+func (s *filming) Commit(writes map[string][]byte) error {
+	err := s.Memory.Commit(writes)
+	s.frames = append(s.frames, s.Clone())
+	return err
+}
+
+func TestAKillWhileADownloadWritesItsPagesKeepsTheOldOnesAndLeavesNoOthers(t *testing.T) {
+	t.Parallel()
+	w, storage := &world{t, t.Context(), startNode(t), "north:crew"}, &filming{Memory: client.NewMemory()}
+	w.withManyRecords(storage.Memory)
+	c, _ := w.open(w.config(1, storage))
+	w.sync(c)
+	must.Do(t, c.DownloadAgain())
+	w.sync(c)
+	must.Do(t, c.Close())
+	spills := 0
+	for _, frame := range storage.frames {
+		if has(must.Get(frame.Load()), "spilled") {
+			spills++
+		}
+		c, s := w.open(w.config(1, frame))
+		w.showsAll(s)
+		must.Do(t, errors.Join(c.Damage(), c.Leave(w.space)))
+		if has(must.Get(frame.Load()), "page") {
+			t.Error("a page has outlasted its space")
+		}
+	}
+	if spills < 2 {
+		t.Errorf("it has written pages ahead %d times", spills)
+	}
+}

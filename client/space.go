@@ -43,6 +43,8 @@ type held struct {
 
 	followed bool
 	replica  *replica.Replica
+	// spilled is a number below which the space may have pages that it does not use: see spill.go.
+	spilled uint32
 	// readers are the users who may see the replica: see readers.go. It has some unless it is empty.
 	readers []string
 	// isScope says that the replica has only what its one reader may read.

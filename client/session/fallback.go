@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	// blockedAfter is how many connections in a row must reach a host and hear nothing from a node, before the next is made of requests.
-	blockedAfter = 2
+	// Each connection that reaches a host and hears nothing from a node adds to a doubt. At blocked, the next is made of requests.
+	// A node that is busy, or a balancer that has none, says little about WebSockets, and a fleet must not return from an outage by requests.
+	blocked, doubtIfSilent, doubtIfBusy = 16, 8, 1
 	// While it uses requests, a device tries a WebSocket after the first of these waits, and then after each of the second.
 	firstProbe, probePause = 2 * time.Second, time.Minute
 )
 
 // A Fallback decides when a network's WebSockets are carried by requests. Its zero value is ready, and one is for one device.
 type Fallback struct {
-	mu        sync.Mutex
-	polls     bool
-	reached   bool // the present connection has got through to some host
-	isRefused bool // something has answered its handshake, and has not upgraded it
-	failures  int
+	mu    sync.Mutex
+	polls bool
+	doubt int
+	added int // what the present connection adds, unless a node is heard on it
 }
 
 func (f *Fallback) with(change func()) {
@@ -42,28 +42,34 @@ func (f *Fallback) isOn() (polls bool) {
 	return polls
 }
 
-// noteHandshake is told of each, with any answer. A node that is busy, or a balancer that has none, says nothing about WebSockets.
+func (f *Fallback) noteReached() { f.with(func() { f.added = max(f.added, doubtIfSilent) }) }
+
+// noteHandshake is told of each, with any answer.
 func (f *Fallback) noteHandshake(answer *http.Response) {
+	if answer == nil {
+		return
+	}
 	f.with(func() {
-		f.isRefused = f.isRefused || answer != nil && answer.StatusCode != http.StatusSwitchingProtocols &&
-			answer.StatusCode != http.StatusTooManyRequests && (answer.StatusCode < http.StatusBadGateway || answer.StatusCode > http.StatusGatewayTimeout)
+		switch answer.StatusCode {
+		case http.StatusSwitchingProtocols:
+		case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+			f.added = doubtIfBusy
+		default:
+			f.added = blocked
+		}
 	})
 }
 
-func (f *Fallback) noteReached() { f.with(func() { f.reached = true }) }
-
-// ended is told of each of a session's connections, and whether a node was heard on it. If requests fail too, the two take turns.
+// ended is told of each of a session's connections, and whether a node was heard on it. If requests fail too, it goes back to WebSockets.
 func (f *Fallback) ended(wasHeard bool) {
 	f.with(func() {
-		if wasHeard {
-			f.failures = 0
-		} else if f.reached {
-			f.failures++
+		if wasHeard || f.polls {
+			f.polls, f.doubt = f.polls && wasHeard, 0
+		} else {
+			f.doubt += f.added
+			f.polls = f.doubt >= blocked
 		}
-		f.polls = f.polls && wasHeard || !f.polls && !wasHeard && (f.isRefused || f.failures >= blockedAfter)
-		if f.reached, f.isRefused = false, false; f.polls {
-			f.failures = 0
-		}
+		f.added = 0
 	})
 }
 

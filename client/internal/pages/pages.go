@@ -27,6 +27,8 @@ type Map struct {
 	read      func(number uint32) (data string, ok bool)
 	cache     [cachedPages]page
 	isDamaged bool
+	// Beside, unless it is nil, is another map whose numbers this one must leave alone.
+	Beside *Map
 }
 
 type heading struct {

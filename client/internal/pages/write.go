@@ -27,6 +27,11 @@ func (m *Map) Apply(changes []Entry, write Writer) {
 	for _, h := range m.directory {
 		w.used[h.number] = true
 	}
+	if m.Beside != nil {
+		for number := range m.Beside.Numbers {
+			w.used[number] = true
+		}
+	}
 	for i, h := range m.directory {
 		own := len(changes)
 		if i+1 < len(m.directory) {

@@ -64,8 +64,8 @@ func (s *Records) Index(indexer Indexer, definition string) Entries {
 // AddIndex builds an index that the space lacks, in one pass over its table.
 func (s *Records) AddIndex(w Writer, indexer Indexer, definition string) {
 	s.deleteReplaced(w)
-	if s.renewIndexes(w, indexer); len(s.head.Indexes) == maxIndexes {
-		s.dropEntries(w, s.head.Indexes[0].prefix())
+	if s.renewIndexes(w.Page, indexer); len(s.head.Indexes) == maxIndexes {
+		s.dropEntries(w.Page, s.head.Indexes[0].prefix())
 		s.head.Indexes = s.head.Indexes[1:]
 	}
 	added := index{Definition: definition}
@@ -73,25 +73,25 @@ func (s *Records) AddIndex(w Writer, indexer Indexer, definition string) {
 		added.Number++
 	}
 	compiled := indexer.Index(definition)
-	s.deriveFromPacked(w, pageKey(keyOfRecord, compiled.Table(), ""), deriver{indexes: map[string]Index{added.prefix(): compiled}})
+	s.deriveFromPacked(w.Page, pageKey(keyOfRecord, compiled.Table(), ""), deriver{indexes: map[string]Index{added.prefix(): compiled}})
 	s.head.Indexes = append(s.head.Indexes, added)
 	s.saveHead(w)
 }
 
 // renewIndexes drops the indexes that other lenses have made. A query that still needs one builds it again.
-func (s *Records) renewIndexes(w Writer, indexer Indexer) {
+func (s *Records) renewIndexes(w pages.Writer, indexer Indexer) {
 	if s.head.Signature != indexer.Signature() {
 		s.dropEntries(w, keyOfIndex)
 		s.head.Signature, s.head.Indexes = indexer.Signature(), nil
 	}
 }
 
-func (s *Records) dropEntries(w Writer, prefix string) {
+func (s *Records) dropEntries(w pages.Writer, prefix string) {
 	var gone []pages.Entry
 	for key := range s.packed.Range(prefix, "") {
 		gone = append(gone, pages.Entry{Key: key})
 	}
-	s.packed.Apply(gone, w.Page)
+	s.packed.Apply(gone, w)
 }
 
 func (s *Records) compileIndexes(indexer Indexer) map[string]Index {

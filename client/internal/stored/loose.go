@@ -28,12 +28,14 @@ type Backlog struct {
 	// Bytes is how much a launch would have to load.
 	Bytes      int
 	HasBatches bool
+	// IsSpilled says that only [Records.Pack] may save the space, since it has pages and no directory in storage.
+	IsSpilled bool
 }
 
 // Backlog returns what there is to pack.
 func (s *Records) Backlog() Backlog {
 	s.encodeChanged()
-	return Backlog{len(s.loose), len(s.unsaved), max(s.looseBytes, s.batchBytes), len(s.batches) > 0}
+	return Backlog{len(s.loose), len(s.unsaved), max(s.looseBytes, s.batchBytes), len(s.batches) > 0, s.isSpilled}
 }
 
 // LoadLoose takes what [Writer.Loose] was given.

@@ -68,13 +68,23 @@ func (s *Records) deleteReplaced(w Writer) {
 		s.replaced.Clear(w.Page)
 		w.Head(nil)
 	}
-	s.replaced = nil
+	s.replaced, s.packed.Beside = nil, nil
 }
 
 // Pack moves at most so many loose records into the pages, and saves the rest. No old value of theirs stays in any page.
 func (s *Records) Pack(w Writer, indexer Indexer, most int) {
 	s.encodeChanged()
 	s.deleteReplaced(w)
+	s.moveToPages(w.Page, indexer, most)
+	if len(s.loose) < fewRecords {
+		s.dissolveBatches(w)
+	}
+	s.Save(w, fewRecords)
+	s.saveHead(w)
+	s.isSpilled = false
+}
+
+func (s *Records) moveToPages(w pages.Writer, indexer Indexer, most int) {
 	s.renewIndexes(w, indexer)
 	s.listNewLinks(w)
 	keys := slices.SortedFunc(maps.Keys(s.loose), func(a, b lens.Key) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.ID, b.ID)) })
@@ -89,15 +99,10 @@ func (s *Records) Pack(w Writer, indexer Indexer, most int) {
 	for _, c := range changes {
 		entries = append(entries, pages.Entry{Key: pageKey(keyOfRecord, c.Table, c.ID), Value: c.after})
 	}
-	s.packed.Apply(entries, w.Page)
+	s.packed.Apply(entries, w)
 	if s.families = nil; len(s.loose) == 0 {
 		s.loose = map[lens.Key]string{} // a map never shrinks
 	}
-	if len(s.loose) < fewRecords {
-		s.dissolveBatches(w)
-	}
-	s.Save(w, fewRecords)
-	s.saveHead(w)
 }
 
 func (s *Records) saveHead(w Writer) {
@@ -120,7 +125,7 @@ func (s *Records) newLinks() (links []schema.Slot) {
 	return links
 }
 
-func (s *Records) listNewLinks(w Writer) {
+func (s *Records) listNewLinks(w pages.Writer) {
 	if links := s.newLinks(); len(links) > 0 {
 		s.deriveFromPacked(w, keyOfRecord, deriver{links: links})
 		s.head.Links = append(s.head.Links, links...)
@@ -128,7 +133,7 @@ func (s *Records) listNewLinks(w Writer) {
 }
 
 // deriveFromPacked adds the entries of all the packed records whose keys have a prefix.
-func (s *Records) deriveFromPacked(w Writer, prefix string, d deriver) {
+func (s *Records) deriveFromPacked(w pages.Writer, prefix string, d deriver) {
 	const recordsAtOnce = 2048
 	var entries []pages.Entry
 	var some []change
@@ -137,5 +142,5 @@ func (s *Records) deriveFromPacked(w Writer, prefix string, d deriver) {
 			entries, some = append(entries, d.derive(some)...), some[:0]
 		}
 	}
-	s.packed.Apply(append(entries, d.derive(some)...), w.Page)
+	s.packed.Apply(append(entries, d.derive(some)...), w)
 }

@@ -32,7 +32,8 @@ type Records struct {
 	head   head
 	// replaced is nil unless a download has taken the place of all these pages, which have yet to be deleted.
 	replaced *pages.Map
-	read     func(number uint32) (string, bool)
+	spilling
+	read func(number uint32) (string, bool)
 
 	loose      map[lens.Key]string // bodies. An empty one hides a packed record
 	looseBytes int
@@ -180,6 +181,7 @@ func (s *Records) PutBody(key lens.Key, body string) error {
 		return err
 	}
 	s.setLoose(key, &s.scratch, body)
+	s.spillIfLarge()
 	return nil
 }
 
@@ -257,6 +259,7 @@ func (s *Records) Draft(keeps func(lens.Key) bool) replica.Store {
 	}
 	if keeps == nil {
 		clear(draft.conflicts)
+		draft.packed.Beside, draft.spill = draft.replaced, s.forDrafts
 	}
 	return draft
 }

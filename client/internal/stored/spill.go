@@ -1,0 +1,32 @@
+package stored
+
+import "math"
+
+// A Spill lets a download that replaces every record write its pages ahead of its commit, so that it need not hold them all in memory.
+// Those pages have numbers that the space does not use, so they change nothing until their directory is saved.
+type Spill struct {
+	Indexer Indexer
+	// Bytes is how much may be loose.
+	Bytes int
+	// Write is given pages by number, and nil for those that go. The space's reader must find them from then on.
+	Write func(map[uint32][]byte)
+}
+
+// spilling is a part of [Records].
+type spilling struct {
+	forDrafts, spill *Spill
+	isSpilled        bool
+}
+
+// LetDraftsSpill applies to each draft that is made until it is given nil.
+func (s *Records) LetDraftsSpill(spill *Spill) { s.forDrafts, s.spill = spill, nil }
+
+func (s *Records) spillIfLarge() {
+	if s.spill == nil || s.looseBytes < s.spill.Bytes {
+		return
+	}
+	written := map[uint32][]byte{}
+	s.moveToPages(func(number uint32, data []byte) { written[number] = data }, s.spill.Indexer, math.MaxInt)
+	s.spill.Write(written)
+	s.isSpilled = true
+}
