@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"iter"
-	"math"
 
 	"github.com/shapeshift-sync/shapeshift/client/internal/stored"
 	"github.com/shapeshift-sync/shapeshift/client/query"
@@ -98,10 +97,12 @@ func (s *Space) buildIndex(x *query.Index) {
 	if x == nil || !s.showsReplica() || records.IsDamaged() || s.source().Stored(x) != nil || !records.HasMany(x.Table(), manyRecords) {
 		return
 	}
-	c.rearrange(func() {
-		s.pack(math.MaxInt)
-		records.AddIndex(writer{c, s.name}, indexer{c.indexer}, x.Definition())
-	})
+	if s.packWhileDue() {
+		c.rearrange(func() {
+			s.pack(packedAtOnce) // which lists the children of any new link
+			records.AddIndex(writer{c, s.name}, indexer{c.indexer}, x.Definition())
+		})
+	}
 }
 
 func (s *Space) count(p *query.Plan) int            { return s.reader.Count(p, s.source()) }

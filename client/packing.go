@@ -29,7 +29,7 @@ const (
 	packingLull = 250 * time.Millisecond
 	// maxLooseBytes is how much of a space may be loose before packing waits no longer.
 	maxLooseBytes = 24 << 20
-	// packedAtOnce is how many records one commit packs in the background, since the app waits for it.
+	// packedAtOnce is how many records one commit packs, since the app waits for it.
 	packedAtOnce = 2048
 	// packingPause is how long a storage that has refused pages is given none.
 	packingPause = time.Minute
@@ -150,7 +150,7 @@ func (c *Client) saveRecords() {
 		loose := records.Backlog()
 		holdsErased := c.erasing && records.HasPages() && (loose.Records > 0 || loose.HasBatches)
 		isFirstDownload := c.isSealed && min(loose.Unsaved, loose.Records) >= manyRecords && !records.HasPages()
-		if holdsErased || isFirstDownload || loose.IsSpilled {
+		if holdsErased || isFirstDownload {
 			s.pack(math.MaxInt)
 		} else {
 			records.Save(writer{c, s.name}, max(2, manyRecords/8))
@@ -212,11 +212,16 @@ func (c *Client) dropStrayPages() {
 	}
 }
 
+func (s *Space) isDueForPacking() bool {
+	loose := s.records().Backlog()
+	return loose.Records >= manyRecords || loose.HasBatches
+}
+
 // dueForPacking returns a space that is worth packing, or nil, and whether that cannot wait.
 func (c *Client) dueForPacking() (due *Space, isUrgent bool) {
 	for _, s := range c.spaces {
-		if loose := s.records().Backlog(); loose.Records >= manyRecords || loose.HasBatches {
-			if due = s; loose.Bytes > maxLooseBytes {
+		if s.isDueForPacking() {
+			if due = s; s.records().Backlog().Bytes > maxLooseBytes {
 				return s, true
 			}
 		}
@@ -258,9 +263,19 @@ func (c *Client) packLast() {
 	if c.packTimer != nil {
 		c.packTimer.Stop()
 	}
-	for s, _ := c.dueForPacking(); s != nil && c.rearrange(func() { s.pack(math.MaxInt) }); {
-		s, _ = c.dueForPacking()
+	for _, s := range c.spaces {
+		s.packWhileDue()
 	}
+}
+
+// packWhileDue takes several commits, since each holds all that it writes in memory. It reports whether it could finish.
+func (s *Space) packWhileDue() bool {
+	for s.isDueForPacking() {
+		if !s.client.rearrange(func() { s.pack(packedAtOnce) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // rearrange commits a change that only makes reading quicker, and reports whether it could. It never takes room that edits need.

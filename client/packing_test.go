@@ -14,7 +14,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/query"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 const packedRecords = 300
@@ -163,11 +166,14 @@ func (s *filming) Commit(writes map[string][]byte) error {
 
 func TestAKillWhileADownloadWritesItsPagesKeepsTheOldOnesAndLeavesNoOthers(t *testing.T) {
 	t.Parallel()
-	w, storage := &world{t, t.Context(), startNode(t), "north:crew"}, &filming{Memory: client.NewMemory()}
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load(migrations))
+	})[0]
+	w, storage := &world{t, t.Context(), n.URL, "north:crew"}, &filming{Memory: client.NewMemory()}
 	w.withManyRecords(storage.Memory)
 	c, _ := w.open(w.config(1, storage))
 	w.sync(c)
-	must.Do(t, c.DownloadAgain())
+	must.Do(t, errors.Join(n.Fold(w.ctx, w.space), c.DownloadAgain()))
 	w.sync(c)
 	must.Do(t, c.Close())
 	spills := 0

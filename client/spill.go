@@ -19,7 +19,7 @@ var spillBytes = 2 << 20
 // install ends a download.
 func (s *Space) install(last *wire.Snapshot) (replica.News, error) {
 	if before := s.records(); s.maySpill() {
-		before.LetDraftsSpill(&stored.Spill{Indexer: indexer{s.client.indexer}, Bytes: spillBytes, Write: s.spill})
+		before.LetDraftsSpill(&stored.Spill{Indexer: indexer{s.client.indexer}, Records: manyRecords, Bytes: spillBytes, Write: s.spill})
 		defer before.LetDraftsSpill(nil)
 		defer func() { s.records().LetDraftsSpill(nil) }()
 	}

@@ -38,7 +38,7 @@ func startNode(t *testing.T) string {
 	return startWith(t, migrations)
 }
 
-func startWith(t *testing.T, migrations string) string {
+func startWith(t testing.TB, migrations string) string {
 	return nodetest.Start(t, 1, func(config *node.Config) {
 		config.Files.Store = filestore.Dir{Path: t.TempDir()}
 		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load(migrations))

@@ -28,14 +28,12 @@ type Backlog struct {
 	// Bytes is how much a launch would have to load.
 	Bytes      int
 	HasBatches bool
-	// IsSpilled says that only [Records.Pack] may save the space, since it has pages and no directory in storage.
-	IsSpilled bool
 }
 
 // Backlog returns what there is to pack.
 func (s *Records) Backlog() Backlog {
 	s.encodeChanged()
-	return Backlog{len(s.loose), len(s.unsaved), max(s.looseBytes, s.batchBytes), len(s.batches) > 0, s.isSpilled}
+	return Backlog{len(s.loose), len(s.unsaved), max(s.looseBytes, s.batchBytes), len(s.batches) > 0}
 }
 
 // LoadLoose takes what [Writer.Loose] was given.
@@ -76,6 +74,8 @@ func (s *Records) Save(w Writer, many int) {
 	s.encodeChanged()
 	if s.deleteReplaced(w); !s.HasPages() {
 		s.dissolveBatches(w)
+	} else if s.isSpilled {
+		s.saveHead(w)
 	}
 	switch {
 	case len(s.unsaved) == 0:

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/internal/pages"
@@ -79,9 +80,8 @@ func (s *Records) Pack(w Writer, indexer Indexer, most int) {
 	if len(s.loose) < fewRecords {
 		s.dissolveBatches(w)
 	}
-	s.Save(w, fewRecords)
+	s.Save(w, math.MaxInt) // a new batch would leave the old values under their keys
 	s.saveHead(w)
-	s.isSpilled = false
 }
 
 func (s *Records) moveToPages(w pages.Writer, indexer Indexer, most int) {
@@ -106,7 +106,7 @@ func (s *Records) moveToPages(w pages.Writer, indexer Indexer, most int) {
 }
 
 func (s *Records) saveHead(w Writer) {
-	if s.packed.IsEmpty() {
+	if s.isSpilled = false; s.packed.IsEmpty() {
 		w.Head(nil)
 		return
 	}

@@ -115,6 +115,13 @@ func (x *trial) download(t *rapid.T) {
 	if rapid.Bool().Draw(t, "keeps") {
 		keeps = func(key lens.Key) bool { return key.ID < from }
 	}
+	var spilled []uint32
+	x.records.LetDraftsSpill(&Spill{byMark{}, 2, 5000, func(pages map[uint32][]byte) {
+		for number, data := range pages {
+			x.Page(number, data)
+			spilled = append(spilled, number)
+		}
+	}})
 	draft := x.records.Draft(keeps).(*Records)
 	for id, r := range x.want.Scan(photos.Slot, "") {
 		key, fate := lens.Key{Table: photos.Slot, ID: id}, rapid.IntRange(0, 3).Draw(t, "fate")
@@ -128,9 +135,14 @@ func (x *trial) download(t *rapid.T) {
 		}
 		want.Put(key, r)
 	}
-	if rapid.Bool().Draw(t, "ends") {
+	if draft.LetDraftsSpill(nil); rapid.Bool().Draw(t, "ends") {
 		x.records, x.want = draft, want
-		x.records.Save(x.disk, 5)
+		draft.Save(x.disk, 5)
+	}
+	for _, number := range spilled {
+		if !slices.Contains(slices.Collect(x.records.Pages()), number) {
+			x.Page(number, nil)
+		}
 	}
 }
 
