@@ -62,7 +62,7 @@ type Config struct {
 	// Offline puts off connecting until [Client.Connect].
 	Offline bool
 	// OnVerdict, if it is set, is told of each verdict, on edits of earlier launches too. Syncing
-	// waits for it, so it must not call Sync, Disconnect or Close.
+	// waits for it, so it must not call anything that waits for syncing or stops it, such as Sync, SetUser or Close.
 	OnVerdict func(*Edit, Verdict)
 }
 

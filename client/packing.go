@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -208,7 +209,9 @@ func (c *Client) dropStrayPages() {
 		}
 	}
 	for key := range all {
-		c.unsaved[key], c.erasing = nil, true
+		if !c.writing[path.Base(path.Dir(key))] { // or else it is of a file that is being added
+			c.unsaved[key], c.erasing = nil, true
+		}
 	}
 }
 

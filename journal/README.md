@@ -176,6 +176,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? *Partly replaced.* |
 | [Fifty thousand records on a tablet](device-index.md) | How can a large store open and answer without freezing the screen? *Partly replaced.* |
 | [Records and indexes on a device's disk](records-on-disk.md) | How can 500,000 records open quickly, behind reads that are synchronous? |
+| [The Go client's records on disk](go-client-on-disk.md) | How does a native app open 50,000 records in milliseconds, and why are they in pages over bbolt and not in its keys? |
 | [A quick return](a-quick-return.md) | How does a real device take a backlog in time that grows only with that, and why is the queue still a row for each edit? |
 | [Sums and joins on a device](sums-and-joins.md) | How are 200,000 jobs added up without reading one, and kept up to date? |
 | [A launch that does not depend on the store](a-quick-launch.md) | How is a first page shown without reading the chunks or the queue, and what would the engine gain in a worker? |

@@ -60,6 +60,61 @@ vectors:
   nulls are lowest, and ties go by id:
     list: {orderBy: -due, offset: 1, limit: 3}
     gives: [a, b, d]
+  a bound leaves out nulls:
+    list: {where: {minutes: {lt: 15}}}
+    gives: [d, e]
+  ne keeps nulls:
+    list: {where: {status: {ne: open}}}
+    gives: [b, d, e]
+  all operators of a field must hold:
+    list: {where: {cable_cm: {gt: 0.1, lte: 0.3}}}
+    gives: [b, c]
+  one branch of an or must hold:
+    list: {where: {urgent: false, or: [{status: new}, {price: {lt: "0"}}, {id: a}]}}
+    gives: [b, c]
+  an or with no branches finds nothing:
+    list: {where: {or: []}}
+    gives: []
+  contains ignores case and accents:
+    list: {where: {asset_id: {contains: ÓL}}}
+    gives: [a, b]
+  contains finds a whole item of an array:
+    list: {where: {or: [{tags: {contains: night}}, {tags: {contains: ga}}]}}
+    gives: [b]
+  a number contains nothing:
+    list: {where: {minutes: {contains: 1}}}
+    fails: not text or an array
+  an unknown operator is refused:
+    list: {where: {minutes: {over: 1}}}
+    fails: '"over" is not one of'
+  a bound must be of its field's type:
+    list: {where: {due: {gt: tomorrow}}}
+    fails: not an RFC 3339 timestamp
+  numbers are in order on both sides of zero:
+    list: {orderBy: cable_cm}
+    gives: [e, a, b, c, d]
+  so are decimals:
+    list: {orderBy: -price}
+    gives: [d, a, b, c, e]
+  a second order breaks the ties of the first:
+    list: {orderBy: [-urgent, -id]}
+    gives: [a, c, b, e, d]
+  after goes on from a record, even within a tie:
+    list: {orderBy: -price, after: {id: a, price: "9.500"}, limit: 2}
+    gives: [b, c]
+  after takes a record that does not match:
+    list: {where: {status: open}, orderBy: minutes, after: {id: b, minutes: 15}}
+    gives: [a]
+  after needs the fields of the order:
+    list: {orderBy: minutes, after: {id: b}}
+    fails: has no "minutes"
+  a nested field may be named either way:
+    version: 2
+    list: {where: {site: {asset: pole}, site.asset: {ne: null}}, orderBy: -seconds}
+    gives: [a, b]
+  deleted records are listed apart:
+    list: {deleted: true}
+    gives: [f]
 
   without by there is one group:
     aggregate: {sum: minutes}
