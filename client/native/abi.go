@@ -158,6 +158,7 @@ type op struct {
 	Op         string             `json:"op"` // create, update, delete or restore
 	Collection string             `json:"collection"`
 	ID         string             `json:"id"`
+	Parent     string             `json:"parent"` // of a new entry of a list, whose path is then the collection
 	Set        map[string]any     `json:"set"`
 	Increment  map[string]float64 `json:"increment"`
 	Recount    map[string]float64 `json:"recount"`

@@ -55,12 +55,24 @@ func (c *call) open() (any, error) {
 	return nil, nil
 }
 
-// abandon frees the file for another launch, and then stops as much of the client as will stop.
+// closePatience is how long an abandoned device's file is waited for.
+const closePatience = 10 * time.Second
+
+// abandon frees the file for another launch. The client's memory may be half changed and its lock held,
+// so it is closed only once it can store nothing, and nobody waits for that.
 func (d *device) abandon() {
-	defer func() { _ = recover() }() // the host has been told of the first failure
-	_ = d.file.Close()
-	if d.client != nil {
-		_ = d.client.Close()
+	free := make(chan struct{})
+	go func() {
+		defer func() { _ = recover() }() // the host has been told of the first failure
+		_ = d.file.Close()
+		close(free)
+		if d.client != nil {
+			_ = d.client.Close()
+		}
+	}()
+	select {
+	case <-free:
+	case <-time.After(closePatience):
 	}
 }
 

@@ -259,7 +259,7 @@ func (p *port) survive() {
 	}
 }
 
-// abandon ends a port after a panic. The client's memory may be half changed and its lock held, so its file is closed first, and nothing waits for it.
+// abandon ends a port after a panic. Its events end once the file is free to be opened again.
 func (p *port) abandon(cause any) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -268,11 +268,15 @@ func (p *port) abandon(cause any) {
 	}
 	p.stage = ended
 	p.events.add(event{Error: &failure{internal, fmt.Sprintf("%v\n%s", cause, debug.Stack())}})
-	p.events.end()
-	p.cancelCalls()
-	if p.device != nil {
-		go p.device.abandon()
-	}
+	go func(d *device) {
+		if d != nil {
+			d.abandon()
+		}
+		p.events.end()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.cancelCalls()
+	}(p.device)
 }
 
 // An eventQueue needs no limit: a request has at most two events in it.

@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/query"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func (c *call) space() *client.Space { return c.client.Space(c.Space) }
@@ -59,11 +61,11 @@ func asking[Q, R any](c *call, once func(string, Q) (R, error), watch func(strin
 	}
 	if !c.Watch {
 		result, err := once(c.Collection, q)
-		return describe(result), err
+		return describe(result), refusalOf(err)
 	}
 	live, err := watch(c.Collection, q)
 	if err != nil {
-		return nil, err
+		return nil, refusalOf(err)
 	}
 	err = c.stream(func() (any, error) {
 		result, err := live.Next(c.ctx)
@@ -71,6 +73,14 @@ func asking[Q, R any](c *call, once func(string, Q) (R, error), watch func(strin
 	})
 	live.Close() // not deferred, since a panic may have left the client locked
 	return nil, err
+}
+
+// refusalOf gives a code to the error of a query, which can only fail to compile.
+func refusalOf(err error) error {
+	if err == nil || errors.Is(err, client.ErrClosed) {
+		return err
+	}
+	return &lens.Error{Code: lens.Invalid, Reason: err.Error()}
 }
 
 // stream sends items until it fails, as it does when it is cancelled.

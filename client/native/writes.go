@@ -36,7 +36,7 @@ func writing(write func(*call) (written, error)) func(*call) (any, error) {
 func (c *call) edit() (written, error) {
 	named := make([]lens.NamedOp, len(c.Ops))
 	for i, o := range c.Ops {
-		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Set: o.fields(), Increment: o.Increment, Recount: o.Recount}
+		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Parent: o.Parent, Set: o.fields(), Increment: o.Increment, Recount: o.Recount}
 		if o.Shown != nil {
 			named[i].Base, named[i].View = o.Shown.Fields, o.Shown.View
 		}

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
  * @property {string} server The `shapeshift` binary.
  * @property {string} sdk The folder into which the TypeScript SDK was built.
  * @property {string} goDevice The binary that was built from `lab/harness/godevice`.
- * @property {string} kotlinDevice The program that was built from `lab/kotlin/device`.
+ * @property {string} kotlinDevice The program that was built from `lab/native/kotlin/device`.
  */
 
 export const ROOT = fileURLToPath(new URL("../..", import.meta.url));

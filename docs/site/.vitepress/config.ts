@@ -22,7 +22,7 @@ const SECTIONS = {
     "examples/fernhollow/README.md",
     "CHANGELOG.md",
   ],
-  "Build an app": docs("spaces sign-in sdk go kotlin search files networks rules scopes moves http system-of-record office webhooks"),
+  "Build an app": docs("spaces sign-in sdk go kotlin swift search files networks rules scopes moves http system-of-record office webhooks"),
   "Change the data's shape": docs("migrations cookbook shipping-migrations"),
   "Run it": [
     ...docs("cli cluster operations backups continuous-backup revert upgrading"),

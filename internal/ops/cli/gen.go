@@ -28,7 +28,7 @@ func newGenCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if out == "" {
-				return errors.New("--out is missing: name a .ts, .mjs, .go or .kt file")
+				return errors.New("--out is missing: name a .ts, .mjs, .go, .kt or .swift file")
 			}
 			catalog, err := migration.Catalog(paths...)
 			if err != nil {
@@ -45,7 +45,7 @@ func newGenCommand() *cobra.Command {
 	flags.StringArrayVar(&paths, "migrations", []string{defaultMigrations},
 		"a `directory` of migration files, or one file; may be repeated")
 	flags.Uint32Var(&version, "version", 0, "the app's version (default the newest)")
-	flags.StringVar(&out, "out", "", "the `file` to write: .ts, or .mjs with a .d.mts beside it, or .go, or .kt, or .json for the C interface, or .yaml for migrate new --to")
+	flags.StringVar(&out, "out", "", "the `file` to write: .ts, or .mjs with a .d.mts beside it, or .go, .kt or .swift, or .json for the C interface, or .yaml for migrate new --to")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

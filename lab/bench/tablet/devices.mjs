@@ -7,7 +7,7 @@ import http from "node:http";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { buildApp } from "../../kotlin/app.js";
+import { buildApp } from "../../native/kotlin/build.js";
 import {
   BINARY,
   children,

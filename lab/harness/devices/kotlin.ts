@@ -1,4 +1,4 @@
-// Devices that run the Kotlin library. Their process, built from ../../kotlin/device, takes the Go devices' commands.
+// Devices that run the Kotlin library. Their process, built from ../../native/kotlin/device, takes the Go devices' commands.
 
 import type { Product } from "../product.js";
 import { namedOp } from "./device.ts";

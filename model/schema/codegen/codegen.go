@@ -27,7 +27,7 @@ var declarationExtensions = map[string]string{".mjs": ".d.mts", ".js": ".d.ts"}
 
 // Generate returns the module for an app at this version, which exports its [schema.Bundle] as
 // `schema`. The extension of path says which language: .ts or .mts gives one file, and .mjs or .js
-// gives two, the second with the types. With .go it is a Go package, with .kt a Kotlin file, and with .json the bundle alone.
+// gives two, the second with the types. With .go it is a Go package, with .kt or .swift a file in that language, and with .json the bundle alone.
 // With .yaml it returns no module, but a schema file.
 func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 	v := c.Version(version)
@@ -48,6 +48,9 @@ func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 	case ".kt":
 		data, err := kotlinFile(c, v, path)
 		return []File{{path, data}}, err
+	case ".swift":
+		data, err := swiftFile(c, v)
+		return []File{{path, data}}, err
 	case ".json":
 		data, err := json.Marshal(c.Bundle(version))
 		return []File{{path, append(data, '\n')}}, err
@@ -62,7 +65,7 @@ func Generate(c *schema.Catalog, version uint32, path string) ([]File, error) {
 			},
 		}, nil
 	}
-	return nil, fmt.Errorf("cannot tell what to write to %s: end its name with .ts, .mjs, .go or .kt", path)
+	return nil, fmt.Errorf("cannot tell what to write to %s: end its name with .ts, .mjs, .go, .kt or .swift", path)
 }
 
 // bundleLiteral puts each version on a line of its own, so that a diff shows which one changed.

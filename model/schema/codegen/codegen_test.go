@@ -111,3 +111,18 @@ func TestFirstFileWorksUncommented(t *testing.T) {
 		t.Errorf("%s makes %v", f.Path, c.Version(1).Tables)
 	}
 }
+
+// `make test-kotlin` and `make test-swift` compile and run what is generated.
+func TestKotlinPackageFollowsTheFolders(t *testing.T) {
+	c := catalog(t, "testdata/every-type.yaml")
+	for path, want := range map[string]string{
+		"app/src/main/kotlin/com/example/Schema.kt": "package com.example",
+		"kotlin/app/java/in/my-app/Schema.kt":       "package `in`.`my-app`",
+		"src/main/kotlin/Schema.kt":                 "",
+		"out/Schema.kt":                             "",
+	} {
+		if got := regexp.MustCompile(`(?m)^package .*`).Find(generate(t, c, 1, path)[0].Data); string(got) != want {
+			t.Errorf("%s has %q", path, got)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package codegen
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,57 +27,39 @@ import shapeshift.newId
 
 `
 
-// These names are not given to a type, and to a property.
-var (
-	kotlinTypes = strings.Fields(`Any Boolean Companion Double EncodeDefault FileRef Int Json JsonElement List Long Map Nothing OptIn Records
-		SerialName Serializable Shapeshift Space String Unit`)
-	kotlinWords = strings.Fields(`as break class continue do else false for fun if in interface is null object package return super this
-		throw true try typealias typeof val var when while kotlinx shapeshift`)
-)
+var kotlin = language{
+	types: strings.Fields(`Any Boolean Companion Double EncodeDefault FileRef Int Json JsonElement List Long Map Nothing OptIn Records
+		SerialName Serializable Shapeshift Space String Unit`),
+	words: strings.Fields(`as break class continue do else false for fun if in interface is null object package return super this
+		throw true try typealias typeof val var when while kotlinx shapeshift`),
+	scalars: map[schema.Kind]string{schema.Int: "Long", schema.Number: "Double", schema.Bool: "Boolean", schema.File: "FileRef", schema.JSON: "JsonElement"},
+	list:    "List<%s>", dictionary: "Map<String, %s>", parsed: "Json.decodeFromString(%s)",
+	null: "null", noItems: "emptyList()", newID: "newId()",
+	quote: kotlinString, constant: kotlinConstant, class: kotlinClass, enum: kotlinEnum,
+}
 
 // maxLiteralRunes keeps a string within the 65,535 bytes that the JVM allows a constant.
 const maxLiteralRunes = 8000
 
-// A kotlinWriter writes the Kotlin types of one version.
-type kotlinWriter struct {
-	taken map[string]bool // the names of types, in lower case since each becomes a file
-	types []string
-}
-
-// A kotlinValue is the type of a property, and what it is unless it is given. It must be given if that is empty.
-type kotlinValue struct {
-	typ, fallback string
-	// leaves has the type of each field in it by its path, if it gathers several.
-	leaves map[string]string
-}
-
 // kotlinFile returns a file of the package that its folders below "kotlin" or "java" name.
 func kotlinFile(c *schema.Catalog, v *schema.Version, path string) ([]byte, error) {
 	bundle, err := json.Marshal(c.Bundle(v.Number))
-	if err != nil {
-		return nil, err
+	text, collections, object := kotlin.classes(c, v)
+	for _, n := range collections {
+		text += fmt.Sprintf("val Space.%s: Records<%s> get() = records(%s, %[2]s.serializer())\n\n", n.name, n.typ, kotlinString(n.key))
 	}
-	object := fmt.Sprint("SchemaV", v.Number)
-	w := kotlinWriter{taken: reserved(append(kotlinTypes, object))}
-	var rest strings.Builder
-	properties := reserved(append(kotlinWords, "name"))
-	for _, collection := range outline(c, v) {
-		name := w.class(collection.path, withID(collection.members), ofCollection).typ
-		fmt.Fprintf(&rest, "val Space.%s: Records<%s> get() = records(%s, %[2]s.serializer())\n\n",
-			claim(properties, lowerCamel(collection.path)), name, kotlinString(collection.path))
-	}
-	fmt.Fprintf(&rest, "object %s : shapeshift.Schema(\n", object)
+	text += "object " + object + " : shapeshift.Schema(\n"
 	for part := range slices.Chunk([]rune(string(bundle)), maxLiteralRunes) {
-		fmt.Fprintf(&rest, "    %s,\n", kotlinString(string(part)))
+		text += "    " + kotlinString(string(part)) + ",\n"
 	}
-	return []byte(fmt.Sprintf(kotlinHeader, kotlinPackage(path)) + strings.Join(w.types, "") + rest.String() + ")\n"), nil
+	return []byte(fmt.Sprintf(kotlinHeader, kotlinPackage(path)) + text + ")\n"), err
 }
 
 func kotlinPackage(path string) string {
 	folders := strings.Split(filepath.ToSlash(filepath.Dir(path)), "/")
 	for i := len(folders) - 1; i >= 0; i-- {
 		if folders[i] != "kotlin" && folders[i] != "java" {
-			if !identifier.MatchString(folders[i]) || slices.Contains(kotlinWords, folders[i]) {
+			if !identifier.MatchString(folders[i]) || slices.Contains(kotlin.words, folders[i]) {
 				folders[i] = "`" + folders[i] + "`"
 			}
 		} else if i < len(folders)-1 {
@@ -90,170 +71,41 @@ func kotlinPackage(path string) string {
 	return ""
 }
 
-// A role is what a class stands for.
-type role int
-
-const (
-	ofCollection role = iota // its companion has the fields, for queries
-	ofFields                 // an item of a list, or fields whose paths start alike
-	ofObject                 // an object within one value, which leaves out what is null
-)
-
-func (w *kotlinWriter) class(wanted string, members []member, r role) kotlinValue {
-	name, at := claim(w.taken, upperCamel(wanted)), len(w.types)
-	w.types = append(w.types, "")
-	class := kotlinValue{typ: name, fallback: name + "()", leaves: map[string]string{}}
-	var lines strings.Builder
-	properties := reserved(kotlinWords)
-	for len(members) > 0 {
-		var key string
-		var value kotlinValue
-		key, value, members = w.first(name, members, r)
-		property := claim(properties, lowerCamel(key))
-		lines.WriteString("    ")
-		if r == ofObject {
-			lines.WriteString("@EncodeDefault(EncodeDefault.Mode.NEVER) ")
+func kotlinClass(c class) string {
+	if len(c.properties) == 0 {
+		return "@Serializable\nclass " + c.name + "\n\n"
+	}
+	text := "@Serializable\ndata class " + c.name + "(\n"
+	for _, p := range c.properties {
+		text += "    "
+		if c.role == ofObject {
+			text += "@EncodeDefault(EncodeDefault.Mode.NEVER) "
 		}
-		if property != key {
-			fmt.Fprintf(&lines, "@SerialName(%s) ", kotlinString(key))
+		if p.name != p.key {
+			text += "@SerialName(" + kotlinString(p.key) + ") "
 		}
-		if value.fallback == "" {
-			class.fallback = ""
-			fmt.Fprintf(&lines, "val %s: %s,\n", property, value.typ)
-		} else {
-			fmt.Fprintf(&lines, "val %s: %s = %s,\n", property, value.typ, value.fallback)
-		}
-		if value.leaves == nil {
-			class.leaves[key] = value.typ
-		}
-		for path, typ := range value.leaves {
-			class.leaves[key+"."+path] = typ
-		}
+		text += "val " + p.declaration() + ",\n"
 	}
-	declaration := fmt.Sprintf("data class %s(\n%s)", name, &lines)
-	if lines.Len() == 0 {
-		declaration = "class " + name
-	} else if r == ofCollection {
-		declaration += companion(class)
+	if c.role != ofCollection {
+		return text + ")\n\n"
 	}
-	w.types[at] = "@Serializable\n" + declaration + "\n\n"
-	return class
+	text += ") {\n    companion object {\n"
+	for _, f := range c.fields {
+		text += fmt.Sprintf("        val %s = field<%s, %s>(%s)\n", f.name, c.name, f.typ, kotlinString(f.key))
+	}
+	return text + "    }\n}\n\n"
 }
 
-// first makes a property of the first member, and of any others whose paths start alike.
-func (w *kotlinWriter) first(class string, members []member, r role) (key string, _ kotlinValue, rest []member) {
-	key, _, isNested := strings.Cut(members[0].path, ".")
-	if !isNested || r == ofObject {
-		return members[0].path, w.member(class+"_"+members[0].path, members[0]), members[1:]
-	}
-	var inner []member
-	for _, m := range members {
-		if path, isInner := strings.CutPrefix(m.path, key+"."); isInner {
-			m.path = path
-			inner = append(inner, m)
-		} else {
-			rest = append(rest, m)
-		}
-	}
-	return key, w.class(class+"_"+key, inner, ofFields), rest
+func kotlinConstant(value string) string {
+	return legal(strings.ToUpper(strings.Join(word.FindAllString(value, -1), "_")))
 }
 
-func companion(class kotlinValue) string {
-	text, properties := " {\n    companion object {\n", reserved(kotlinWords)
-	for _, path := range slices.Sorted(maps.Keys(class.leaves)) {
-		text += fmt.Sprintf("        val %s = field<%s, %s>(%s)\n", claim(properties, lowerCamel(path)), class.typ, class.leaves[path], kotlinString(path))
+func kotlinEnum(name string, constants []named) string {
+	text := "@Serializable\nenum class " + name + " {\n"
+	for _, c := range constants {
+		text += fmt.Sprintf("    @SerialName(%s) %s,\n", kotlinString(c.key), c.name)
 	}
-	return text + "    }\n}"
-}
-
-func (w *kotlinWriter) member(name string, m member) kotlinValue {
-	switch {
-	case m.kind == idKind:
-		return kotlinValue{typ: "String", fallback: "newId()"}
-	case m.scalar:
-		return kotlinValue{typ: "List<" + w.member(name, m.members[0]).typ + ">", fallback: "emptyList()"}
-	case m.kind == listKind:
-		return kotlinValue{typ: "List<" + w.class(name, withID(m.members), ofFields).typ + ">", fallback: "emptyList()"}
-	case m.kind == positionKind:
-		return kotlinValue{typ: "String?", fallback: "null"}
-	}
-	typ := w.value(name, m.def.Type)
-	switch {
-	case m.def.Nullable():
-		return kotlinValue{typ: typ + "?", fallback: "null"}
-	case m.def.Default == nil:
-		return kotlinValue{typ: typ}
-	}
-	text, _ := json.Marshal(m.def.Default) // it was read from the like
-	switch m.def.Type.Kind {
-	case schema.Bool, schema.Int:
-		return kotlinValue{typ: typ, fallback: string(text)}
-	case schema.String:
-		return kotlinValue{typ: typ, fallback: kotlinString(fmt.Sprint(m.def.Default))}
-	}
-	return kotlinValue{typ: typ, fallback: "Json.decodeFromString(" + kotlinString(string(text)) + ")"}
-}
-
-var kotlinScalars = map[schema.Kind]string{schema.Int: "Long", schema.Number: "Double", schema.Bool: "Boolean", schema.File: "FileRef", schema.JSON: "JsonElement"}
-
-func (w *kotlinWriter) value(name string, t schema.Type) string {
-	switch t.Kind {
-	case schema.Array:
-		return "List<" + w.value(name, *t.Of) + ">"
-	case schema.Map:
-		return "Map<String, " + w.value(name, *t.Of) + ">"
-	case schema.Object:
-		return w.class(name, itemMembers(schema.Type{Of: &t}), ofObject).typ
-	case schema.Enum:
-		name = claim(w.taken, upperCamel(name))
-		text, constants := "@Serializable\nenum class "+name+" {\n", map[string]bool{}
-		for _, v := range t.Values {
-			constant := legal(strings.ToUpper(strings.Join(word.FindAllString(v, -1), "_")))
-			text += fmt.Sprintf("    @SerialName(%s) %s,\n", kotlinString(v), claim(constants, constant))
-		}
-		w.types = append(w.types, text+"}\n\n")
-		return name
-	}
-	if scalar, ok := kotlinScalars[t.Kind]; ok {
-		return scalar
-	}
-	return "String"
-}
-
-func reserved(names []string) map[string]bool {
-	taken := map[string]bool{}
-	for _, name := range names {
-		taken[strings.ToLower(name)] = true
-	}
-	return taken
-}
-
-// claim puts underscores after a name until it is free.
-func claim(taken map[string]bool, name string) string {
-	for taken[strings.ToLower(name)] {
-		name += "_"
-	}
-	taken[strings.ToLower(name)] = true
-	return name
-}
-
-func upperCamel(path string) (name string) {
-	for _, w := range word.FindAllString(path, -1) {
-		name += strings.ToUpper(w[:1]) + w[1:]
-	}
-	return legal(name)
-}
-
-func lowerCamel(path string) string {
-	name := upperCamel(path)
-	return strings.ToLower(name[:1]) + name[1:]
-}
-
-func legal(name string) string {
-	if !identifier.MatchString(name) {
-		return "X" + name
-	}
-	return name
+	return text + "}\n\n"
 }
 
 func kotlinString(text string) string {

@@ -40,9 +40,13 @@ class Space internal constructor(internal val port: Port, val name: String) {
 class Ops internal constructor(private val space: String) {
     internal val all = mutableListOf<JsonObject>()
 
-    fun <T> create(records: Records<T>, record: T) {
+    /** With a parent it adds an entry to that record's list, whose path is the collection, as in `jobs.visits`. */
+    fun <T> create(records: Records<T>, record: T, parent: String? = null) {
         val fields = sparseJson.encodeToJsonElement(records.serializer, record).jsonObject
-        add("create", records, fields["id"]?.jsonPrimitive?.contentOrNull ?: newId()) { put("set", JsonObject(fields - "id")) }
+        add("create", records, fields["id"]?.jsonPrimitive?.contentOrNull ?: newId()) {
+            put("parent", parent)
+            put("set", JsonObject(fields - "id"))
+        }
     }
 
     fun <T> update(records: Records<T>, shown: Shown<T>, change: T.() -> T) = add("update", records, shown.id) {

@@ -105,7 +105,7 @@ suspend fun Cluster.mistakes() {
     same(refusal { jobs.create(job("j").copy(dueAt = "soon")) }, "invalid")
     same(refusal { jobs.create(job("j", 9_007_199_254_740_993)) }, "invalid")
     same(refusal { jobs.create(job("j").copy(title = "\ud83d")) }, "bad_request")
-    refusal { jobs.watch { where(field<Jobs, Int>("nothing") eq 1) }.first() }
+    same(refusal { jobs.watch { where(field<Jobs, Int>("nothing") eq 1) }.first() }, "invalid")
     val edit = jobs.create(job("j"))
     same(db.status.first(), Status(State.OFFLINE, pending = 1))
     repeat(2) { db.close() }

@@ -1,4 +1,4 @@
-// An app that ../app.test.ts builds outside the checkout. Its arguments are a story, a node's URL and a token.
+// An app that ../stories.test.ts builds outside the checkout. Its arguments are a story, a node's URL and a token.
 
 package stories
 

@@ -26,7 +26,7 @@ fun main() {
                 put("id", command.getValue("id"))
                 outcome.getOrNull()?.let { put("answer", it) }
                 outcome.exceptionOrNull()?.let { problem ->
-                    put("error", problem.toString())
+                    put("error", if (problem is ShapeshiftException) "${problem.code}: ${problem.message}" else problem.stackTraceToString())
                     if (problem is ShapeshiftException && problem.code !in notRefusals) put("code", problem.code)
                 }
             }
@@ -106,13 +106,14 @@ private class Device(private val ownFile: File) {
 
     private fun Ops.add(space: String, op: JsonObject) {
         val records = records(space, op.text("collection"))
+        require("position" !in op) { "the Kotlin library places an entry only through a form" }
         val id = "id" to op.getValue("id")
         val set = op["set"]?.jsonObject.orEmpty()
         val shown = op["base"]?.let { base ->
             records.reopen(JsonObject(mapOf("fields" to JsonObject(base.jsonObject + id), "view" to JsonPrimitive(op.text("view")))).toString())
         }
         when (val verb = op.text("op")) {
-            "create" -> create(records, JsonObject(set + id))
+            "create" -> create(records, JsonObject(set + id), op["parent"]?.jsonPrimitive?.content)
             "delete" -> if (shown != null) delete(records, shown) else delete(records, op.text("id"))
             "restore" -> restore(records, op.text("id"))
             "update" -> when {

@@ -3,7 +3,7 @@
 import { execFile } from "node:child_process";
 import fs from "node:fs";
 import { promisify } from "node:util";
-import { ROOT } from "../harness/product.js";
+import { ROOT } from "../../harness/product.js";
 
 export const run = promisify(execFile);
 

@@ -1,0 +1,30 @@
+import fs from "node:fs";
+import { ROOT } from "../../harness/product.js";
+import { playStories } from "../stories.ts";
+import { buildApp } from "./build.js";
+
+const EXAMPLE = `${ROOT}kotlin/example/src/main/kotlin`;
+
+playStories({
+  name: "kotlin",
+  program: fs
+    .readFileSync(`${EXAMPLE}/Main.kt`, "utf8")
+    .replaceAll("\n    ", "\n"),
+  async build(server, dir, schemas) {
+    const packages = Object.entries(schemas).map(([name, schema]) => ({
+      ...schema,
+      into: name === "example" ? "" : name,
+    }));
+    const classPath = await buildApp(
+      server,
+      dir,
+      [EXAMPLE, `${ROOT}lab/native/kotlin/stories`],
+      packages,
+    );
+    return (build) => [
+      "java",
+      ...classPath,
+      build === "example" ? "MainKt" : "stories.StoriesKt",
+    ];
+  },
+});
