@@ -285,13 +285,16 @@ type eventQueue struct {
 	arrived  sync.Cond
 	unread   []byte
 	hasEnded bool
+	// isMute says that a panic has been reported. That is the answer to every request which has none yet.
+	isMute bool
 }
 
 func (q *eventQueue) add(e event) {
 	text, _ := json.Marshal(e) // its parts have been encoded
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !q.hasEnded {
+	if !q.hasEnded && !q.isMute {
+		q.isMute = e.ID == 0
 		q.unread = append(append(q.unread, text...), '\n')
 		q.arrived.Broadcast()
 	}
