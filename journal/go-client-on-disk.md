@@ -62,7 +62,7 @@ What each step gained by itself, in single runs at a load of 50 to 350 on 32 cor
 
 ## What stands in the way
 
-- **A launch lays every pending edit,** and reads its record. That is nearly all of the launch with a backlog. The SDK stores an outline of its first page; this client does not.
+- **A launch lays every pending edit,** and reads its record. That is nearly all of the launch with a backlog, whose median in 31 runs was 87 ms. Decoding the edits on other cores gained nothing, and nor did reading a page with `pread` the first time too. The SDK stores an outline of its first page; this client does not.
 - **A return is one goroutine that computes.** Of its 1.1 s of CPU, 0.39 is reading and decoding a record for each missed edit, 0.21 is the collector, and 0.13 is the rows of the first query. A page is read for each edit, since the log is in no order of id.
 - **A first download peaks at 85 to 125 MB,** because its log is applied in memory and saved in one commit. At 200,000 records it was 178 MB.
 - **Any new version or amendment drops every index,** which costs 0.3 s for each at 50,000 records. The SDK names a column by its lenses, and so keeps most.
