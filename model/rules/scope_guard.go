@@ -89,10 +89,10 @@ func (g *Guard) Rejected(ops []lens.Op, rejected int, edit lens.Stamp) Verdict {
 
 func (g *Guard) judgeStep(step *lens.Step) Verdict {
 	g.cells = step.AppendCells(g.cells[:0])
-	switch relabels := g.relabels(step); {
+	switch {
 	case g.writesHidden(step) && g.Record(step.Key).Exists():
 		return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
-	case relabels && !g.mayRelabel(step.Key):
+	case g.relabels(step) && !g.mayRelabel(step.Key):
 		return g.refusal(ScopeGuard, step.Key, "it changes who reads a record that this user cannot read")
 	case step.Op != nil && step.Op.Create && g.adoptsOthers(step.Key):
 		return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")

@@ -48,7 +48,7 @@ const BUGS: Bug[] = [
   {
     name: "anybody may relabel a record",
     part: "server",
-    change: [GUARD, "case relabels &&", "case false &&"],
+    change: [GUARD, "case g.relabels(step) &&", "case false &&"],
     finding: /a way in/,
   },
   {
