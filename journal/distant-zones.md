@@ -29,4 +29,6 @@ A node of a large cluster has more peers, so fewer messages share each write. On
 | An edit, with 15 a second on each node, and the idle cost | 5,108 µs | 4,242 µs | 0.83 |
 | One node's part of an edit, with 1,500 a second on its own shards | 198 µs | 187 µs | 0.94 |
 
+A later run, with two cores for each node, gave 151 µs in the last row on 100 nodes. On 12 it gave 394 µs, and 119 an earlier time, so the machine's noise was larger than any difference.
+
 The target was 1.3 times. The second row is mostly the idle cost and noise: another run on 12 nodes gave 3,549 µs. The last row is the one to trust, and that run gave 181 µs for it. In it, the busy node's peers are far less busy in the large cluster, which real machines would not be.
