@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -131,4 +134,37 @@ func TestADeviceGoesThroughItsProxy(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	w.exchanges(config)
+}
+
+func TestADownloadGoesOnFromWhereItWasCutAndRefusesOtherBytes(t *testing.T) {
+	t.Parallel()
+	w, data := worldWithFiles(t), photo(1, 300_000)
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	ref := attach(bo, his, "a", data)
+	w.syncsOnce(bo)
+	var isHarmful atomic.Bool
+	pass := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(w.url)))
+	pass.ErrorLog, pass.FlushInterval = log.New(io.Discard, "", 0), -1
+	pass.ModifyResponse = func(r *http.Response) error {
+		defer r.Body.Close()
+		front, err := io.ReadAll(io.LimitReader(r.Body, 70_000))
+		if len(front) > 0 && isHarmful.Load() {
+			front[0] ^= 1
+		}
+		r.Body = io.NopCloser(bytes.NewReader(front))
+		return err
+	}
+	cutter := httptest.NewServer(pass)
+	t.Cleanup(cutter.Close)
+	open := func() *client.Space {
+		config := w.config(1, client.NewMemory())
+		config.Network.URLs = []string{cutter.URL}
+		_, s := w.open(config)
+		return s
+	}
+	w.hasFile(open(), ref, data)
+	isHarmful.Store(true)
+	if _, err := open().OpenFile(w.ctx, ref); err == nil || !strings.Contains(err.Error(), "hash") {
+		t.Errorf("other bytes give %v", err)
+	}
 }
