@@ -86,6 +86,7 @@ func (s *Space) removeReader() {
 	c := s.client
 	if len(s.readers) == 0 || s.isHidden() {
 		c.dropStaged(s)
+		s.showCopy()
 		return
 	}
 	if s.readers = withoutName(s.readers, c.config.User); len(s.readers) == 0 {

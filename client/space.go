@@ -203,6 +203,8 @@ func (s *Space) showCopy() {
 	var shown pending.Copy
 	if s.followed && !s.isHidden() {
 		shown = pending.Copy{Records: s.readableCells(), Cursor: s.cursor()}
+	} else if s.followed && s.denied == "" { // as if it had yet to be downloaded, so the user's applied edits stay on show until it has them
+		shown = pending.Copy{Records: lens.NewState(s.client.translator)}
 	}
 	s.shown().SetCopy(shown)
 }
