@@ -2,20 +2,26 @@ package gateway
 
 import "time"
 
-// briskGap is how soon after a verdict the next push must come to count as having waited for it. It allows for a slow link.
-const briskGap = 400 * time.Millisecond
+const (
+	// A push is prompt if it comes within briskGap of the last verdicts, which allows for a round trip.
+	briskGap = 250 * time.Millisecond
+	// A device is brisk from its briskPushes-th prompt push in a row. A person's edits often make a shorter row by chance.
+	briskPushes = 4
+)
 
 // A tempo tells a person at work from a device that sends each push once it has the last one's verdicts. A crowded node lets the
-// person's edits wait for others. For the device, those waits would add up.
+// person's edits wait for others. For the device, those waits would add up. A connection begins brisk, since it may end a time offline.
 type tempo struct {
 	answered time.Time // when the last push was, or zero
-	wasSlow  bool      // whether the last push came long after the verdicts before it
+	lacking  int       // how many more prompt pushes would make it brisk
 }
 
-// notePush reports whether the device is in a hurry. It is if this push and the last both came promptly, since one may by chance.
-// A connection's first push counts too, since that ends a time offline.
+// notePush reports whether the device is in a hurry.
 func (t *tempo) notePush(arrived time.Time) (isBrisk bool) {
-	isSlow := !t.answered.IsZero() && arrived.Sub(t.answered) > briskGap
-	isBrisk, t.wasSlow = !isSlow && !t.wasSlow, isSlow
-	return isBrisk
+	if t.answered.IsZero() || arrived.Sub(t.answered) <= briskGap {
+		t.lacking = max(t.lacking-1, 0)
+	} else {
+		t.lacking = briskPushes
+	}
+	return t.lacking == 0
 }

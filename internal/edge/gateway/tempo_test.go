@@ -12,7 +12,10 @@ func TestOnlyADeviceThatKeepsPushingIsBrisk(t *testing.T) {
 	for i, step := range []struct {
 		gap     time.Duration
 		isBrisk bool
-	}{{slow, true}, {prompt, true}, {slow, false}, {slow, false}, {prompt, false}, {prompt, true}, {prompt, true}, {slow, false}} {
+	}{
+		{slow, true}, {prompt, true}, {slow, false}, {prompt, false}, {slow, false},
+		{prompt, false}, {prompt, false}, {prompt, false}, {prompt, true}, {prompt, true}, {slow, false},
+	} {
 		now = now.Add(step.gap)
 		if isBrisk := tempo.notePush(now); isBrisk != step.isBrisk {
 			t.Errorf("push %d is brisk: %v", i, isBrisk)
