@@ -5,7 +5,6 @@ import (
 	"iter"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,36 +22,30 @@ const (
 	maxForecasters = 6
 	// maxForecastBytes bounds the memory of one run's results and heads. Later writes are resolved in their turn.
 	maxForecastBytes = 32 << 20
-	// stepsPerBatch is how many steps are handed to the other goroutines at once.
-	stepsPerBatch = 16
 )
 
 // A forecast is the writes that a run is expected to make to one field.
 type forecast struct {
-	head *head
-	lag  lag
+	head   *head
+	lag    lag
+	writes []expectedWrite
 	// isCut says that the run has a write to the field that cannot be resolved ahead, and so none after it can.
 	isCut bool
 	// mayEncode says that the head will be kept, and has been small.
 	mayEncode bool
 	// through is the head's position if it has had just the results that have been taken.
 	through uint64
-	used    int // results
 
 	work    *forecasting
 	isEnded atomic.Bool
-	// owed counts the steps that goroutines have asked for. The one that raises it from 0 takes them all, and alone uses heads.
-	owed  atomic.Int32
-	heads []resolve.Head
-
-	// mu guards the next three. Only the space's goroutine changes writes, and only the one that takes the steps changes the others.
-	mu       sync.Mutex
-	writes   []*expectedWrite
-	resolved int // of the writes
+	// owed counts the steps that goroutines have asked for. The one that raises it from 0 takes them all, and alone uses the next three.
+	owed     atomic.Int32
+	taken    int
+	heads    []resolve.Head
 	isClosed bool
-	progress sync.Cond
 
-	// These are set before it is closed.
+	// resolved gets the first few writes. The fields after it are set before it is closed.
+	resolved    chan *expectedWrite
 	hasCaughtUp bool
 	encoded     string // the head after the last write, if it is to be kept as bytes
 	took        time.Duration
@@ -74,8 +67,7 @@ type expectedWrite struct {
 // The caller must call [Space.EndForecast] before it tries any other op under one of their numbers, and before the work ends.
 func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) {
 	var edit wire.Edit
-	simple, work := map[fieldOf]bool{}, s.newForecasting()
-	defer close(work.batches)
+	simple, work := map[fieldOf]bool{}, &forecasting{resolver: s.layout.resolver}
 	for body := range bodiesIn(rows) {
 		if s.source.Err() != nil {
 			break
@@ -88,10 +80,14 @@ func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) 
 		}
 	}
 	for _, f := range s.forecasts {
+		f.resolved = make(chan *expectedWrite, len(f.writes))
 		f.mayEncode = f.head.steps+len(f.writes) >= keptHeadSteps && f.head.bytes < expansion*encodedHeadBytes
-		work.add(f)
 	}
-	work.send()
+	work.tail = tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
+	work.ownTail = work.tail
+	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)/2, 1), len(s.forecasts)) { // they never yield, so half of the cores stay free
+		go work.run()
+	}
 }
 
 func bodiesIn(rows []string) iter.Seq[string] {
@@ -136,10 +132,9 @@ func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 				continue
 			}
 			f := &forecast{work: work}
-			f.progress.L = &f.mu
 			h, f.lag = v.laggingHead(name)
 			f.head, f.through, f.lag.places = h, h.through, slices.Clone(f.lag.places)
-			h.forecast, v.forecasts = f, append(v.forecasts, f)
+			h.forecast, v.forecasts, work.steps = f, append(v.forecasts, f), append(work.steps, f)
 		}
 		if last != nil {
 			last.isCut, h.forecast.isCut = true, true
@@ -147,10 +142,10 @@ func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 		last, index = h.forecast, i
 	}
 	if last != nil && !last.isCut {
-		last.mu.Lock()
-		last.writes = append(last.writes, &expectedWrite{body: body, index: index, stamp: *v.stamp})
-		last.mu.Unlock()
-		work.add(last)
+		last.writes = append(last.writes, expectedWrite{body: body, index: index, stamp: *v.stamp})
+		if len(last.writes) > 1 {
+			work.steps = append(work.steps, last)
+		}
 	}
 }
 
@@ -159,51 +154,16 @@ type forecasting struct {
 	resolver *resolve.Resolver
 	// Each goroutine has a copy of the tail, for its scratch memory. ownTail is that of the space's own.
 	tail, ownTail tail
-	bytes         atomic.Int64
-
-	// batches has a forecast once for each of its writes, in the order of the edits, and then once more to close it. So the space's own
-	// goroutine can follow close behind, and need not wait for a busy field's last write before it has another field's first.
-	// The others begin while it is still reading the edits.
-	batches chan []*forecast
-	// Only the space's goroutine uses these.
-	batch     []*forecast
-	unstarted int // goroutines
-}
-
-func (s *Space) newForecasting() *forecasting {
-	t := tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
-	return &forecasting{
-		resolver: s.layout.resolver, tail: t, ownTail: t,
-		batches:   make(chan []*forecast, 2*wire.MaxPushEdits/stepsPerBatch),
-		unstarted: min(maxForecasters, max(runtime.GOMAXPROCS(0)/2, 1)), // they never yield, so half of the cores stay free
-	}
-}
-
-// add asks for a forecast's next step.
-func (w *forecasting) add(f *forecast) {
-	if w.batch = append(w.batch, f); len(w.batch) == stepsPerBatch {
-		w.send()
-	}
-}
-
-func (w *forecasting) send() {
-	if len(w.batch) == 0 {
-		return
-	}
-	if w.unstarted > 0 {
-		w.unstarted--
-		go w.run()
-	}
-	w.batches <- w.batch
-	w.batch = make([]*forecast, 0, stepsPerBatch)
+	// steps has a forecast once for each of its writes, and at least once, in the order of the edits. So the space's own goroutine
+	// can follow close behind, and need not wait for a busy field's last write before it has another field's first.
+	steps        []*forecast
+	begun, bytes atomic.Int64
 }
 
 func (w *forecasting) run() {
 	t := w.tail
-	for batch := range w.batches {
-		for _, f := range batch {
-			f.advance(&t)
-		}
+	for i := w.begun.Add(1) - 1; i < int64(len(w.steps)); i = w.begun.Add(1) - 1 {
+		w.steps[i].advance(&t)
 	}
 }
 
@@ -215,30 +175,14 @@ func (f *forecast) advance(t *tail) {
 		}
 		watch := pause.StartStopwatch()
 		goesOn := f.step(t)
-		f.took += watch.Work(0)
-		f.mu.Lock()
-		if f.isClosed = !goesOn; goesOn {
-			f.resolved++
+		if f.took += watch.Work(0); !goesOn {
+			f.isClosed = true
+			close(f.resolved)
 		}
-		f.mu.Unlock()
-		f.progress.Signal()
 	}
 }
 
-// await returns the write with an index once it has been resolved, or nil once it never will be.
-func (f *forecast) await(index int) *expectedWrite {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for index >= f.resolved && !f.isClosed {
-		f.progress.Wait()
-	}
-	if index >= f.resolved {
-		return nil
-	}
-	return f.writes[index]
-}
-
-// step resolves the next write, and reports whether it has.
+// step resolves the next write, and reports whether another may follow.
 func (f *forecast) step(t *tail) (goesOn bool) {
 	defer func() { _ = recover() }() // if the write is ever made, the space's own goroutine meets the same fault, and reports it
 	w := f.work
@@ -246,16 +190,10 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 		f.head.catchUp(w.resolver, t, &f.lag)
 		f.hasCaughtUp, f.lag, f.heads = true, lag{}, []resolve.Head{f.head.Head}
 	}
-	f.mu.Lock()
-	left := f.writes[f.resolved:]
-	f.mu.Unlock()
-	if len(left) == 0 && f.resolved > 0 && f.mayEncode && f.heads[0].Size() < encodedHeadBytes {
-		f.encoded = f.heads[0].Encode()
-	}
-	if len(left) == 0 || f.isEnded.Load() || w.bytes.Load() >= maxForecastBytes {
+	if f.taken == len(f.writes) || f.isEnded.Load() || w.bytes.Load() >= maxForecastBytes {
 		return false
 	}
-	write, ok := left[0], false
+	write, ok := &f.writes[f.taken], false
 	_ = t.edit.Decode(write.body) // it has been decoded before
 	op := t.edit.Ops[0]
 	op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
@@ -264,7 +202,13 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 	}
 	write.after = f.heads[0]
 	w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
-	return true
+	f.resolved <- write
+	if f.taken++; f.taken < len(f.writes) {
+		return true
+	} else if f.mayEncode && write.after.Size() < encodedHeadBytes {
+		f.encoded = write.after.Encode()
+	}
+	return false
 }
 
 // takeForecast returns the effect of the op's write to a field, and stages its head, if that has been resolved ahead.
@@ -273,8 +217,7 @@ func (v *view) takeForecast(name fieldOf) (_ lens.Effect, ok bool) {
 	if h == nil || h.forecast == nil || h.forecast.through != h.through || !v.isCurrent(name, h) {
 		return lens.Effect{}, false
 	}
-	write := h.forecast.await(h.forecast.used)
-	h.forecast.used++
+	write := <-h.forecast.resolved
 	if write == nil || write.stamp != *v.stamp {
 		return lens.Effect{}, false
 	}
@@ -290,7 +233,8 @@ func (h *head) endForecast() {
 	}
 	f.isEnded.Store(true)
 	f.advance(&f.work.ownTail) // its other steps may be far down the line
-	f.await(len(f.writes))
+	for range f.resolved {
+	}
 	if h.forecast = nil; !f.hasCaughtUp {
 		h.through, h.steps = 0, 0 // so that it is derived again, or dropped
 	} else if f.encoded != "" && h.through == f.writes[len(f.writes)-1].stamp.Position {
