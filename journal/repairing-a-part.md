@@ -37,6 +37,9 @@ These are single runs on a busy machine. The same binary gave a p99 of 1.4 s and
 
 The backlogs before the rollback have 4,200 edits and those after it 600, so an edit that meets a repair still costs several times a plain one.
 
+**At a larger size the returns are still slow.** We played a third of `rollback.sh` once (`--set fleet.depots=36 --scale 0.3334`), with the nodes and the generators on 8 cores, and 3.9 million edits.
+The rollback reached every node in 204 ms and every connected device in 133 ms, and the judge passed every space. But the late returns had a p99 of 9.8 s, against 2.4 s before the rollback. That run was not profiled, and the earlier code was not run at that size.
+
 ## What the comparison found
 
 Every repair in the resolver's tests is now made both ways, and must give the same cells, conflicts, history and claims. `TestRepairingAnyFieldGivesWhatRepairingTheRecordDoes` does so for any field of hostile histories.
