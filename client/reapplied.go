@@ -10,6 +10,17 @@ import (
 // and a retry adds nothing.
 func (e *Edit) Reapplied() bool { return locked(e.client, &e.notes.Reapplied) }
 
+// Rejection returns the verdict of an edit in [Client.Rejected], without waiting. It returns nil for any other,
+// and for one that was reapplied and has been sent again since a restore.
+func (e *Edit) Rejection() *Verdict {
+	e.client.mu.Lock()
+	defer e.client.mu.Unlock()
+	if !e.isRejected() {
+		return nil
+	}
+	return new(*e.verdict())
+}
+
 func (e *Edit) isListedAsRejected() bool { return e.isRejected() || e.notes.Reapplied }
 
 // isFinallyRejected leaves out a held edit, which the server applies unasked.

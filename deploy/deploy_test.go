@@ -56,9 +56,11 @@ func TestEveryFileNamesTheSameRelease(t *testing.T) {
 		t.Errorf("the binary has the formats of release %s, and calls itself %s", newest, release)
 	}
 	const npm, image = `"version": "(.*)"`, `shapeshift:(\d+\.\d+\.\d+)`
+	const maven = `>shapeshift</artifactId>\s*<version>(.*?)<`
 	for path, pattern := range map[string]string{
 		"../CHANGELOG.md": `(?m)^## (\d\S+)`, "../js/client/package.json": npm, "../js/react/package.json": npm,
 		"../js/client/src/wire/frames.ts": `SDK = "js/(.*)"`, "kubernetes/shapeshift.yaml": image, "README.md": image,
+		"../kotlin/pom.xml": maven, "../kotlin/example/pom.xml": maven, "../kotlin/android/build.gradle.kts": `(?m)^version = "(.*)"`,
 	} {
 		if first := named(t, path, pattern)[0]; first != release {
 			t.Errorf("%s names release %s, and the binary is %s", path, first, release)

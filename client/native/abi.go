@@ -195,7 +195,7 @@ type edit struct {
 	Space   string         `json:"space"`
 	Version uint32         `json:"version"`
 	Ops     []lens.NamedOp `json:"ops,omitempty"`
-	// Verdict and Reapplied are for a rejected edit.
+	// Verdict and Reapplied are for a rejected edit. One that is reapplied may have no verdict.
 	Verdict   *client.Verdict `json:"verdict,omitempty"`
 	Reapplied bool            `json:"reapplied,omitempty"`
 	// Next is the record from which the form's next save starts.

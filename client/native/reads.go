@@ -149,13 +149,11 @@ func asideOf(c *call) ([]edit, error)   { return describeEach(c.client.Aside()),
 func rejectedOf(c *call) ([]edit, error) {
 	all := []edit{}
 	for _, e := range c.client.Rejected() {
-		verdict, err := e.Wait(c.ctx)
-		if err != nil {
-			return nil, err
-		}
 		described := describe(e)
-		described.Verdict, described.Reapplied = &verdict, e.Reapplied()
-		all = append(all, described)
+		described.Verdict, described.Reapplied = e.Rejection(), e.Reapplied()
+		if described.Verdict != nil || described.Reapplied { // a restore may just have queued it again
+			all = append(all, described)
+		}
 	}
 	return all, nil
 }

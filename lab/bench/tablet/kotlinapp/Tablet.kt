@@ -45,7 +45,7 @@ suspend fun main(args: Array<String>) {
     val figures = mutableMapOf<String, Number>()
 
     // The library and its classes are loaded by a query in another, empty, file. That is timed apart.
-    val resident = memory("VmRSS")
+    val (resident, anonymous) = listOf("VmRSS", "RssAnon").map(::memory)
     var began = now()
     val empty = File("${task.text("file")}.empty")
     open(empty, task, schema).use { page(it.space(name), isTyped) }
@@ -74,7 +74,7 @@ suspend fun main(args: Array<String>) {
     val titles = page(space, isTyped)
     if ("listsAll" in task) space.inspections.find()
     if (step != "work") figures += mapOf("ms" to began.ms(), "cpu" to cpu() - spent)
-    figures += mapOf("addedMB" to memory("VmRSS") - resident, "peakMB" to memory("VmHWM"))
+    figures += mapOf("addedMB" to memory("VmRSS") - resident, "addedAnonMB" to memory("RssAnon") - anonymous, "peakMB" to memory("VmHWM"))
     figures["pending"] = db.status.first().pending + db.rejected.first().size + db.conflicts.first().size
     if ("digest" in task) figures["digest"] = digest(space).toLong()
     db.close()

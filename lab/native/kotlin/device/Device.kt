@@ -158,8 +158,8 @@ private class Device(private val ownFile: File) {
         edit.rejection?.let {
             put("code", it.code)
             put("reason", it.reason)
-            put("reapplied", edit.reapplied)
         }
+        if (edit.reapplied) put("reapplied", true)
     }
 }
 

@@ -92,6 +92,7 @@ suspend fun Cluster.forms() {
     val forbidden = ana.space("south:crew").jobs.create(job("k"))
     ana.connect()
     same((forbidden.verdict() as Rejected).code, "forbidden")
+    same(ana.rejected.first().single().rejection, forbidden.verdict())
     ana.dismiss(ana.rejected.first().single())
     same(ana.rejected.first(), emptyList())
     listOf(ana, bo).forEach { it.close() }

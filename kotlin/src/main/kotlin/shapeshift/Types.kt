@@ -62,7 +62,7 @@ data class KeptEdit(
     val version: Int,
     val ops: List<JsonObject> = emptyList(),
     @SerialName("verdict") val rejection: Rejected? = null,
-    /** An admin has applied it since it was rejected. */
+    /** An admin has applied it since it was rejected. After a restore it may then have no rejection. */
     val reapplied: Boolean = false,
 )
 
