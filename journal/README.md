@@ -171,6 +171,7 @@ Each entry describes the system as it was when the entry was written, figures in
 |---|---|
 | [Shapes of a return](shapes-of-a-return.md) | Which ordinary backlogs were many times slower than the benchmark's, and what cured each? |
 | [What the slowest shapes wait for](what-the-shapes-wait-for.md) | Why is the rest of their time the tablet's thread, and not round trips? |
+| [Kotlin and Swift over one C interface](native-libraries.md) | How do native apps reach the Go client, survive its panics, and what does that cost? |
 | [The round trips of a return](round-trips.md) | How many does a plain return take, and which could go? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 | [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
