@@ -47,7 +47,8 @@ Only the first two rows can be compared, and they differ by less than the noise.
 
 ## Short runs, and the depot
 
-In `small-storm.yaml` with a tenth of the edits to a depot, the slowest returns are 2,000 edits in about 370 runs. The device compresses those for 15 to 30 ms, its first push has verdicts 70 to 90 ms later, and its second 10 to 60 ms after that.
+`small-storm.yaml` has a p99 of 116 ms with a tenth of the edits to a depot, and 69 ms without. **That is 1.7 times, against a target of 1.5.**
+The slowest returns are 2,000 edits in about 370 runs. The device compresses those for 15 to 30 ms, its first push has verdicts 70 to 90 ms later, and its second 10 to 60 ms after that.
 Of the nodes' 39.5 CPU seconds, 0.9 unpack the short runs, 3.2 pack them again once they are joined, and 5.0 write to followers.
 
 We tried a quicker level of DEFLATE for both ends, on the national fleet's edits. It is no cure, and we did not keep it.
@@ -69,8 +70,8 @@ It would make the uploads of five shapes 15 kB in place of 45 to 62, which is on
 ## The merging crew
 
 A quarter of the deciding goroutine's time goes on reading a push's edits for its [forecast](deciding-ahead.md), and the other goroutines begin only afterwards. We had them begin at once, in the commit "Begin a forecast while its edits are still being read".
-We expected 0.7 s. On shared cores, `hot-crew-merging.yaml` had a p99 of 6.0 and 5.0 s with it, and 5.0 and 3.6 s without. In one process an edit took 45 and 32 µs with it, and 39 and 49 without.
-That shows no gain, so we removed it, though it deserves a quiet machine. **The target of 3 s is still missed.**
+We expected 0.7 s. On shared cores, `hot-crew-merging.yaml` had a p99 of 6.0 and 5.0 s with it, and 5.0 and 3.6 s without. On eight cores of its own it had 5.3 and 4.9 s, against 3.9 and 5.5. In one process an edit took 45 and 32 µs with it, and 39 and 49 without.
+That shows no gain, so we removed it. All those runs were stopped before their checks. **The target of 3 s is still missed.**
 
 ## Containment, on a machine that is not quiet
 
