@@ -26,6 +26,7 @@ The judge filters what an admin reads over HTTP, and not an unfiltered device, s
 
 Four long runs, as the judge was corrected, passed 236 worlds of 20 new histories, or 4,720 histories. The last run, with the law as it now is, passed all of its 42 worlds.
 Eight worlds of the earlier runs failed. We read their stories, and put each down to a mistake of the law itself: see below. It has found no bug in the product. A world takes 30 to 60 s on a busy machine.
+After the fixes of [the second reading](scopes-second-reading.md), 54 more worlds passed, or 1,080 histories. One of them, seed 930003, had first failed in the last way of the table below. The law had found none of the bugs that were fixed there.
 
 ### Planted bugs
 
@@ -43,6 +44,7 @@ The eighth, an SDK that lets a scope have several readers, was missed in three: 
 | A way in | The judge took a write to the crew for a change of labels, under rules that do not match by crew |
 | A user is shown another's scope | Her scope was equal to the last user's, so she was rightly sent nothing. What she holds once she has caught up now counts as hers, prices apart |
 | A value that nobody wrote | The tap searched packed bytes too, where the start of one value can meet the end of another. It now looks at those only unpacked |
+| A value in an HTTP answer | After three brief links, a Go tablet carried its socket by requests, and the tap reports any value there. By the story, the three values sent to the user whom we traced were in her scope. The proxies now break such requests |
 
 ### What it leaves out
 

@@ -42,6 +42,8 @@ export class Tablet {
     const { world, spaces } = this;
     const faults = {
       allowance: () => this.allowance,
+      // After a few brief links a client tries requests in place of a WebSocket. The tap could not tell their frames' positions.
+      breaks: (greeting: string) => greeting.startsWith("POST /v1/sync"),
       tap: () =>
         this.tap.connection((sighting) => {
           this.sightings.push({ ...sighting, claims });
