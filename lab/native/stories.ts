@@ -32,6 +32,7 @@ const CALLS = {
     "every type comes back as it was written, and an unchanged form writes nothing",
   queries: "queries, and watches",
   forms: "a stale form merges, and its conflict can be settled",
+  users: "a user's unsent work and files wait for her on a shared tablet",
   mistakes: "mistakes and calls after close are errors",
 };
 

@@ -8,6 +8,7 @@ steps:
       hours: { type: number, merge: sum, default: 0 }
       currency: { type: string, default: '$x \ "é😀"' }
       done: bool
+      photo: file
       due-at: timestamp
       class: string
       state:

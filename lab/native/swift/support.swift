@@ -10,9 +10,9 @@ let signed = ProcessInfo.processInfo.arguments[3]
 let picture = Data((0..<300_000).map { UInt8($0 * 31 % 251) })
 let tabletKey = Data(repeating: 7, count: 32)
 
-func open(_ name: String, _ schema: AppSchema, key: Data? = nil, token: @escaping TokenSource = { signed }) async throws -> Database {
+func open(_ name: String, _ schema: AppSchema, user: String = "", key: Data? = nil, token: @escaping TokenSource = { signed }) async throws -> Database {
     let url = ProcessInfo.processInfo.arguments[2]
-    return try await .open(URL(fileURLWithPath: "\(name).db"), schema: schema, urls: [url], spaces: [crew], key: key, offline: true, token: token)
+    return try await .open(URL(fileURLWithPath: "\(name).db"), schema: schema, urls: [url], spaces: [crew], user: user, key: key, offline: true, token: token)
 }
 
 func same<T: Equatable>(_ got: T, _ wanted: T, line: Int = #line) {

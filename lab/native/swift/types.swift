@@ -113,6 +113,26 @@ func forms() async throws {
     same(try await ana.rejected.now, [])
 }
 
+func users() async throws {
+    let db = try await open("shared", schemaV1, user: "ana")
+    let jobs = db.space(crew).jobs
+    let photo = try await db.addFile(Data("a leak".utf8))
+    try await jobs.create(job("hers") { $0.photo = photo })
+    try await jobs.recount("hers", Jobs.hours, as: 3)
+    same(try await db.uploads.now.map(\.ref), [photo])
+    same(try await db.signOut(), 3)
+    try await db.setUser("bo") { throw CancellationError() }
+    same(try await [jobs.count(), db.pending.now.count, db.uploads.now.count], [0, 0, 0])
+    try await db.setUser("ana") { signed }
+    same(try await db.syncOnce(within: patience).done, true)
+    same(try await jobs.get("hers")!.value.hours, 3)
+    try await db.leave(crew)
+    same(try await jobs.count(), 0)
+    try await db.follow(crew)
+    same(try await db.syncOnce(within: patience).done, true)
+    same(try await db.space(crew).readFile(jobs.get("hers")!.value.photo!), Data("a leak".utf8))
+}
+
 func mistakes() async throws {
     let db = try await open("mistakes", schemaV1)
     let jobs = db.space(crew).jobs
@@ -130,4 +150,4 @@ func mistakes() async throws {
     same(try await open("mistakes", schemaV1).space(crew).jobs.count(), 1)
 }
 
-try await ["types": types, "queries": queries, "forms": forms, "mistakes": mistakes][story]!()
+try await ["types": types, "queries": queries, "forms": forms, "users": users, "mistakes": mistakes][story]!()

@@ -98,6 +98,25 @@ suspend fun Cluster.forms() {
     listOf(ana, bo).forEach { it.close() }
 }
 
+suspend fun Cluster.users() = open("shared", SchemaV1) { user = "ana" }.use { db ->
+    val jobs = db.space(CREW).jobs
+    val photo = db.addFile("a leak".toByteArray())
+    jobs.create(job("hers").copy(photo = photo))
+    jobs.recount("hers", Jobs.hours, 3)
+    same(db.uploads.first().map { it.ref }, listOf(photo))
+    same(db.signOut(), 3)
+    db.setUser("bo") { error("he is offline") }
+    same(jobs.count() + db.pending.first().size + db.uploads.first().size, 0)
+    db.setUser("ana") { signed }
+    check(db.syncOnce(PATIENCE).done)
+    same(jobs.get("hers")!!.value.hours, 3.0)
+    db.leave(CREW)
+    same(jobs.count(), 0)
+    db.follow(CREW)
+    check(db.syncOnce(PATIENCE).done)
+    same(db.space(CREW).readFile(jobs.get("hers")!!.value.photo!!).decodeToString(), "a leak")
+}
+
 suspend fun Cluster.mistakes() {
     val db = open("mistakes", SchemaV1)
     val jobs = db.space(CREW).jobs

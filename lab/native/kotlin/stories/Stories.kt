@@ -38,6 +38,7 @@ suspend fun main(args: Array<String>) = withTimeout(PATIENCE * 2) {
             "types" -> types()
             "queries" -> queries()
             "forms" -> forms()
+            "users" -> users()
             "mistakes" -> mistakes()
             else -> error("there is no story ${args[0]}")
         }
