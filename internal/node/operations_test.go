@@ -45,18 +45,28 @@ func (s *site) underLoad(nodes []*local.Node, settings []string, work func()) {
 				r.EditsApplied, r.AckP99, r.LongestStall.Millis, r.Reconnects)
 		}
 	})
-	// Loading the records takes a few connections, and the devices many.
-	s.awaitMetric(nodes[0], "shapeshift_connections", 20)
-	s.awaitMetric(nodes[0], liveAcks, s.metric(nodes[0], liveAcks)+10)
+	// Loading the records takes a few connections, and the devices many. Each goes to the leader of its shard,
+	// so one node may have hardly any.
+	count := float64(len(nodes))
+	s.awaitTotal(nodes, "shapeshift_connections", 20*count)
+	s.awaitTotal(nodes, liveAcks, s.total(nodes, liveAcks)+10*count)
 	work()
 }
 
 const liveAcks = `shapeshift_ack_seconds_count{push="live"}`
 
-func (s *site) awaitMetric(n *local.Node, name string, least float64) {
+// total adds up a metric over some nodes.
+func (s *site) total(nodes []*local.Node, name string) (sum float64) {
+	for _, n := range nodes {
+		sum += s.metric(n, name)
+	}
+	return sum
+}
+
+func (s *site) awaitTotal(nodes []*local.Node, name string, least float64) {
 	s.eventually(func() error {
-		if got := s.metric(n, name); got < least {
-			return fmt.Errorf("%s of %s is only %v", name, n.Name, got)
+		if got := s.total(nodes, name); got < least {
+			return fmt.Errorf("%s adds up to only %v of %v", name, got, least)
 		}
 		return nil
 	})
