@@ -325,6 +325,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A second reading of changed tests](changed-tests-second-reading.md) | Which planted faults do they catch, and which pass? |
 | [A third reading of changed tests](changed-tests-third-reading.md) | Which became looser, and were the old ones wrong? |
 | [A second reading of the pipelined leader](reading-the-pipelined-leader.md) | Did the fast paths lose anything, and did their tests become looser? |
+| [Tracing four seeds](tracing-four-seeds.md) | Were the untraced failures of the resolver's laws silent wrong answers? |
 | [Dating a form](dating-a-form.md) | How does a save know which hidden values its form had seen? |
 | [A changed test of lost children](changed-lost-children.md) | Why does it now repeat an erasure from the list? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |

@@ -25,7 +25,7 @@ That is little for 280 lines that parse what devices send. It stays, since the s
 
 ## Seeds on which the resolver's laws failed
 
-None of these loses or corrupts a value.
+None of these seemed to lose or corrupt a value. [A later tracing](tracing-four-seeds.md) found that 8200530 and 8200803 did.
 
 | Seed | Cause |
 |---|---|

@@ -81,7 +81,7 @@ type owner struct {
 type known struct {
 	values           map[*spelling][]string
 	owners, everyone []*owner
-	total            int
+	entries          []sumEntry
 	removers         map[string]*meaning // the last of each member
 	cutters          map[string][]string // all who have removed each
 }
@@ -139,7 +139,7 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 	}
 	switch c := j.fields[change.name]; c.kind {
 	case "sum":
-		j.of(c.thing).total += (number(change.value) - number(change.shown)) * c.unit
+		j.of(c.thing).entries = append(j.of(c.thing).entries, sumEntry{edit.at, c.unit, number(change.shown), number(change.value)})
 	case "facts":
 		j.setFacts(change, edit)
 	default:
@@ -291,7 +291,8 @@ func (j *valuesJudge) checkField(name string, v any) {
 	}
 	switch c.kind {
 	case "sum":
-		law(number(v) == j.of(c.thing).total/c.unit, valuesAreRight, name, "is", v, "of", j.of(c.thing).total)
+		total := j.total(c.thing)
+		law(number(v) == total/c.unit, valuesAreRight, name, "is", v, "of", total)
 	case "first":
 		law(v == nil || slices.Contains(bag, text(v)), valuesAreRight, name, "is", v, "and not among", bag)
 	case "text", "set":

@@ -87,3 +87,20 @@ func TestAHistoryWithAnItemThatWasMovedBackHasNoNeedlessConflict(t *testing.T) {
 		t.Error(broken)
 	}
 }
+
+// Ana's two moves come to nothing, so Bo's is no conflict, just as if there had been no restore and hers had arrived first.
+func TestAMoveThatReturnsPassesMovesOutAndBackThatItsAuthorMayHaveRead(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		w := newWorld(t, three, false)
+		backup, ana := w.BackUp(), w.tablet(2).sync()
+		bo := w.tablet(2).sync().row("j", "Valve", "done", true).sync().send("Seal", "j", "l")
+		ana.send("Seal", "j", "k").send("Seal", "k", "j")
+		if isRestored {
+			bo.sync()
+			w.Restore(backup)
+		}
+		if w.sync(ana, bo); !strings.Contains(w.list("l"), "Seal") || w.told() != "" {
+			t.Errorf("with a restore: %v, l has %q, and the conflicts are %q", isRestored, w.list("l"), w.told())
+		}
+	}
+}

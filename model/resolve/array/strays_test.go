@@ -167,7 +167,9 @@ func (t *trial) move(by *actor, from, id, to string) {
 			}
 		}
 		for _, remover := range x.owners["removed"] {
-			t.may[[2]lens.OpKey{by.key, remover.key}] = true
+			if t.may[[2]lens.OpKey{by.key, remover.key}] = true; !x.isLive && remover.first <= by.first {
+				t.dues = append(t.dues, due{law: "a move of a removed item is silent", lost: by.author, won: remover.key})
+			}
 		}
 		isReplaced := func(o owner) bool { // nothing is left of her own earlier move
 			return o.author == by.author && o.first <= by.first && slices.ContainsFunc(t.events, func(e *event) bool { return e.stamp.Op == o.key && e.op.Move != nil })
