@@ -1555,3 +1555,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The PostgreSQL source took a lost addition out of a sum twice](source-takes-a-lost-addition-out-twice.md)
 - [A job that moved between the ends of two downloads showed in neither space](job-moves-between-two-downloads.md)
 - [Three bugs that the resolver's laws found on new seeds](laws-on-new-seeds.md)
+- [A founder that had yet to catch up let the other founders begin a second history](founder-below-its-floor-lets-the-others-start.md)

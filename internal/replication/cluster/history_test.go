@@ -162,6 +162,44 @@ func TestFoundersThatArePutBackWaitForASeedThatHadNoReplicaYet(t *testing.T) {
 	f.verifyReplicas()
 }
 
+// Only the founder that still has a replica hears the other zones. It passes the fence with them, and its log is then as old as before.
+func TestAFounderThatHasYetToCatchUpDoesNotLetTheOthersStart(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t, 3, cluster.Config{Shards: 1})
+	f.foundInOneZoneAndAddTwo()
+	early := []*disk{f.disks[0].synced(), f.disks[1].synced(), f.disks[2].synced()}
+	f.spreadOverZones()
+	f.write(0, 3)
+	replicas := f.settle().Placement[0].Replicas
+	f.base.Seeds = append(f.base.Seeds, address(3), address(4))
+	f.crash(0, 1, 2)
+	f.wires.isolate(address(3), true)
+	f.wires.isolate(address(4), true)
+	sever := func(cut bool) (former int) {
+		for i := range 3 {
+			if !slices.ContainsFunc(replicas, func(r cluster.ReplicaStatus) bool { return r.Address == address(i) }) {
+				f.wires.sever(address(i), address(3), cut)
+				f.wires.sever(address(i), address(4), cut)
+				former = i
+			}
+		}
+		return former
+	}
+	former := sever(true)
+	for i := range 3 {
+		f.disks[i] = early[i]
+	}
+	f.start(0, 1, 2)
+	f.awaitUnready(former, address(4)+" to answer, or to be taken off the seeds")
+	f.wires.isolate(address(3), false)
+	f.wires.isolate(address(4), false)
+	must.Do(t, f.complete(0, func() ([]byte, error) { return f.node(former).Query(f.context(), 0, nil) }))
+	sever(false)
+	f.verify()
+	f.settle()
+	f.verifyReplicas()
+}
+
 // The history that was given up has more elections behind it, and a map with a higher revision.
 func TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 8})

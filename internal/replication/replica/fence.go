@@ -45,9 +45,12 @@ import (
 //  6. The floor may be the end of a tail that is never committed, and later vanishes. So it is not stored, and
 //     is lowered to that of any later pair of rounds.
 //
-//  7. If no member that answers is past its own fence, the group is starting cold. The replica then waits until its own
-//     node and each of theirs has listened for a newer map, and has any that it heard of. It must also hear from each
-//     voter in the map that none of their logs has heard of. A node is still listening while a seed to which replicas may have moved is silent.
+//  7. If no member that answers is past its own fence and has reached its floor, the group is starting cold. The replica then
+//     waits until its own node and that of each fenced member has listened for a newer map, and has any that it heard of. It must
+//     also hear from each voter in the map that none of their logs has heard of. A node is still listening while a seed to which
+//     replicas may have moved is silent. All of this also holds for the rounds that lower a floor.
+//
+//  8. A member that the map has retired gets no report.
 //
 // # Why that is safe
 //
@@ -90,6 +93,10 @@ import (
 // But the other nodes call them at every tick. Rule 7 gives those calls time to arrive, and the newer map leads to a good log.
 // A node's flags are not on its disk. If they list a seed that joined later, they show that there is somebody to wait for.
 // So does a seed in another zone, if the stored map has yet to spread a group out of this one.
+//
+// One of K may be a member still, and be the first to hear the others. It passes its fence with them, but until it reaches its
+// floor, its log names only K. So it must not end the wait of the rest of K, nor may their old logs lower its floor. And nobody
+// calls those that have been retired, so they might never hear of the newer map. Rule 8 keeps them fenced until they do.
 //
 // # After an unsafe recovery
 //
@@ -150,6 +157,8 @@ type Report struct {
 	Sound, Leads bool
 	// Running says that it is past the fence. Listening says that its node may yet find a newer map (rule 7).
 	Running, Listening bool
+	// BelowFloor says that it is running, but that its log may still be an old copy. Release 0.3 never says so.
+	BelowFloor bool
 	// Sealed says that no leader which there has been so far can add to its log.
 	Sealed bool
 }
@@ -173,7 +182,7 @@ func (r *Replica) report(asker uint64) *Report {
 	report := &Report{
 		Life: r.life, Term: r.head.Term, Last: r.log.last, Committed: r.log.at(r.head.Commit),
 		Settled: *r.settled(), Latest: *r.latest(), Sound: r.sound, Leads: r.leads(), Running: r.phase == running,
-		Sealed: r.sealed, Barred: r.barred(),
+		Sealed: r.sealed, Barred: r.barred(), BelowFloor: r.phase == running && r.floor.Index != 0,
 	}
 	if r.leads() {
 		report.Acked = r.follower(asker).acked
@@ -195,6 +204,9 @@ func (report *Report) stands(id uint64) bool {
 }
 
 func (r *Replica) onQuestion(from string, m *Message) {
+	if r.plan().Retired(m.From) {
+		return
+	}
 	report := r.report(m.From)
 	report.Listening = !report.Running && r.core.listening()
 	r.send(from, m.From, Message{Kind: kindReport, Read: m.Read, Report: report})
@@ -314,14 +326,14 @@ func (r *Replica) required() (required []Member) {
 	return required
 }
 
-// cold reports whether neither the replica nor any member that has answered in this round is past the fence.
+// cold reports whether neither the replica nor any member that has answered in this round is past the fence and has reached its floor.
 func (r *Replica) cold() bool {
 	for _, report := range r.reports {
-		if report.Running {
+		if report.Running && !report.BelowFloor {
 			return false
 		}
 	}
-	return r.phase == fenced
+	return r.phase == fenced || r.floor.Index != 0
 }
 
 // A round is the answers of all who must be heard.
