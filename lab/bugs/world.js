@@ -17,6 +17,8 @@ import { memory } from "../../js/client/dist/storage/memory.js";
 const BIN = fileURLToPath(new URL("../../bin/shapeshift", import.meta.url));
 export const SPACE = "g:s";
 const BLOCKED = "h:blocked";
+/** Enough of a log to hold the start of a crash's stack traces. */
+const LOG_END = 100_000;
 const worlds = new Set();
 
 export const show = (value) => JSON.stringify(value);
@@ -62,16 +64,28 @@ export class World {
   async serve(binary = BIN, ...more) {
     const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false", ...more];
     if (this.key) flags.push("--auth-key", `${this.key}.pub`);
+    const complaints = fs.openSync(join(this.dir, "dev.log"), "a");
     this.node = spawn(
       binary,
       ["dev", ...flags, "--dir", join(this.dir, "cluster"), "--", ...this.settings],
       {
-        stdio: ["ignore", "pipe", "ignore"],
+        stdio: ["ignore", "pipe", complaints],
       },
     );
+    fs.closeSync(complaints);
     this.ended = once(this.node, "exit");
-    const [line] = await once(createInterface(this.node.stdout), "line");
+    const lines = createInterface(this.node.stdout);
+    const [line] = await Promise.race([once(lines, "line"), once(lines, "close")]);
+    if (!line) throw new Error(`the node has not started${this.lastWords()}`);
     [this.url] = JSON.parse(line).urls;
+  }
+
+  /** Returns the ends of the logs, which are deleted with the world. A node that was killed has given no reason in its own. */
+  lastWords() {
+    return ["dev.log", "cluster/node-0.log"]
+      .filter((name) => fs.existsSync(join(this.dir, name)))
+      .map((name) => `\n${name}:\n${fs.readFileSync(join(this.dir, name), "utf8").slice(-LOG_END)}`)
+      .join("");
   }
 
   /** It takes the place of any earlier backup. */
@@ -101,7 +115,12 @@ export class World {
   }
 
   cli(...args) {
-    return this.run(...args, ...this.address());
+    try {
+      return this.run(...args, ...this.address());
+    } catch (cause) {
+      if (!cause.stderr?.includes("no answer from")) throw cause;
+      throw new Error(`${cause.stderr}${this.lastWords()}`, { cause });
+    }
   }
 
   address() {
