@@ -32,7 +32,27 @@ function byHand(records: readonly any[], by: string[], sum: string[]) {
   return [...groups.values()].sort((a, b) => (key(a) < key(b) ? -1 : 1));
 }
 
-test.each([1, 2, 3, 4])("live sums and joins follow random history %i", async (seed) => {
+/** A history takes 6 s of a core, and so minutes on an overloaded machine. So a hang is told by the time of one step. */
+const [HISTORY_MS, STEP_MS] = [600_000, 100_000];
+
+/** Fails with the name of the step that hangs. */
+async function stepByStep(steps: AsyncGenerator<string>): Promise<void> {
+  for (let step: string | undefined = "the start"; step;) {
+    const error = new Error(`${step} has not ended`);
+    let timer: ReturnType<typeof setTimeout>;
+    const hang = new Promise<never>((_, reject) => (timer = setTimeout(reject, STEP_MS, error)));
+    step = (await Promise.race([steps.next(), hang]).finally(() => clearTimeout(timer))).value;
+  }
+}
+
+test.each([1, 2, 3, 4])(
+  "live sums and joins follow random history %i",
+  (seed) => stepByStep(randomHistory(seed)),
+  HISTORY_MS,
+);
+
+/** Yields the name of each step before it takes it. */
+async function* randomHistory(seed: number) {
   const cluster = await startCluster("--migrations", MIGRATIONS);
   onTestFinished(() => cluster.stop());
   const draws = fc.sample(fc.noBias(fc.nat(1e6)), { seed, numRuns: 150_000 });
@@ -43,6 +63,7 @@ test.each([1, 2, 3, 4])("live sums and joins follow random history %i", async (s
     await launch(4, { url }),
     await launch(5, { url, storage: sqlite(join(scratchDir(), "tablet.db")) }),
   ];
+  yield "loading the records";
   const SIZE = 900;
   const values = () => ({ status: pick("open", "done", null), priority: pick(1, 2, 7, -3) });
   await old.db.transact(SPACE, ({ inspections, photos }) => {
@@ -100,6 +121,7 @@ test.each([1, 2, 3, 4])("live sums and joins follow random history %i", async (s
   }
 
   for (let round = 0; round < 60; round++) {
+    yield `round ${round}`;
     const { db } = pick(old, tablet);
     await db.transact(SPACE, ({ inspections, photos }) => {
       for (let n = pick(1, 1, 1, 5, 40, 600); n > 0; n--) {
@@ -123,12 +145,13 @@ test.each([1, 2, 3, 4])("live sums and joins follow random history %i", async (s
   }
 
   // They hear of such a batch without an edit too.
+  yield "the last batch";
   await tablet.db.transact(SPACE, ({ inspections }) => {
     for (const { id } of inspections.list()) inspections.update(id, values());
   });
   for (const { db } of [tablet, old]) await (db.connect(), db.synced());
   for (const check of [...checksOf.values()].flat()) await vi.waitFor(check, { timeout: 60_000 });
-});
+}
 
 const JOBS = inline("{create: jobs, fields: {status: string, minutes: int, next: string}}");
 
