@@ -1,7 +1,7 @@
 package files_test
 
 import (
-	"encoding/base64"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -15,11 +15,11 @@ import (
 
 func shortLog(config *node.Config) { config.LogBytes = 100 << 10 }
 
-// saveTitles writes so many bytes to a job, and has them folded, which trims the log.
+// saveTitles writes so many bytes to a job, and has them folded, which trims the log. They pack well, which spares the disk.
 func (s *site) saveTitles(id string, bytes int) {
 	const each = 600 << 10
 	for range bytes/each + 1 {
-		s.write(1, 0, "update", id, fields{"title": base64.StdEncoding.EncodeToString(newFile(each * 3 / 4).content)})
+		s.write(1, 0, "update", id, fields{"title": strings.Repeat(newFile(32).Hash, each/64)})
 	}
 	for range 3 {
 		must.Do(s.t, s.nodes[0].Fold(s.ctx, crew))

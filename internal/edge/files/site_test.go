@@ -9,7 +9,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,8 +34,9 @@ import (
 
 const (
 	crew, other = "north:crew", "south:crew"
-	patience    = 2 * time.Minute
 	retention   = 90 * 24 * time.Hour
+	// patience is how long a test may go on without an answer to a write. A busy machine may take longer than that for a hundred.
+	patience = 2 * time.Minute
 )
 
 type fields = map[string]any
@@ -72,6 +75,8 @@ type site struct {
 	seq     map[string]uint64
 	// days is how many have been made to pass.
 	days *time.Duration
+	// watchdog ends ctx once patience has run out.
+	watchdog *time.Timer
 }
 
 func start(t *testing.T, nodes int, options files.Options, settings ...func(*node.Config)) *site {
@@ -82,8 +87,12 @@ func start(t *testing.T, nodes int, options files.Options, settings ...func(*nod
 		options.Store = must.Get(filestore.OpenStore(newLocation(t)))
 	}
 	s := &site{t: t, days: new(time.Duration), store: &watchedStore{Store: options.Store}, signer: must.Get(auth.NewSigner(key))}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	s.watchdog = time.AfterFunc(patience, func() {
+		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // which tells a deadlock from a slow machine
+		cancel(fmt.Errorf("no write has been answered for %v", patience))
+	})
+	t.Cleanup(func() { s.watchdog.Stop() })
 	s.ctx, options.Store = ctx, s.store
 	s.nodes = nodetest.Start(t, nodes, func(config *node.Config) {
 		config.Cluster.Shards, config.Files, config.Quotas.Subject = 1, options, 1<<40
@@ -175,7 +184,9 @@ func (s *site) write(version uint32, seen uint64, op, id string, set fields) mod
 	s.seq[crew]++
 	edit := model.Edit{Seq: s.seq[crew], Seen: model.Cursor{Position: seen}, Ops: []lens.NamedOp{{Op: op, Collection: "jobs", ID: id, Set: set}}}
 	edits := model.Edits{Version: version, Writer: s.subject, Edits: []model.Edit{edit}}
-	return must.Get(admin.New(s.nodes[0].URL, s.token).Submit(s.ctx, crew, edits))[0]
+	verdicts := must.Get(admin.New(s.nodes[0].URL, s.token).Submit(s.ctx, crew, edits))
+	s.watchdog.Reset(patience)
+	return verdicts[0]
 }
 
 // move takes a record along a way, which begins with the space that it is in.
