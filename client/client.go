@@ -248,9 +248,10 @@ func (c *Client) Close() error {
 // Sync waits until every edit made so far has its verdict, and the device holds what they have done, and everything that
 // was acknowledged in its spaces before the call. It does not connect a client that is offline.
 // It fails while the storage cannot be rid of erased values, or cannot queue the edits that a new token allows.
-// It also fails, once all else is done, if [Config.Spaces] has more spaces than a device can follow.
+// It also fails, once all else is done, if [Config.Spaces] has more spaces than a device can follow, or with [ErrUserChanged].
 func (c *Client) Sync(ctx context.Context) error {
-	err := c.syncAnd(ctx, c.finishErasing)
+	user := locked(c, &c.config.User)
+	err := cmp.Or(c.syncAnd(ctx, c.finishErasing), c.leftUnsent(user))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return cmp.Or(err, c.overLimit())

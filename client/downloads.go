@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/upload"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -26,8 +27,6 @@ const downloadPatience = 15 * time.Second
 
 // OpenFile returns a file of the space, from the device or else from the server. A file of a space that is followed then stays in the cache:
 // see [Config.FileCacheBytes]. A read fails rather than give other bytes than the reference names. ctx covers the reads too.
-//
-// An edit that copies a reference to another space uploads the file there only if the device has it, so open it first.
 func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error) {
 	file, err := parseRef(ref)
 	if err != nil {
@@ -147,7 +146,7 @@ func (d *fileDownload) request(node string) (isFinal bool, _ error) {
 	if refusal != nil && refusal.Code == "not_arrived" {
 		return true, ErrNotArrived
 	} else if refusal != nil {
-		return true, fmt.Errorf("%s: %s", refusal.Code, refusal.Detail)
+		return true, &upload.Refusal{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	return false, cmp.Or(err, errors.New("the download cannot be resumed"))
 }

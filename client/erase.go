@@ -65,6 +65,7 @@ func (c *Client) saveBlanked(edits []*pending.Edit) {
 		if e.notes.Rejection != nil && e.notes.Rejection.Code == lens.Invalid {
 			e.notes.Rejection = &Verdict{lens.Invalid, pending.ErasedReason}
 		}
+		c.dropErasedUploads(e)
 		body := e.edit.Body()
 		if e.isAbsorbed {
 			c.space(e.Space).historyBytes += len(body) - len(e.body)

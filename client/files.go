@@ -247,8 +247,8 @@ func (c *Client) dropFilesOf(space string) {
 // eraseFile is for a file that a space has erased.
 func (c *Client) eraseFile(space, hash string) {
 	c.erasing = c.erasing || c.identity.Format == format // it may have had the file once
+	c.dropUploads(func(u *Upload) bool { return u.Space == space && u.file().Hash == hash })
 	if f := c.kept[hash]; f != nil {
-		c.dropUploads(func(u *Upload) bool { return u.Space == space && u.file().Hash == hash })
 		c.release(f, space)
 	}
 }

@@ -40,8 +40,10 @@ func (c *Client) adoptFiles() {
 		if u.User == "" {
 			c.dropUploads(func(other *Upload) bool { return other == u })
 			u.User = c.config.User
-			c.uploads[u.key()] = u
-			c.saveJSON(u.key(), u)
+			if own := c.uploads[u.key()]; own != nil {
+				u.NamedBy, u.Repeats = slices.Concat(u.NamedBy, own.NamedBy), u.Repeats && own.Repeats
+			}
+			c.putUpload(u)
 		}
 	}
 	for _, f := range c.kept {

@@ -198,7 +198,7 @@ func (c *Client) commitEdits(edits, instead []*Edit) error {
 	for _, e := range instead {
 		c.unsaveEdit(e)
 	}
-	unqueueUploads := c.queueUploads(edits)
+	unqueueUploads := c.queueUploads(edits, instead)
 	if err := c.commitBesideReserve(); err != nil {
 		unqueueUploads()
 		for _, e := range edits {

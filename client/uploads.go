@@ -21,6 +21,8 @@ import (
 // refusalPause is how long a file that the server has refused waits for its next try.
 const refusalPause = 5 * time.Minute
 
+const codeErased = "erased"
+
 // An Upload is a file that a space on the server still lacks.
 type Upload struct {
 	Space string `json:"space"`
@@ -29,6 +31,10 @@ type Upload struct {
 	// Edit is the id of the edit that named it, and Time is when that was made, in Unix milliseconds.
 	Edit uint64 `json:"edit"`
 	Time uint64 `json:"time"`
+	// NamedBy has the ids of all the edits that need it.
+	NamedBy []uint64 `json:"namedBy,omitempty"`
+	// Repeats says that their records named the file already, so it may be a colleague's to upload.
+	Repeats bool `json:"repeats,omitempty"`
 	// Refusal is nil unless the last try was refused.
 	Refusal error `json:"-"`
 
@@ -40,8 +46,10 @@ func (u *Upload) file() schema.FileRef {
 	return file
 }
 
-func (u *Upload) key() string {
-	return fmt.Sprintf("%s/%s/%s/%x", kindUpload, u.Space, u.file().Hash, u.User)
+func (u *Upload) key() string { return uploadKey(u.Space, u.file().Hash, u.User) }
+
+func uploadKey(space, hash, user string) string {
+	return fmt.Sprintf("%s/%s/%s/%x", kindUpload, space, hash, user)
 }
 
 func (l loader) loadUpload(data []byte) error {
@@ -53,25 +61,76 @@ func (l loader) loadUpload(data []byte) error {
 	return err
 }
 
-// queueUploads is told of each new edit, just before that is committed. If the commit fails, it must be undone.
-func (c *Client) queueUploads(edits []*Edit) (undo func()) {
-	var queued []*Upload
-	for i := 0; i < len(edits) && len(c.kept) > 0; i++ {
-		e := edits[i]
-		for _, hash := range schema.HashesOfRefs(string(e.body)) {
-			if f := c.kept[hash]; f != nil && c.mayRead(f) && !slices.Contains(f.Spaces, e.Space) {
-				u := &Upload{Space: e.Space, Ref: schema.FileRef{Hash: hash, Size: f.Size, MediaType: f.MediaType}.String(), User: c.config.User, Edit: e.id, Time: e.edit.Time}
-				if c.uploads[u.key()] == nil {
-					c.uploads[u.key()], queued = u, append(queued, u)
-					c.saveJSON(u.key(), u)
+// queueUploads is told of new edits, and of any that they replace, just before they are committed. If the commit fails, it must be undone.
+func (c *Client) queueUploads(edits, instead []*Edit) (undo func()) {
+	before := map[string]*Upload{}
+	for _, e := range edits {
+		for hash, file := range filesIn(e.edit.Ops) {
+			f := c.kept[hash]
+			if f != nil && slices.Contains(f.Spaces, e.Space) {
+				if slices.Contains(f.Adders, c.config.User) { // the server has it, so it joins the cache
+					f.Adders = withoutName(f.Adders, c.config.User)
+					c.saveFile(f)
 				}
-			} else if f != nil && slices.Contains(f.Adders, c.config.User) { // the server has it, so it joins the cache
-				f.Adders = withoutName(f.Adders, c.config.User)
-				c.saveFile(f)
+				continue
+			} else if f != nil {
+				file = schema.FileRef{Hash: hash, Size: f.Size, MediaType: f.MediaType}
+			}
+			u := Upload{Space: e.Space, Ref: file.String(), User: c.config.User, Edit: e.id, Time: e.edit.Time, Repeats: true}
+			known := c.uploads[u.key()]
+			if _, isNoted := before[u.key()]; !isNoted {
+				before[u.key()] = known
+			}
+			if known != nil {
+				u = *known
+			}
+			u.Repeats, u.NamedBy = u.Repeats && c.isNamedAlready(e, hash), append(slices.Clone(u.NamedBy), e.id)
+			for _, old := range instead {
+				u.disown(old)
+			}
+			c.putUpload(&u)
+		}
+	}
+	return func() {
+		for key, u := range before {
+			if c.dropUploads(func(other *Upload) bool { return other.key() == key }); u != nil {
+				c.putUpload(u)
 			}
 		}
 	}
-	return func() { c.dropUploads(func(u *Upload) bool { return slices.Contains(queued, u) }) }
+}
+
+func (c *Client) putUpload(u *Upload) {
+	c.uploads[u.key()] = u
+	c.saveJSON(u.key(), u)
+}
+
+// disown reports whether an edit was one of those for which the upload is made. A later launch may give out the id of a forgotten edit again, so it takes only one.
+func (u *Upload) disown(e *Edit) bool {
+	i := slices.Index(u.NamedBy, e.id)
+	if i >= 0 {
+		u.NamedBy = slices.Concat(u.NamedBy[:i], u.NamedBy[i+1:])
+	}
+	return i >= 0
+}
+
+// dropErasedUploads is for an edit that has lost values. It gives up each file that no other edit needs, since the server could not tell whose
+// that was. If the edit has been applied, the server knows, and also whether another record has come to name the file.
+func (c *Client) dropErasedUploads(e *Edit) {
+	if len(c.uploads) == 0 || e.isApplied() {
+		return
+	}
+	left := filesIn(e.edit.Ops)
+	for _, hash := range schema.HashesOfRefs(string(e.body)) {
+		u := c.uploads[uploadKey(e.Space, hash, e.notes.User)]
+		if _, stays := left[hash]; stays || u == nil || !u.disown(e) {
+			continue
+		} else if left[hash] = u.file(); len(u.NamedBy) > 0 {
+			c.putUpload(u)
+		} else {
+			c.settleUpload(u, false)
+		}
+	}
 }
 
 func (c *Client) dropUploads(test func(*Upload) bool) {
@@ -98,9 +157,11 @@ func (c *Client) ownUploads() []*Upload {
 	return slices.DeleteFunc(all, func(u *Upload) bool { return u.User != c.config.User })
 }
 
-// Uploaded waits until the server has all of the user's files, which [Client.Sync] does not. It fails once only refused ones are left.
+// Uploaded waits until the server has all of the user's files, which [Client.Sync] does not. It fails once only refused ones are left,
+// or with [ErrUserChanged].
 func (c *Client) Uploaded(ctx context.Context) error {
 	var refusal error
+	user := locked(c, &c.config.User)
 	err := c.await(ctx, func() bool {
 		refusal = nil
 		for _, u := range c.uploads {
@@ -112,26 +173,26 @@ func (c *Client) Uploaded(ctx context.Context) error {
 		}
 		return true
 	})
-	return cmp.Or(err, refusal)
+	return cmp.Or(err, c.leftUnsent(user), refusal)
 }
 
-// dueUploads returns those that can be made now, with their files.
-func (c *Client) dueUploads() (due []*Upload, files []upload.File) {
+// dueUploads returns those that can be made now, with their files, and those whose files the device lacks.
+func (c *Client) dueUploads() (due []string, files []upload.File, lacking []Upload) {
 	if c.status.State != session.Online || len(c.uploads) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	for _, u := range c.ownUploads() {
 		_, awaitsVerdict := slices.BinarySearchFunc(c.queue, u.Edit, func(e *Edit, id uint64) int { return cmp.Compare(e.id, id) })
 		if awaitsVerdict || u.Refusal != nil && time.Since(u.refused) < refusalPause {
 			continue
 		}
-		content := fileReader{c, keptFile{Size: u.file().Size}} // if it has been lost, that is a refusal
 		if f := c.kept[u.file().Hash]; f != nil {
-			content.file = *f
+			due, files = append(due, u.key()), append(files, upload.File{Space: u.Space, Ref: u.file(), Content: fileReader{c, *f}})
+		} else {
+			lacking = append(lacking, *u)
 		}
-		due, files = append(due, u), append(files, upload.File{Space: u.Space, Ref: u.file(), Content: content})
 	}
-	return due, files
+	return due, files, lacking
 }
 
 // forgetRefusals has each file tried again.
@@ -147,22 +208,24 @@ func (c *Client) forgetRefusals() {
 func (c *Client) uploadAll(ctx context.Context) {
 	sender := upload.Sender{Network: c.network()}
 	for ctx.Err() == nil {
-		var due []*Upload
+		var due []string
+		var lacking []Upload
 		var files []upload.File
 		waiting, cancel := context.WithTimeout(ctx, refusalPause)
 		_ = c.await(waiting, func() bool {
-			due, files = c.dueUploads()
-			return len(due) > 0
+			due, files, lacking = c.dueUploads()
+			return len(due)+len(lacking) > 0
 		})
 		cancel()
-		_ = sender.SendAll(ctx, files, func(i int, refusal error) { c.endUpload(due[i].key(), refusal) }) // it fails only once ctx has ended
+		_ = sender.SendAll(ctx, files, func(i int, refusal error) { c.endUpload(due[i], refusal) }) // it fails only once ctx has ended
 		sender.Close()
+		c.borrowAll(ctx, lacking)
 	}
 }
 
 func (c *Client) endUpload(key string, refusal error) {
 	answer, _ := errors.AsType[*upload.Refusal](refusal)
-	if refusal == nil || answer != nil && answer.Code == "erased" {
+	if refusal == nil || answer != nil && answer.Code == codeErased {
 		refusal = c.update(func() error {
 			c.settleUpload(c.uploads[key], refusal == nil)
 			return nil

@@ -11,6 +11,9 @@ import (
 // ErrSignedOut refuses an edit or a connection between [Client.SignOut] and [Client.SetUser].
 var ErrSignedOut = errors.New("nobody is signed in")
 
+// ErrUserChanged ends a wait that began for another user, whose edits or files are still unsent.
+var ErrUserChanged = errors.New("the user has changed, and has left work unsent")
+
 // nobody is the user meanwhile. It is never stored.
 const nobody = "\x00"
 
@@ -66,6 +69,16 @@ func (c *Client) unsent() map[string]int {
 		counts[u.User]++
 	}
 	return counts
+}
+
+// leftUnsent comes at the end of a wait that began for a user.
+func (c *Client) leftUnsent(user string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if user != c.config.User && c.unsent()[user] > 0 {
+		return ErrUserChanged
+	}
+	return nil
 }
 
 // trimOwnHistory forgets the applied edits of a space that is about to leave the device with its last reader.
