@@ -52,13 +52,10 @@ func (c *Client) isNamedAlready(e *Edit, hash string) bool {
 
 // borrowAll leaves each upload with its file, or settled, or refused, unless no node answers.
 func (c *Client) borrowAll(ctx context.Context, lacking []Upload) {
-	for _, u := range lacking {
-		if !c.borrow(ctx, &u) {
-			pause, cancel := context.WithTimeout(ctx, borrowingPause)
-			<-pause.Done()
-			cancel()
-			return
-		}
+	if unanswered := slices.DeleteFunc(lacking, func(u Upload) bool { return c.borrow(ctx, &u) }); len(unanswered) > 0 {
+		pause, cancel := context.WithTimeout(ctx, borrowingPause)
+		defer cancel()
+		<-pause.Done()
 	}
 }
 
@@ -71,12 +68,15 @@ func (c *Client) borrow(ctx context.Context, u *Upload) bool {
 		if err == nil && s.name != u.Space {
 			return c.keepBorrowed(d, u.key())
 		}
-		_ = d.Close() // it never fails
+		_ = d.Close()                                                                // it never fails
+		if problem, ok := errors.AsType[*MoveError](err); ok && problem.Code != "" { // as from a node that has no store for files
+			err = &upload.Refusal{Code: problem.Code, Detail: problem.Detail}
+		}
 		switch answer, isRefused := errors.AsType[*upload.Refusal](err); {
 		case err == nil || isRefused && answer.Code == codeErased && s.name == u.Space:
 			c.endUpload(u.key(), err)
 			return true
-		case isRefused && answer.Code == "needs_auth" || !isRefused && !errors.Is(err, ErrNotArrived):
+		case isRefused && answer.IsPassing() || !isRefused && !errors.Is(err, ErrNotArrived):
 			return false
 		case isRefused && answer.Code != "forbidden":
 			refusal = err

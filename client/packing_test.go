@@ -164,6 +164,51 @@ func (s *filming) Commit(writes map[string][]byte) error {
 	return err
 }
 
+// A stumbling storage fails one commit, which it may make all the same.
+type stumbling struct {
+	*client.Memory
+	commits int
+	lands   bool
+}
+
+func (s *stumbling) Commit(writes map[string][]byte) error {
+	if s.commits--; s.commits != -1 {
+		return s.Memory.Commit(writes)
+	} else if s.lands {
+		_ = s.Memory.Commit(writes)
+	}
+	return syscall.EIO
+}
+
+func TestADownloadThatWritesItsPagesAheadOutlastsAnyFailedCommit(t *testing.T) {
+	t.Parallel()
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load(migrations))
+	})[0]
+	w, before := &world{t, t.Context(), n.URL, "north:crew"}, client.NewMemory()
+	w.withManyRecords(before)
+	c, _ := w.open(w.config(1, before))
+	w.sync(c)
+	must.Do(t, errors.Join(n.Fold(w.ctx, w.space), c.DownloadAgain(), c.Close()))
+	for run, hasFailed := 0, true; hasFailed; run++ {
+		storage := &stumbling{before.Clone(), 1 << 30, run%2 == 1}
+		c, s := w.open(w.config(1, storage))
+		storage.commits = run / 2
+		c.Connect()
+		_ = c.Sync(w.ctx) // it may report the failure
+		w.sync(c)
+		w.showsAll(s)
+		must.Do(t, c.Damage())
+		_ = c.Close() // so may this
+		hasFailed = storage.commits < 0
+		c, s = w.open(w.config(1, storage.Memory))
+		w.showsAll(s)
+		if must.Do(t, errors.Join(c.Damage(), c.Leave(w.space))); has(must.Get(storage.Load()), "page") {
+			t.Errorf("in run %d a page has outlasted its space", run)
+		}
+	}
+}
+
 func TestAKillWhileADownloadWritesItsPagesKeepsTheOldOnesAndLeavesNoOthers(t *testing.T) {
 	t.Parallel()
 	n := nodetest.Start(t, 1, func(config *node.Config) {

@@ -60,6 +60,14 @@ What each step gained by itself, in single runs at a load of 50 to 350 on 32 cor
 - **Packing must never begin a batch.** One that did left the old values under their own keys, where an erasure would have missed them. The random test of `stored` found that, by looking for every dead value on its disk.
 - **A balancer's 503 is no sign that WebSockets are blocked.** The first fallback counted it as one, so a fleet would have come back from an outage by polling.
 
+## What a second reading found
+
+- **A reference that was copied to another space was not uploaded unless the device held the file,** and nothing said so. Every reference now makes an upload, as in the SDK. A device that lacks the file asks the edit's own space, and then the others that it knows.
+- **An unsent file outlived its erased record.** The edit reached the server with no values, so the server could not tell whose the file was. An upload now lists the edits that need it, and goes with the last. To search the device's edits for that would lose a file whose applied edit had left the history.
+- **`Sync` and `Uploaded` succeeded once their user had gone,** since the next user had nothing unsent. They now fail with `ErrUserChanged`.
+- **The store held.** Tests now kill a real process while it packs, indexes and encrypts a store of release 0.3, fail each commit of a download that writes its pages ahead, and search the file after each of 36 erasures. The stores of releases 0.1 and 0.2 were not killed so.
+- **The SDK keeps a new user's applied edit on show.** It drops an edit by the stored copy's cursor, and admits the user in the transaction that moves that.
+
 ## What stands in the way
 
 - **A launch lays every pending edit,** and reads its record. That is nearly all of the launch with a backlog, whose median in 31 runs was 87 ms. Decoding the edits on other cores gained nothing, and nor did reading a page with `pread` the first time too. The SDK stores an outline of its first page; this client does not.

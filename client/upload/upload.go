@@ -34,6 +34,9 @@ func (r *Refusal) Error() string { return r.Code + ": " + r.Detail }
 // passing are the codes that say nothing about the file.
 var passing = []string{"unavailable", "rate_limited", "needs_auth", "quarantined"}
 
+// IsPassing reports whether the same request may soon succeed.
+func (r *Refusal) IsPassing() bool { return slices.Contains(passing, r.Code) }
+
 // A Sender has one connection at a time. It is for one goroutine.
 type Sender struct {
 	Network session.Network
