@@ -41,7 +41,7 @@ We then played 1,000 new seeds of four laws, and 800 of packed arrays. Packed an
 | Seed | What is known |
 |---|---|
 | Any schema 8200044, 8200530, 8200725 and 8200803 | As 6000291, and alike at `82b6256e`. Each has a repair's conflict over a figure that was typed into the sum |
-| Any schema 8200221 and 8200239 | [A repair of a part](repairing-a-part.md) gives the same cells and conflicts as a whole one, but lacks one note that a sum's author was misled. It seems that the sum is outside the part, so that only the whole replay decides that write again |
+| Any schema 8200221 and 8200239 | [A repair of a part](repairing-a-part.md) gives the same cells and conflicts as a whole one, but lacks one note that a sum's author was misled. The whole replay was at fault, and [is mended](repairing-a-part.md#a-second-reading) |
 | Lifecycle 8200879 | Alike at `82b6256e`. A fine value returns after a restore, and gives way to a later write of its coarse form, as it would have in its turn. The judge expects the fine one. Whether its author is told was not checked |
 | Lifecycle 8200395, 8200715 and 8200734; packed arrays 8300298 and 8300495 | A needless conflict. Not traced |
 | Packed arrays 8300250 | The mover of a removed item is told, but the conflict names another remover than the judge expects |

@@ -49,6 +49,12 @@ Every repair in the resolver's tests is now made both ways, and must give the sa
 - A record whose repair changed nothing was never swept, so its history could not expire until somebody edited it. Expiry now makes such a repair itself, if the part stands alone.
 - Our first version missed a settlement that an earlier repair had left with no effect. The vectors caught that, and the random histories did not.
 
+## A second reading
+
+- **Seeds 8200221 and 8200239 were the whole replay's fault.** For an amendment of another field, it searched again for a figure that had misled a sum's author, in cells that an earlier repair may have replaced. A repair now searches only in fields that were amended since the history was last sound.
+- The stories log every repair, so they never met a record whose idle repair had been left out. We played 1,500 new seeds of any schema with those left out, so that each later change of the schema repaired the record again. Four broke a law, and each of them breaks it alike without repairs of parts.
+- The test of the leader's shortcuts no longer demands that a repair be logged. It makes the repair itself, fails if devices would see it, and judges the edit on the repaired record. That is as strict about results. But it repairs by parts too, so only the resolver's tests compare those with the whole replay.
+
 ## What stands in the way
 
 A repair that changes anything logs the record's whole ledger and all its conflicts. For a busy record that is hundreds of kilobytes, which the leader packs, the deputy unpacks and a fold packs again: folds took 3.6 s of the remaining 21.

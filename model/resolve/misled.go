@@ -15,6 +15,8 @@ func (s *step) wasMisled(f *compiledField, w *lens.Write) bool {
 		return true
 	} else if s.record == nil || w.Base == "" || !s.IsAmended(w.Slot, 0) {
 		return false
+	} else if s.repair != nil && !s.repair.present.IsAmended(w.Slot, s.repair.sound) {
+		return false // an earlier repair may have replaced the logged cells, so nobody was shown what a former function makes of them
 	}
 	base := w.Base.Apply(w.Value)
 	for t := range s.t.Replaced(0) {

@@ -46,6 +46,15 @@ func repairsAlike(res *resolve.Resolver, key lens.Key, r *resolve.Record, others
 	return isSplit
 }
 
+// In each, a whole replay for a second amendment once found that an author had been misled by a figure that nobody was shown.
+func TestAnAmendmentDoesNotJudgeAnotherFieldsAuthorsAgain(t *testing.T) {
+	for _, seed := range []int{8200221, 8200239} {
+		if broken := try(&trial{seed: seed}, playValues); broken != nil {
+			t.Error(seed, broken.law, broken.detail)
+		}
+	}
+}
+
 func TestRepairingAnyFieldGivesWhatRepairingTheRecordDoes(t *testing.T) {
 	var splits atomic.Int64
 	t.Cleanup(func() {

@@ -19,6 +19,8 @@ type repairing struct {
 	entry             *entry // the one that is being decided
 	// shown are the record's last states before that, as they were logged.
 	shown []shownState
+	// sound is the revision at which the history was last sound.
+	sound uint64
 	// ordinals is nil unless the history is a part's. It then has each step's number in the whole history.
 	ordinals []int
 	// checkpoint is given the claims after so many steps, unless that is negative.
@@ -75,7 +77,7 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 	stays := slices.Clone(fresh.Conflicts)
 	var buried []lens.Conflict
 	logged := r.start()
-	how.shown = nil
+	how.shown, how.sound = nil, r.sound
 	steps := 0
 	takeCheckpoint := func() {
 		if steps == how.checkpointAfter {
