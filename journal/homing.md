@@ -18,7 +18,7 @@ That run also counted 2.1 million reconnections in 200 s, which we first took fo
 | And a node that accepts and then hangs up? | It is given up after three such connections in a row. One would be enough on a good link, but a dropping link ends many early |
 | A node that refuses the connection? | The next two candidates follow at once, with no pause. Those failures do not count as a failed race, which would have tripled the half second after every outage |
 | Is a memory as safe as a move? | Not by itself. A move is the cluster's word of a moment ago, and an address may since have passed to another cluster, or to a restored copy of this one. So a remembered node's refusal is never acted on, and only the app's own URLs can make a device start over. The note is tied to the app's URLs and home, never gives up TLS, and lasts 30 days |
-| What is still weaker? | Whoever takes over a node's name within 30 days, and gets a certificate for it, is shown tokens. And an old cluster that is left running keeps its devices when the app's name is pointed elsewhere. The guides say so |
+| What is still weaker? | Whoever takes over a node's name within 30 days, and gets a certificate for it, is shown tokens. An old cluster that is left running keeps a device [for a while](#an-old-cluster-kept-its-devices) |
 | Why not remember any node that has served the device? | Without steering, a restarted node would then never get devices again. One whose own URL happens to be the leader is steered once after its next drop, and remembers from then on |
 
 One rule went: a device on a dropping link offers to move again, since one move now lasts. Its tests in both clients went with it.
@@ -76,6 +76,23 @@ The last two rows have the same server, and the last decided far fewer edits, so
 
 Three earlier pairs had servers from different commits. A kill gave 1.0, 1.0 and 1.0 against 1.0, 2.0 and 1.6, and a freeze 1.7, 2.0 and 1.9 against 2.1, 2.3 and 1.9. We did not find out whether those differences were the servers', the host's or ours.
 The lost zone happened to lead half of the crews, so half of the first dials went there, where a third had. In the quietest pair, a device whose first node was dead synced in 432 ms at the median, against 569, since it no longer pauses.
+
+## An old cluster kept its devices
+
+At first each Welcome renewed the memory. So if the app's URLs came to name a restored cluster while the old one ran on, a device went on sending its edits to the old one for good, and showed `synced`.
+Release 0.3 did so only until the connection dropped. Once a device reaches the restored cluster, it sends again its latest 4 MiB of edits for each space, so the loss grows with the length of the stay.
+
+Now only a move from one of the app's own URLs begins a lease, of 30 to 60 minutes. After it, a device may use the node for one launch and one to five minutes, so a return is as quick as before.
+It then waits until one of its own URLs opens, and comes in by that. This bounds a connection to a steered node too, which release 0.3 did not.
+
+| Option | |
+|---|---|
+| Ask the app's URLs before using the node | It alone protects the token and the first backlog, but it puts the second handshake back into every return |
+| Send a second Hello to the app's URLs, and compare clusters and epochs | It saves two handshakes and keeps the connection. But it needs a second kind of session in both clients, and does not show that the node's name is still the cluster's |
+| Hang up when the lease ends | A device whose own URLs are down would give up a node that works |
+| **Open a socket to the app's URLs, and then hang up** | Built. It costs three handshakes in about 48 minutes, or about 600 a second for 600,000 devices (computed). A wave of returns brings its share within five minutes, which no run has measured |
+
+A device that returns for less than its grace loses its note, and its next return is forwarded.
 
 ## What is left
 

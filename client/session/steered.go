@@ -1,13 +1,16 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -16,15 +19,19 @@ import (
 const (
 	// maxMisses is how many connections in a row may bring nothing before that node is given up. One or two say more about the link.
 	maxMisses = 3
-	// noteDays is how long a stored note is good for after the node's last Welcome. Its name may pass to somebody else in the end.
-	noteDays = 30
+	// noteLife is how long a stored note is good for. The node's name may pass to somebody else in the end.
+	noteLife = 30 * 24 * time.Hour
+	// The app's URLs may come to name another cluster, so their word for a node holds for maxLease at most. The device may then still use the node
+	// for a grace, in which a returning one syncs, before it comes in by those URLs again. Both vary, so that devices do not come together.
+	maxLease           = time.Hour
+	minGrace, maxGrace = time.Minute, 5 * time.Minute
 )
 
 // A NodeKeeper is a [Device] that stores a short note of the node that it was steered to, so that its next launch goes there first.
 // Losing the note costs only time.
 type NodeKeeper interface {
 	KeptNode() string
-	// KeepNode replaces the note. It is called only when that changes, which is about once a day.
+	// KeepNode replaces the note. It is called only when that changes, which is a few times an hour.
 	KeepNode(note string)
 }
 
@@ -33,6 +40,40 @@ type steered struct {
 	url     string
 	isFresh bool // the cluster has only just named it, so the device does not offer to move on
 	misses  int  // connections in a row that opened and were of no use
+	// leaseEnd is set by a move from one of the app's own URLs. Nothing that another node says extends it.
+	leaseEnd time.Time
+	graceEnd time.Time // zero until a connection has found the lease over
+}
+
+var errLeaseOver = errors.New("it is time to come in by the app's own URLs again")
+
+func newLease() time.Time { return time.Now().Add(maxLease - rand.N(maxLease/2)).Round(0) }
+
+// isOverdue reports whether the device relies on a node for which the app's URLs have not lately spoken. A clock that was set back counts too.
+func (r *route) isOverdue() bool {
+	left := time.Until(r.steered.leaseEnd)
+	return r.steered.url != "" && (left <= 0 || left > maxLease) && !slices.Contains(r.URLs, r.steered.url)
+}
+
+func (s steered) isGraceOver() bool { return !s.graceEnd.IsZero() && !time.Now().Before(s.graceEnd) }
+
+// planReturn ends a connection whose grace is over, once one of the app's own URLs opens. While none does, the node is the best that there is.
+func (c *connection) planReturn(ctx context.Context, now time.Time) {
+	s := &c.route.steered
+	if s.graceEnd.IsZero() && c.route.isOverdue() {
+		s.graceEnd = now.Add(minGrace + rand.N(maxGrace-minGrace))
+	}
+	if !s.isGraceOver() || now.Sub(c.triedReturn) < minGrace {
+		return
+	}
+	c.triedReturn = now
+	own, step := c.route.candidates()[1:], c.route.doubt()
+	c.checks.Go(func() {
+		defer panics.Catch()
+		if c.route.firstToOpen(ctx, own, step, func() bool { return true }) != "" {
+			c.end(errLeaseOver)
+		}
+	})
 }
 
 // isRecalled reports whether the device goes to the node on the strength of its own memory.
@@ -50,7 +91,7 @@ func (s steered) after(e ending, anotherAnswered bool) steered {
 		s.misses++
 	}
 	isSentAway := e.Cause != "" && e.Cause != wire.NeedsAuth
-	if s.url == "" || isSentAway || anotherAnswered || s.misses >= maxMisses {
+	if s.url == "" || isSentAway || anotherAnswered || s.misses >= maxMisses || s.isGraceOver() {
 		return steered{}
 	}
 	return s
@@ -66,28 +107,32 @@ func (c *connection) isRefusedByRecalled(err error) bool {
 	return closed.Cause != wire.Busy
 }
 
-// NoteOf returns what a [NodeKeeper] on this network is given once the node at url, to which it was steered, has welcomed it.
-func (n *Network) NoteOf(url string) string { return fmt.Sprint(n.digest(), " ", today(), " ", url) }
+// NoteOf returns what a [NodeKeeper] on this network is given once the node at url, to which it has just been steered, has welcomed it.
+func (n *Network) NoteOf(url string) string { return n.noteOf(url, newLease()) }
+
+func (n *Network) noteOf(url string, leaseEnd time.Time) string {
+	return fmt.Sprint(n.digest(), " ", leaseEnd.Unix(), " ", url)
+}
 
 // digest changes with the app's URLs, in whatever order they come, and with its home.
 func (n *Network) digest() uint32 {
 	return crc32.ChecksumIEEE([]byte(strings.Join(append(slices.Sorted(slices.Values(n.URLs)), n.Home), " ")))
 }
 
-func today() int64 { return time.Now().Unix() / (24 * 60 * 60) }
-
-// nodeIn returns the URL in a note, or "" unless the note is recent and the device could be moved there now.
-func (n *Network) nodeIn(note string) (url string) {
+// nodeIn returns the node in a note, or none unless the note is recent and the device could be moved there now.
+func (n *Network) nodeIn(note string) steered {
 	var digest uint32
-	var day int64
-	if _, err := fmt.Sscan(note, &digest, &day, &url); err != nil || digest != n.digest() || n.Home == "" {
-		return ""
+	var seconds int64
+	var url string
+	if _, err := fmt.Sscan(note, &digest, &seconds, &url); err != nil || digest != n.digest() || n.Home == "" {
+		return steered{}
 	}
-	isRecent := max(today()-day, day-today()) <= noteDays
+	leaseEnd := time.Unix(seconds, 0)
+	isRecent := time.Since(leaseEnd).Abs() <= noteLife
 	if !isRecent || !wire.IsSecure(url) && slices.ContainsFunc(n.URLs, wire.IsSecure) {
-		return ""
+		return steered{}
 	}
-	return url
+	return steered{url: url, leaseEnd: leaseEnd}
 }
 
 // recallNode reads the note as the session starts. A move that was under way when it stopped is only a memory now.
@@ -95,16 +140,17 @@ func (s *Session) recallNode() {
 	s.route.steered.isFresh = false
 	if keeper, ok := s.device.(NodeKeeper); ok && s.route.steered.url == "" {
 		s.kept = keeper.KeptNode()
-		s.route.steered.url = s.route.nodeIn(s.kept)
+		s.route.steered = s.route.nodeIn(s.kept)
 	}
 }
 
-// keepWelcomingNode is called at a connection's first Welcome.
+// keepWelcomingNode is called at a connection's first Welcome. An overdue note serves one launch, however short that is.
 func (s *Session) keepWelcomingNode() {
-	if url := s.route.steered.url; url != "" {
-		s.keep(s.route.NoteOf(url))
+	if s.route.steered.url == "" || s.route.isOverdue() {
+		s.keep("")
+	} else {
+		s.keep(s.route.noteOf(s.route.steered.url, s.route.steered.leaseEnd))
 	}
-	s.dropStaleNote()
 }
 
 // dropStaleNote has the store forget a node that the session has given up.

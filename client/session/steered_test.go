@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -107,6 +110,66 @@ func TestANodeThatKeepsHangingUpIsGivenUp(t *testing.T) {
 	})
 }
 
+// staysFor answers a line's Pings, and returns how long it lasts, up to three leases.
+func staysFor(line *script) time.Duration {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), 3*maxLease)
+	defer cancel()
+	welcome(line)
+	line.send(&wire.CaughtUp{Space: space, Cursor: 2})
+	for {
+		_, message, err := line.socket.Read(ctx)
+		if err != nil {
+			return time.Since(began)
+		}
+		for rest := string(message); rest != ""; {
+			var f wire.Frame
+			f, rest, _ = wire.NextFrame(rest)
+			if _, isPing := f.(*wire.Ping); isPing {
+				_ = line.socket.Write(ctx, websocket.MessageBinary, wire.AppendFrame(nil, &wire.Pong{}))
+			}
+		}
+	}
+}
+
+func TestAConnectedDeviceComesInByItsOwnURLsAgain(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		k := launchWith(r, network)
+		if stay := staysFor(<-r.lines); stay < maxLease/2 || stay > maxLease+maxGrace+2*idlePing {
+			t.Fatal("it has stayed for", stay)
+		}
+		(<-r.lines).socket.CloseNow() // which only showed that the URL opens
+		if r.greeted(); strings.Count(r.nodesDialled(), "0") != 1 || k.KeptNode() != "" {
+			t.Errorf("it has dialled %s, and keeps %q", r.nodesDialled(), k.KeptNode())
+		}
+	})
+}
+
+func TestADeviceStaysWithItsNodeWhileItsOwnURLsAreDown(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		launchWith(r, network)
+		line := <-r.lines
+		r.refuse(maxCandidates)
+		if stay := staysFor(line); stay != 3*maxLease {
+			t.Error("it has stayed for", stay)
+		}
+	})
+}
+
+func TestNeitherAWelcomeNorAMoveByTheNodeExtendsItsLease(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		r.refuse(maxCandidates)
+		k := launchWith(r, network)
+		time.Sleep(2 * maxLease)
+		synctest.Wait()
+		r.refuse(0)
+		r.greeted(&wire.Close{Cause: wire.Moved, URL: "http://9"})
+		if r.greeted(); !strings.HasSuffix(r.nodesDialled(), "09") || k.KeptNode() != "" {
+			t.Errorf("it keeps %q", k.KeptNode())
+		}
+	})
+}
+
 func TestANoteIsGoodOnlyForTheAppThatMadeIt(t *testing.T) {
 	app := Network{URLs: []string{"https://a", "https://b"}, Home: space}
 	note := app.NoteOf("https://node")
@@ -117,14 +180,14 @@ func TestANoteIsGoodOnlyForTheAppThatMadeIt(t *testing.T) {
 		"other URLs":   {[]string{"https://a", "https://c"}, space, note},
 		"another home": {app.URLs, "north:other", note},
 		"no TLS":       {app.URLs, space, app.NoteOf("http://node")},
-		"old age":      {app.URLs, space, fmt.Sprint(app.digest(), today()-noteDays-1, " https://node")},
+		"old age":      {app.URLs, space, fmt.Sprint(app.digest(), time.Now().Add(-noteLife-time.Hour).Unix(), " https://node")},
 		"damage":       {app.URLs, space, "https://node"},
 	} {
-		if url := (&Network{URLs: c.urls, Home: c.home}).nodeIn(c.note); url != "" {
+		if url := (&Network{URLs: c.urls, Home: c.home}).nodeIn(c.note).url; url != "" {
 			t.Errorf("in spite of %s, it goes to %s", name, url)
 		}
 	}
-	if slices.Reverse(app.URLs); app.nodeIn(note) != "https://node" {
+	if slices.Reverse(app.URLs); app.nodeIn(note).url != "https://node" {
 		t.Error("the order of the URLs matters")
 	}
 }

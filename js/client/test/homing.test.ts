@@ -69,6 +69,38 @@ test("a node that keeps hanging up is given up", async () => {
   expect(dialled().join("")).toBe("zzza");
 });
 
+test("a connected device comes in by its own URL again within about an hour, once that opens", async () => {
+  const { server, db, dialled } = await relaunched();
+  const line = await server.accept();
+  await line.welcome();
+  await line.level(0);
+  const stay = async (minutes: number) => {
+    for (let steps = 0; steps < 3 * minutes; steps++) {
+      await pass(20_000);
+      await line.say({ kind: "ping" });
+    }
+  };
+  await stay(29);
+  expect(dialled()).toEqual(["z"]);
+  await stay(37);
+  expect([db.status, dialled().at(-1)]).toEqual(["synced", "a"]);
+  await server.lines.at(-1)!.emit("open");
+  expect([line.closed, server.lines.at(-1)!.closed, dialled().at(-1)]).toEqual([true, false, "a"]);
+});
+
+test("an overdue node serves one launch, even if it moves the device on", async () => {
+  const { server, db, options, dialled } = await relaunched();
+  const line = await server.accept();
+  vi.setSystemTime(Date.now() + 7_200_000);
+  await line.welcome();
+  await line.say(close("moved", { url: "http://y" }));
+  await (await server.accept()).welcome();
+  await db.close();
+  await launch(1, options);
+  await pass();
+  expect(dialled().join("")).toBe("zya");
+});
+
 test.each([{ url: "http://b" }, { home: "north:other" }])(
   "the node is forgotten once the app has %o",
   async (changed) => {
@@ -86,9 +118,9 @@ test.each([
   const [moved, later] = [0, 1].map(() => new Route(["https://a"], SPACE));
   const clock = vi.spyOn(Date, "now").mockReturnValue(0);
   moved.next({ cause: "moved", reason: "", url: "https://z" }, true);
-  const [app, day] = moved.kept!;
+  const [app, leaseEnd] = moved.kept!;
   clock.mockReturnValue(days * 86_400_000);
-  later.recall([app, day, url]);
+  later.recall([app, leaseEnd, url]);
   clock.mockRestore();
   expect(later.url).toBe(first);
 });

@@ -13,11 +13,11 @@ import { MIGRATIONS } from "./support/schemas.js";
 
 const CORE = join(import.meta.dirname, "../src/core.ts");
 /** The target is 90,000, which the core misses. This only keeps it from growing unnoticed. */
-const MAX_GZIPPED_BYTES = 129_200;
+const MAX_GZIPPED_BYTES = 129_300;
 
 /** Only an app that finds a store of release 0.1 loads this. */
 const CONVERTER = "../upgrade/index.js";
-/** And only one that meets a restore, regains access or moves a record loads this. */
+/** And only one that meets a restore, regains access, moves a record or outstays its node loads this. */
 const RARE = "./rare.js";
 
 test("the core bundles for a browser, within its size", async () => {

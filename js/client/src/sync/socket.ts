@@ -30,5 +30,5 @@ export type Ending = Pick<Close, "cause" | "reason"> &
   };
 export const LOST = "lost";
 export const SILENT = "silent";
-/** A remembered node has refused the device. Its address may belong to another cluster by now, so only the app's own URLs are believed. */
+/** A remembered node has refused the device, or has had its time. Its address may belong to another cluster by now, so only the app's own URLs are believed. */
 export const DOUBTED = "doubted";

@@ -1,0 +1,25 @@
+// Leaving a node that the device was steered to, once the app's URLs have not spoken for it for too long.
+
+import type { Connection } from "./connection.js";
+import { DOUBTED, socketUrl, type SocketClass } from "./socket.js";
+
+const RETRY_MS = 60_000;
+
+/** Ends a connection once one of the app's own URLs opens. While none does, its node is the best that there is. */
+export async function leave(connection: Connection, WebSocket: SocketClass, urls: string[]) {
+  for (let turn = 0, hasEnded = false; !hasEnded; turn++) {
+    const socket = new WebSocket(socketUrl(urls[turn % urls.length]));
+    socket.addEventListener("error", () => {});
+    socket.addEventListener("open", () =>
+      connection.end({ cause: DOUBTED, reason: "it is time to come in by the app's URLs again" }),
+    );
+    hasEnded = await new Promise((resolve) => {
+      const timer = setTimeout(resolve, RETRY_MS, false);
+      void connection.ended.then(() => {
+        clearTimeout(timer);
+        resolve(true);
+      });
+    });
+    socket.close();
+  }
+}
