@@ -102,3 +102,8 @@ These are µs on all replicas, from profiles of the second run.
 - **Our first mend of steal was not enough.** In the first run 29% of the nodes were marked slow at any time. Replaying their samples showed that a marked node went on to lose 37% of its time in the next minute, against 22% for all, and that a longer window predicted no better.
   That gain does not repay a handover, so the limit is now 60%. It halved the changes of leader. We have not traced the rest.
 - **We took one machine's µs for a real one's.** The same stages cost about 1.6 times as much here, on hosts that our own 84 machines may have crowded.
+
+## With twice the cores
+
+[Devices now dial their leader first](homing.md), and [live edits share a beat](beats.md). Only the full fleet can say what those gain. Neither run above ended, so we also still lack a checked run at full size, and the tail of one.
+So the third run has the same 48 nodes on machines of 8 cores, of which each node may use 7.
