@@ -125,6 +125,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
 | [The first work on speed, timed as a whole](first-speed-results.md) | Which gains held at full size on a quiet machine, and what became slower? |
 | [The first figures of release 0.4](second-speed-results.md) | How were they taken, and what spoiled some? |
+| [The second figures of release 0.4](third-speed-results.md) | What did the second round of speed work gain, and what stands in the way? |
 | [Deciding an edit whose record is not cached](cold-records.md) | Why did an edit cost 800 µs on nodes that held 25 million records, and how does a leader read one record? |
 | [No leader starts cold](warm-leaders.md) | What does a deputy read in advance, and when is it handed a shard? |
 | [What a leader spends on an edit besides resolving it](a-backlogs-edit.md) | What do rules, unpacking, marks and tails cost in a storm, and what stands between them and their floors? |
