@@ -39,8 +39,8 @@ That reverses [an earlier choice](slow-nodes.md#ask-the-kernel), which cut a qui
 
 ## Power cuts under load
 
-The same nine nodes had 12,600 devices, of which a third returned with their backlogs. One node lost power, then two in different zones together, and then all nine, twice. Writes that had not been synced were dropped each time.
-Every acknowledged edit was in the log once, and no check found a violation. The longest stall that one generator saw was 12 s, of which the machines were off for 5 to 8.
+The same nine nodes had 12,000 devices, of which a third returned with their backlogs. One node lost power, then two in different zones together, and then all nine, twice. Writes that had not been synced were dropped each time.
+All 4 million edits were in the log once, and no check found a violation. The longest stall was 13 s, of which the machines were off for 5 to 8.
 
 ## The whole fleet
 
@@ -107,3 +107,38 @@ These are µs on all replicas, from profiles of the second run.
 
 [Devices now dial their leader first](homing.md), and [live edits share a beat](beats.md). Only the full fleet can say what those gain. Neither run above ended, so we also still lack a checked run at full size, and the tail of one.
 So the third run has the same 48 nodes on machines of 8 cores, of which each node may use 7.
+They also had twice the memory. The code was that of "State the question of a third run of the whole fleet", before the remembered node got its lease. The other settings were those of the second run.
+
+**Every device synced, all 244 million edits were found in the logs, and there was no violation. Every target was missed.** This is one run.
+
+| | The limit | Third run |
+|---|---|---|
+| **Until the last device had synced** | 120.4 s | 297 s |
+| A server's last device on a good link had synced: half of them; 90%; the last | | 170; 173; 268 s |
+| A generator's last device had synced | | 168; 173; 297 s |
+| A server had folded everything | | 197; 209; 269 s |
+| A return from the outage on a good link: typical; 90%; slowest 1% | 0.35 s | **0.74; 3.8; 56 s** |
+| The typical one waited for: a socket; verdicts; changes | | 0.20; 0.39; 0.14 s |
+| The slowest 1% waited on average for: a socket; its turn; verdicts; changes | | 1.3; 1.2; 65; 13 s |
+| Two weeks away or empty: typical; slowest 1% | | 1.6; 67 s |
+| CPU for an edit: in the storm's midst; with live edits alone | 26; 132 µs | 126; 720 µs |
+| **All 48 machines until 173 s, in cores of their 384** | | |
+| Nodes computing; nodes in the kernel | | 137; 40 |
+| The tunnels, and whatever else ran beside the nodes | | 63 |
+| Taken by the hosts | | 18 |
+| Idle, and waiting for a disk; idle otherwise | | 5; 121 |
+| MB a second: sent; written; read | | 2,917; 3,129; 196 |
+
+While devices arrived, the nodes used about 200 cores and kept up with the load as a whole. **So this is no longer a question of busy machines, but of the tail.**
+
+**Why the last were last.**
+- **A slower machine, or one with more work.** One node had a ninth of the 9,759 returns that took over 5 s. It lost 1.3 cores to its host, its commits took 74 ms where others' took 20, and its median was 40 s. It still led six shards at the end, since its steal was under the new limit of 60%.
+  Ten nodes had two thirds of those returns, and each used 4.3 to 5.1 cores, which is about what these machines give beside their tunnels.
+- **Nothing relieves a node that is merely full.** The planner weighs a shard by its Raft commands, which say little of its CPU now that edits share entries, and it takes all nodes for equal. That is the next thing to change: weigh shards by their leaders' CPU, and nodes by what they get.
+- **Leaders still changed 40 times a minute,** and every node's p99 was over 6 s. We have not traced either.
+- **The generators are not innocent.** The merged report has them 27 s late at p99, and we have not separated their part in the tail from the servers'.
+
+**What the changes gained** cannot be read from this run alone, since it also had more cores. For an edit of the storm, handshakes fell from 19 µs to 4.5 and links between nodes from 22 to 5, and the typical return dialled once.
+Beats gained nothing that shows: the live edits alone took 94 cores in both runs.
+
+Question 3 is still open for faults. Two zones of 16 nodes may take only 582,000 connections, so a run that loses a zone needs 54 nodes.
