@@ -136,7 +136,7 @@ While devices arrived, the nodes used about 200 cores and kept up with the load 
   Ten nodes had two thirds of those returns, and each used 4.3 to 5.1 cores, which is about what these machines give beside their tunnels.
 - **Nothing relieves a node that is merely full.** The planner weighs a shard by its Raft commands, which say little of its CPU now that edits share entries, and it takes all nodes for equal. That is the next thing to change: weigh shards by their leaders' CPU, and nodes by what they get.
 - **Leaders still changed 40 times a minute,** and every node's p99 was over 6 s. We have not traced either.
-- **The generators are not innocent.** The merged report has them 27 s late at p99, and we have not separated their part in the tail from the servers'.
+- **The generators are not innocent.** One of the 36 was 36 s late at p99, and the others 0.5 to 3.4 s. That one drained at 297 s. Without its devices, the outage's p99 is 56 s.
 
 **What the changes gained** cannot be read from this run alone, since it also had more cores. For an edit of the storm, handshakes fell from 19 µs to 4.5 and links between nodes from 22 to 5, and the typical return dialled once.
 Beats gained nothing that shows: the live edits alone took 94 cores in both runs.
